@@ -197,6 +197,20 @@ def test_cancellations_reach_their_own_target_and_a_repeat_no_other(net):
     net.run("upgrade", "cancel", ALL)
 
 
+def test_no_cancellation_is_drafted_that_is_void_already(tmp_path):
+    with Operators(tmp_path, released("0.5.0")) as net:
+        net.run("upgrade", "propose", V2, "--height=9000", ALL)
+        net.run("upgrade", "roster", "--height=8000", "--add-operator", net.new_key(), ALL)
+        eventually("adverts", lambda: not net.chain()["lacking_newest_protocol"])
+        net.run("upgrade", "protocol", "--height=7000", ALL)
+        net.run("upgrade", "cancel", "--change=upgrade", ALL)
+        ended = net.upgrade("cancel", "--change=roster", "--out=cancel.json")
+        assert ended.returncode == 3 and "Cancel that first" in ended.stderr, ended.stdout + ended.stderr
+        for change in ["protocol", "roster"]:
+            net.run("upgrade", "cancel", f"--change={change}", ALL)
+        assert net.chain()["roster_change"]["ending"] == "cancelled"
+
+
 def test_a_node_that_is_behind_gives_no_verdict(net):
     with cut_off(net) as behind:
         both = f"{behind},{net.apis[0]}"

@@ -57,8 +57,9 @@ impl Tally {
 
 /// Drafts a motion, approves it with every key, and waits until it is decided and carried out.
 pub async fn decide(nodes: &Nodes, action: Action, keys: &[SecretKey]) -> Result<Decision, Failure> {
-    let motion = draft(&view(nodes).await?, action, PROMPT_BLOCKS);
-    let approvals: Vec<_> = keys.iter().map(|key| motion.approve(key)).collect();
+    let chain = view(nodes).await?;
+    let motion = draft(&chain, action, PROMPT_BLOCKS);
+    let approvals: Vec<_> = keys.iter().map(|key| motion.approve_on(chain.branch, key)).collect();
     let Tally { approvals, threshold, decision, .. } = submit(nodes, &approvals).await?;
     decision.ok_or(Failure::RuledOut(format!("the motion has {approvals} approvals and needs {threshold}")))
 }

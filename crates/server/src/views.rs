@@ -84,7 +84,7 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
         },
         change_notice_blocks: genesis.params.notice_blocks,
         sequence: system.ballots.sequence,
-        expiry_mark: app.node.expiry_mark(),
+        branch: app.node.present_branch(),
         correction: correction(state),
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
         rules: rules(app, state),

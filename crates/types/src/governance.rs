@@ -6,9 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// A drafted motion expires at a multiple of this, unless its action's height comes first, or it is [`Motion::marked`].
-pub const ROUND_BLOCKS: u64 = 100;
-
 /// One governance entry of a block.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
@@ -323,31 +320,23 @@ impl Motion {
         latest == target.decision || self.sequence == target.decision + 1 || self.expires == deadline
     }
 
-    /// This motion, open for a few more blocks if its expiry must end in a `mark`.
-    ///
-    /// After an accepted loss, decisions' numbers are used again, so what was signed for the lost blocks could count
-    /// once more. The mark sets later motions apart from those. A cancellation without a target takes none, since its
-    /// expiry names that target.
-    pub fn marked(mut self, mark: Option<u64>) -> Self {
-        self.expires = self.expires.saturating_add(self.blocks_to(mark));
-        self
-    }
-
-    /// Whether it is as [`Self::marked`] leaves it.
-    pub fn is_marked(&self, mark: Option<u64>) -> bool {
-        self.blocks_to(mark) == 0
-    }
-
-    fn blocks_to(&self, mark: Option<u64>) -> u64 {
-        let mark = mark.filter(|_| self.action != Action::Cancel);
-        mark.map_or(0, |mark| {
-            (ROUND_BLOCKS + mark % ROUND_BLOCKS - self.expires % ROUND_BLOCKS) % ROUND_BLOCKS
-        })
-    }
-
-    /// Approves the motion with an operator's key.
+    /// Approves the motion with an operator's key, on a chain that has accepted no loss.
     pub fn approve(&self, key: &SecretKey) -> Approval {
-        Approval { motion: self.clone(), operator: key.public(), signature: key.sign(&self.hash().0) }
+        self.approve_on(None, key)
+    }
+
+    /// The same on a `branch`, which is the hash of the chain's latest accepted loss.
+    pub fn approve_on(&self, branch: Option<Hash>, key: &SecretKey) -> Approval {
+        Approval {
+            motion: self.clone(),
+            operator: key.public(),
+            signature: key.sign(&self.hash().0),
+            branch_signature: branch.map(|branch| key.sign(&self.hash_on(&branch).0)),
+        }
+    }
+
+    fn hash_on(&self, branch: &Hash) -> Hash {
+        Hash::of_parts(&[b"stepwise-motion-branch-v1", &self.hash().0, &branch.0])
     }
 }
 
@@ -361,12 +350,22 @@ pub struct Approval {
     pub operator: PublicKey,
     /// Covers [`Motion::hash`].
     pub signature: Signature,
+    /// After an accepted loss, covers that hash and the branch. No block holds it.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub branch_signature: Option<Signature>,
 }
 
 impl Approval {
     /// Whether the signature holds.
     pub fn is_signed(&self) -> bool {
         self.operator.signed(&self.motion.hash().0, &self.signature)
+    }
+
+    /// Whether it was signed on this branch. After a loss, heights and decisions' numbers are used again, so nothing
+    /// else tells it from one that was signed for the lost blocks.
+    pub fn is_signed_on(&self, branch: &Hash) -> bool {
+        self.branch_signature.is_some_and(|it| self.operator.signed(&self.motion.hash_on(branch).0, &it))
     }
 }
 

@@ -24,6 +24,29 @@ use stepwise_types::{
 };
 use stepwise_vm::Manifest;
 
+/// A motion as operators pass it round.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    #[serde(flatten)]
+    motion: Motion,
+    /// As in [`Governance::branch`], when it was drafted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    branch: Option<Hash>,
+}
+
+impl Proposal {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        read_json(path, "a proposal")
+    }
+
+    /// Everything that an approval signs.
+    pub fn text(&self) -> String {
+        let branch = self.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
+        text::motion(&self.motion) + &branch.unwrap_or_default()
+    }
+}
+
 /// What to do with a new motion.
 #[derive(clap::Args)]
 pub struct Draft {
@@ -83,8 +106,9 @@ impl Draft {
             size <= MAX_MOTION_BYTES,
             "the motion takes {size} bytes, and the limit is {MAX_MOTION_BYTES}"
         );
+        let proposal = Proposal { motion, branch: chain.branch };
         if let Some(path) = &self.out {
-            write_json(path, &motion)?;
+            write_json(path, &proposal)?;
             eprintln!(
                 "wrote {}; {} of {} operators must approve it",
                 path.display(),
@@ -93,8 +117,8 @@ impl Draft {
             );
         }
         match &self.key {
-            Some(key) => submit(&sign(&motion, key, self.yes)?, &self.connection, output).await,
-            None => output.print(&motion, text::motion(&motion)),
+            Some(key) => submit(&sign(&proposal, key, self.yes)?, &self.connection, output).await,
+            None => output.print(&proposal, proposal.text()),
         }
     }
 }
@@ -121,10 +145,10 @@ pub struct Approve {
 
 impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let motion: Motion = read_json(&self.proposal, "a proposal")?;
+        let proposal = Proposal::read(&self.proposal)?;
         if let Some(path) = &self.code {
             let (hash, Manifest { layout, .. }) = inspect_module(path)?;
-            let Action::Upgrade(terms) = motion.action else { bail!("the proposal names no code") };
+            let Action::Upgrade(terms) = proposal.motion.action else { bail!("the proposal names no code") };
             ensure!(
                 terms.code_hash == hash,
                 "the proposal is for {}, but the module is {hash}",
@@ -136,7 +160,7 @@ impl Approve {
                 terms.layout
             );
         }
-        let approvals = sign(&motion, &self.key, self.yes)?;
+        let approvals = sign(&proposal, &self.key, self.yes)?;
         let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
         write_json(path, &approvals)?;
         output.print(
@@ -155,9 +179,9 @@ pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
 }
 
 /// Shows what is being signed and, at a terminal, asks first.
-fn sign(motion: &Motion, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
+fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
     let keys = keys::read(key)?;
-    note(text::motion(motion));
+    note(proposal.text());
     keys.iter().for_each(|key| note(text::row("signing as", key.public())));
     if !yes && io::stdin().is_terminal() {
         ask(io::stdin().lock())?;
@@ -165,7 +189,7 @@ fn sign(motion: &Motion, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>>
         // Somebody is there, though a pipe or a loop has the input.
         ask(BufReader::new(File::open("/dev/tty").context("cannot ask before signing; give --yes")?))?;
     }
-    Ok(keys.iter().map(|key| motion.approve(key)).collect())
+    Ok(keys.iter().map(|key| proposal.motion.approve_on(proposal.branch, key)).collect())
 }
 
 fn ask(mut terminal: impl BufRead) -> anyhow::Result<()> {

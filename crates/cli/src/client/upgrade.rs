@@ -17,7 +17,7 @@ use stepwise_devnet::network::check_follows;
 use stepwise_types::{
     Height, Protocol, PublicKey,
     api::Governance,
-    governance::{Action, Approval, ChangeKind, Motion, ProtocolChange, Upgrade},
+    governance::{Action, Approval, ChangeKind, ProtocolChange, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
@@ -134,8 +134,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Approve(approve) => return approve.run(output).await,
         Command::Ready(ready) => return ready.run(output).await,
         Command::Show { proposal } => {
-            let motion: Motion = read_json(&proposal, "a proposal")?;
-            return output.print(&motion, text::motion(&motion));
+            let proposal = motion::Proposal::read(&proposal)?;
+            return output.print(&proposal, proposal.text());
         }
         Command::Submit { approvals, connection } => {
             let files = approvals.iter().map(|path| read_json::<Vec<Approval>>(path, "an approval file"));

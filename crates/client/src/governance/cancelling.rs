@@ -1,6 +1,6 @@
 //! Which change a cancellation is for, and the motion that can withdraw no other.
 
-use super::{Failure, Plan, Tally, drafting::joinable, nothing_pending};
+use super::{Failure, Plan, Tally, drafting::joinable, judge, nothing_pending};
 use stepwise_types::{
     Height,
     api::{Ending, Governance, PendingUpgrade, Scheduled},
@@ -108,7 +108,8 @@ pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan,
     }
     // A motion without a target withdraws the latest pending change that was authorized before its sequence number.
     let later = all.iter().filter(|it| it.ending.is_none() && it.name.decision > target.name.decision);
-    let sequence = later.map(|it| it.name.decision).min().unwrap_or(chain.sequence);
+    let next_pending = later.map(|it| it.name).min_by_key(|name| name.decision);
+    let sequence = next_pending.map_or(chain.sequence, |name| name.decision);
     let is_meant = |open: &Motion| match open.action {
         Action::Withdraw(name) => name == target.name,
         // An earlier release or protocol may have started it.
@@ -124,7 +125,14 @@ pub(super) fn plan(chain: &Governance, kind: Option<ChangeKind>) -> Result<Plan,
     };
     // It is worth nothing after the lock height. By then only another cancellation can have ended its target.
     let new = Motion { chain_id: chain.chain_id, sequence, expires: target.lock_height, action };
-    Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new.marked(chain.expiry_mark))))
+    if let Some(later) = next_pending.filter(|_| judge(&new, chain).is_some()) {
+        return Err(Failure::RuledOut(format!(
+            "under protocol {}, no motion can reach {} any more while {later} is pending. Cancel that first, or \
+             wait until it has ended",
+            chain.rules.protocol, target.name
+        )));
+    }
+    Ok(Plan::Approve(joinable(chain, is_meant).unwrap_or(new)))
 }
 
 /// With nothing left to cancel, a request is a repeat only if nothing that it could mean went ahead.

@@ -11,8 +11,11 @@ use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
-    governance::{Action, ChangeKind, Decision, Motion, ROUND_BLOCKS},
+    governance::{Action, ChangeKind, Decision, Motion},
 };
+
+/// A drafted motion expires at a multiple of this, unless its action's height comes first.
+const ROUND_BLOCKS: u64 = 100;
 
 /// For at least this many blocks after a call has run, a request for the same call counts as a repeat.
 const REPEAT_BLOCKS: u64 = 14_400;
@@ -238,7 +241,6 @@ pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -
         }
     };
     let open = chain.motions.iter().filter(|open| open.motion.expires > chain.height);
-    let open = open.filter(|open| open.motion.is_marked(chain.expiry_mark));
     let same = open.filter(|open| is_meant(&open.motion) && is_current(&open.motion));
     same.max_by_key(|open| (open.approved_by.len(), open.hash)).map(|open| open.motion.clone())
 }
@@ -253,5 +255,5 @@ pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
     if let Some(height) = action.height() {
         expires = expires.min(height.saturating_sub(1));
     }
-    Motion { chain_id: chain.chain_id, sequence: chain.sequence, expires, action }.marked(chain.expiry_mark)
+    Motion { chain_id: chain.chain_id, sequence: chain.sequence, expires, action }
 }

@@ -14,7 +14,7 @@ use stepwise_engine::{MessageError, State};
 use stepwise_types::{
     Epoch, Hash, Protocol, PublicKey,
     correction::WINDOW,
-    governance::{Action, Message, ROUND_BLOCKS},
+    governance::{Action, Approval, Message},
     limits::MAX_OPEN_APPROVALS,
     quorum,
 };
@@ -53,7 +53,11 @@ impl Messages {
         };
         let company = |held: &Held| self.held.values().filter(|other| motion(other) == motion(held)).count();
         let due = self.held.values().filter(|held| held.together <= 1 || company(held) >= held.together);
-        due.map(|held| held.message.clone()).collect()
+        let as_in_block = |held: &Held| match held.message.clone() {
+            Message::Approval(approval) => Message::Approval(Approval { branch_signature: None, ..approval }),
+            other => other,
+        };
+        due.map(as_in_block).collect()
     }
 
     /// The next batch of this node's own messages from an arrival number on, and the number after
@@ -115,11 +119,10 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
 }
 
 impl Node {
-    /// What [`stepwise_types::governance::Motion::marked`] takes since the last accepted loss. It is never 0, which motions
-    /// have before the first. The commands that go with a loss that 0.5.0 signed know of no mark.
-    pub fn expiry_mark(&self) -> Option<u64> {
-        let loss = self.epochs().ok()?.branch()?.hash();
-        Some(1 + u64::from_be_bytes(*loss.0.first_chunk()?) % (ROUND_BLOCKS - 1))
+    /// The hash of the last accepted loss, which approvals must sign. The commands that go with a loss that 0.5.0 signed
+    /// know of none.
+    pub fn present_branch(&self) -> Option<Hash> {
+        Some(self.epochs().ok()?.branch()?.hash())
     }
 
     /// Checks a message against `state`, and holds it.
@@ -129,7 +132,10 @@ impl Node {
         message: Message,
         is_local: bool,
     ) -> Result<Hash, Refused> {
-        if matches!(&message, Message::Approval(approval) if !approval.motion.is_marked(self.expiry_mark())) {
+        // A validator forwards an approval without the signature that it has checked here.
+        if let (true, Message::Approval(approval)) = (is_local, &message)
+            && self.present_branch().is_some_and(|branch| !approval.is_signed_on(&branch))
+        {
             let reason = "it may have been signed for blocks that the operators gave up; draft it again with this release";
             return Err(Refused::Stale(reason.to_owned()));
         }

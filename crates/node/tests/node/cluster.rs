@@ -506,9 +506,9 @@ impl Cluster {
         let decided = || self.node(nodes[0]).serving().unwrap().system().ballots.sequence;
         let (sequence, expires) = (decided(), self.height(nodes[0]).unwrap() + 9);
         let motion = Motion { chain_id: self.genesis.chain_id(), sequence, expires, action };
-        let motion = motion.marked(self.node(nodes[0]).expiry_mark());
+        let branch = self.node(nodes[0]).present_branch();
         for (index, key) in nodes.into_iter().zip(&operators()) {
-            self.node(index).govern(Message::Approval(motion.approve(key))).await.unwrap();
+            self.node(index).govern(Message::Approval(motion.approve_on(branch, key))).await.unwrap();
         }
         self.until("decided", || decided() > sequence).await;
     }

@@ -29,9 +29,9 @@ pub struct Governance {
     pub change_notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
-    /// After an accepted loss, the last two digits that a motion's `expires` must have.
+    /// After an accepted loss, the hash of its recovery. An approval must sign that too.
     #[serde(default)]
-    pub expiry_mark: Option<u64>,
+    pub branch: Option<Hash>,
     /// From the decision with this number on, each voids only the motions on its own subject. Null if each voids all.
     #[serde(default)]
     pub concurrent_from: Option<u64>,
