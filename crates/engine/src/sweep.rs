@@ -66,6 +66,11 @@ impl State {
         Ok(system)
     }
 
+    /// Fails if this program lacks the protocol of the next block.
+    pub fn check_next_protocol(&self) -> Result<(), Fault> {
+        Ok(self.next_system().map(drop)?)
+    }
+
     /// The most steps that the next block can have, from this state alone.
     pub fn most_steps(&self) -> Result<u32, Fault> {
         let system = self.next_system()?;

@@ -39,6 +39,7 @@ use roster::Contacts;
 use std::{convert::Infallible, future::pending, sync::Arc};
 use stepwise_chain::{Data, Peers, Result, Source};
 use stepwise_consensus::Voter;
+use stepwise_engine::State;
 use stepwise_types::Height;
 
 /// A node that commits this many blocks after catching up has recovered from its last fault.
@@ -122,7 +123,10 @@ impl Node {
                 }
             }
             self.wait_for_room().await;
-            together!(work(self.open().await?, peers), self.forget_fault(), self.keep_warm())
+            let data = self.open().await?;
+            // It would halt only once peers bring the block, and they may all have halted there.
+            data.state().iter().try_for_each(State::check_next_protocol)?;
+            together!(work(data, peers), self.forget_fault(), self.keep_warm())
         };
         tokio::select! {
             biased;

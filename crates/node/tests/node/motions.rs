@@ -2,10 +2,10 @@
 
 use crate::cluster::{BLOCK_TIME, Cluster, keys, operators, simulate, simulate_on};
 use stepwise_consensus::{Ancestors, App};
-use stepwise_node::MIN_FREE_BYTES;
+use stepwise_node::{MIN_FREE_BYTES, Unavailable};
 use stepwise_types::{
     Hash, Height, Protocol, RosterChange, SecretKey,
-    governance::{Action, Ceiling, Message, Motion, ProtocolChange, Upgrade},
+    governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},
     limits::ROLL_CALL_BLOCKS,
 };
 
@@ -21,6 +21,29 @@ fn a_later_protocol_is_refused_while_a_validator_lacks_it() {
         let motion = Motion { chain_id: cluster.genesis.chain_id(), sequence: 0, expires: 40, action };
         let refusal = cluster.node(0).govern(Message::Approval(motion.approve(&operators()[0]))).await;
         assert!(refusal.unwrap_err().to_string().contains("have not said that they have protocol 99"));
+    });
+}
+
+#[test]
+fn a_node_that_lacks_the_next_protocol_says_so_although_no_peer_answers() {
+    simulate_on(Protocol::newest(), 4, 61, async |cluster| {
+        let (protocol, height) = (Protocol { version: 99, fingerprint: Hash([7; 32]) }, 12);
+        let action = Action::Protocol(ProtocolChange { protocol, height, leave_behind: true });
+        cluster.decide_on([0, 0], action).await;
+        // As the next release would report.
+        for keys in keys() {
+            let report = Readiness::sign(&cluster.genesis.chain_id(), &keys.identity, 0, None);
+            cluster.node(0).govern(Message::Readiness(report)).await.unwrap();
+        }
+        cluster.until("the last block", || cluster.held(0) == height - 1).await;
+        cluster.crash_all(&[0, 1, 2, 3]).await;
+        cluster.start(0).await;
+        cluster.pass(BLOCK_TIME / 2).await;
+        let why = cluster.node(0).serving().err().unwrap();
+        assert!(
+            matches!(why, Unavailable::Halted(_)) && why.to_string().contains("lacks protocol 99"),
+            "{why}"
+        );
     });
 }
 
