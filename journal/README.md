@@ -101,6 +101,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [burst-on-parked-item-shuts-out-others.md](burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
 | [busy-operator-blocks-submit.md](busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
 | [calls-on-failing-item-shut-out-others.md](calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
+| [cancellation-void-when-drafted.md](cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
 | [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
 | [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
@@ -188,6 +189,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [known37-honest-peer-ignored.md](known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
 | [known37-relay-starts-over.md](known37-relay-starts-over.md) | A follower's relay started over at any 429 |
 | [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
+| [lacks-protocol-says-catching-up.md](lacks-protocol-says-catching-up.md) | A node that lacked the next protocol said that it was catching up |
 | [lagging-node-false-exit-3.md](lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
 | [lagging-node-false-success.md](lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
 | [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
@@ -240,6 +242,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [newcomer-stands-by.md](newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |
 | [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
+| [offline-signers-lack-the-tag.md](offline-signers-lack-the-tag.md) | After an accepted loss, what `tx sign` signed could not run |
 | [old-blocks-discard-records.md](old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
 | [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
 | [old-home-poisons-memory.md](old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
@@ -258,6 +261,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [proxy-refuses-recovery.md](proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
 | [proxy-spools-bodies.md](proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
 | [python-feed-stuck-on-a-failed-call.md](python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
+| [python-lowers-height-twice.md](python-lowers-height-twice.md) | A late refusal of the feed made the Python client miss its own payment |
 | [python-never-confirms-expired.md](python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
 | [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
 | [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
@@ -308,10 +312,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [search-believes-old-home.md](search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
 | [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
+| [serves-below-kept-block.md](serves-below-kept-block.md) | After an accepted loss, nodes served before the kept block had run again |
 | [several-flooders.md](several-flooders.md) | Several floods kept the other members' payments out (open in part) |
 | [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
 | [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
 | [since-accepts-former-quorum.md](since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
+| [slow-clocks-unvoid.md](slow-clocks-unvoid.md) | With two slow clocks of four, a lost payment was not void |
 | [slow-disk-serves-far-behind.md](slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
 | [smaller-roster-damage-never-heals.md](smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [smaller-roster-strands-validator.md](smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |

@@ -11,8 +11,22 @@ Found by a model that wrote none of the code, on real processes, in a check of [
 **Test.** `homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level`, with and without pruning.
 
 **Open.** A home with no state at all, as `node join` makes it, cannot testify, so no draft can name it. A snapshot must be restored into it. `known_issue_homes_with_no_state_get_level_before_a_lost_change` shows it.
+`recover draft` said only "The node is catching up" of it. It now names the node and the cure.
 
-A founder that is made again by `ceremony join` can end there too. A model that wrote none of the code saw it in 3 of 6 runs on real processes. Its restored peers lack block 1, so it drops its genesis state to fetch theirs, learns of the later epoch a moment later, and then refuses every offer.
-`recover draft` exits 4 with "The node is catching up", which names neither the node nor the cure. With a snapshot restored into it, none of 6 runs failed. Nothing is lost.
+## A founder that was made again ended there too
 
-With homes at different snapshots, the first `recover apply` exited 4 in 3 of 3 runs. They got level in about 30 s, and it waits for 20. The second worked.
+A model that wrote none of the code saw it in 3 of 6 runs on real processes.
+
+**Cause.** Its restored peers lack block 1, so it put its genesis state aside to fetch theirs. It learnt of the later epoch a moment later, and then refused every offer.
+
+**Fix.** That state stays on disk until a download begins. A node that knows that its epoch has ended testifies from it, and the recovery then names the state to fetch.
+
+**Test.** `founders_that_are_made_again_beside_pruned_homes_get_level_before_a_lost_change`.
+
+## The first `apply` gave up too soon
+
+With homes at different snapshots it exited 4, in 3 of 3 runs. A node waits 30 s before it believes that a block is pruned, and held the request for 20.
+
+**Fix.** The command asks again, for two minutes in all.
+
+**Test.** `test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply`, in `tests/test_disasters.py`.

@@ -148,46 +148,79 @@ def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
 def test_approvals_from_blocks_that_were_given_up_do_not_count_again(site: Site) -> None:
     call = json.dumps({"transfer": {"from": "a", "to": "b", "amount": "1"}})
 
-    def sign(name: str, *command: str) -> None:
-        site.run("upgrade", *command, f"--out={name}")
+    def sign(name: str, *command: str, node: str = site.apis[0], **changes: object) -> None:
+        proposal = site.run("upgrade", *command, f"--out={name}.drafted") | changes
+        (site.folder / name).write_text(json.dumps(proposal))
         site.run("upgrade", "approve", name, ALL, f"--out={name}.signed")
-        attempt("upgrade", "submit", f"{name}.signed", "--node", site.apis[0], cwd=site.folder)
+        attempt("upgrade", "submit", f"{name}.signed", "--node", node, cwd=site.folder)
 
     def work() -> None:
         site.run("upgrade", "propose", V2, "--height=9000", ALL)
-        sign("cancel", "cancel")
+        # Protocols 1 and 2 have only this form.
+        sign("cancel", "cancel", action="cancel")
         sign("call", "call", call)
         assert site.run("upgrade", "status")["sequence"] == 3
 
     lose_the_blocks_of(site, work)
+    relay = follower(site, site.folder / "relay")
+    site.start(site.folder / "relay")
+    eventually("the follower", lambda: fetch(f"http://{relay}/v1/status"))
     # The operators decide the call again, and another upgrade gets the number of the one that they had cancelled.
     site.run("upgrade", "propose", V2, "--height=9500", ALL)
-    sign("again", "call", call)
+    sign("again", "call", call, node=relay)
     before = site.run("upgrade", "status")
     assert before["sequence"] == 2
-    for name in ["call", "cancel"]:
-        expires = json.loads((site.folder / name).read_text())["expires"]
-        if expires % 100 != before.get("expiry_mark"):
-            ended = site.ask("upgrade", "submit", f"{name}.signed", apis=site.apis)
-            assert ended.returncode == 3 and "gave up" in ended.stderr, ended.stdout + ended.stderr
+    for name in ["cancel", "call"]:
+        ended = site.ask("upgrade", "submit", f"{name}.signed", apis=site.apis)
+        assert ended.returncode == 3 and "gave up" in ended.stderr, ended.stdout + ended.stderr
+        approval = json.loads((site.folder / f"{name}.signed").read_text())[0]
+        for extra in [{}, {"branch_signature": approval["signature"]}]:
+            body = json.dumps({"approval": approval | extra}).encode()
+            assert fetch(f"{site.apis[0]}/v1/governance", body) is None
     site.run("upgrade", "cancel", ALL)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/approvals-count-after-loss.md")
-def test_known_issue_no_cancellation_from_blocks_that_were_given_up_counts_again(site: Site) -> None:
-    def work() -> None:
-        site.run("upgrade", "propose", V2, "--height=9000", ALL)
-        # Protocols 1 and 2 have only this form.
-        motion = site.run("upgrade", "cancel", "--out=named") | {"action": "cancel"}
-        (site.folder / "cancel").write_text(json.dumps(motion))
-        site.run("upgrade", "approve", "cancel", ALL, "--out=cancel.signed")
-        site.run("upgrade", "submit", "cancel.signed")
+def test_a_payment_that_is_signed_offline_runs_after_a_loss(site: Site) -> None:
+    def send(*options: str) -> CompletedProcess[str]:
+        terms = ["--key=net/keys/0.key", "--chain-id", site.chain_id, f"--expires={site.go_on(0) + 50}"]
+        signed = site.run("tx", "sign", '{"open": {"account": "new"}}', *terms, *options)
+        (site.folder / "payment").write_text(json.dumps(signed))
+        return attempt("tx", "send", "--signed=payment", "--node", site.apis[0], cwd=site.folder)
 
-    lose_the_blocks_of(site, work)
-    site.run("upgrade", "propose", V2, "--height=9500", ALL)
-    site.ask("upgrade", "submit", "cancel.signed", apis=site.apis)
-    if not site.run("upgrade", "status")["pending"]:
-        pytest.fail("it cancelled another upgrade")
+    lose_the_blocks_of(site, lambda: None)
+    tag = site.run("status")["void"]["nonce_tag"]
+    ended = send()
+    assert ended.returncode in (3, 4) and f"--nonce-tag {tag}" in ended.stderr, ended.stdout + ended.stderr
+    ended = send("--nonce-tag", tag)
+    assert ended.returncode == 0, ended.stdout + ended.stderr
+
+
+def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(site: Site) -> None:
+    site.go_on(0)
+    site.run("snapshot", "save", "--out=early")
+    site.go_on(0, past=130)
+    site.run("snapshot", "save", "--out=late")
+    newcomer = site.run("keys", "new", "--out=newcomer")["public"][0]
+    site.run("upgrade", "roster", "--height=+60", "--add-operator", newcomer, ALL)
+    eventually("the change", lambda: site.run("upgrade", "status")["epoch"])
+    for node in range(4):
+        site.go_on(node)
+    site.run("devnet", "down", "--dir=net")
+    for home, snapshot in zip(site.homes, ["late", "early", "early"], strict=False):
+        site.run("snapshot", "restore", snapshot, "--home", home, "--discard-newer")
+    shutil.rmtree(site.homes[3])
+    shutil.copytree(site.folder / "net/key-backups/node3", site.homes[3])
+    site.start(*site.homes)
+
+    draft = ["recover", "draft", "--chain-id", site.chain_id, "--out=draft", "--accept-loss", "--node"]
+    eventually("the empty home", lambda: fetch(f"{site.apis[3]}/v1/node"))
+    ended = attempt(*draft, site.apis[3], cwd=site.folder)
+    assert ended.returncode == 4 and site.apis[3] in ended.stderr and "restore" in ended.stderr, ended.stderr
+
+    eventually("a draft", lambda: site.draft(site.apis[:3]).returncode == 0)
+    site.run("recover", "sign", "draft", ALL, "--out=signed", "--accept-loss")
+    site.run("recover", "apply", "signed", "--node", ",".join(site.apis[:3]))
+    site.go_on(2)
 
 
 def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(site: Site) -> None:
@@ -202,6 +235,11 @@ def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(sit
 
     for home in site.homes[2:]:
         stop(home)
-    eventually("the second stop", lambda: has_stopped(site.apis[0]))
-    ended = site.ask("recover", "apply", "signed", apis=site.apis[:2])
-    assert ended.returncode == 3 and "an earlier recovery" in ended.stderr, ended.stderr
+    # A node that has just started serves no block that was still under way, and has yet to find that the chain has stopped.
+    for home in site.homes[:2]:
+        stop(home)
+    site.start(*site.homes[:2])
+    for _ in range(2):
+        ended = site.ask("recover", "apply", "signed", apis=site.apis[:2])
+        assert ended.returncode == 3 and "an earlier recovery" in ended.stderr, ended.stderr
+        eventually("the second stop", lambda: has_stopped(site.apis[0]))

@@ -91,7 +91,8 @@ impl Node {
 
     /// The latest finalized, durable state, if this node may answer clients.
     pub fn serving(&self) -> Result<State, Unavailable> {
-        self.condition.lock().serving(self.host.elapsed(), self.block_time()).cloned()
+        let state = self.condition.lock().serving(self.host.elapsed(), self.block_time())?.clone();
+        self.check_past_recovery(state.height()).map(|()| state)
     }
 
     /// Whether this is a validator that could not take the place of another that stopped now.
@@ -104,10 +105,10 @@ impl Node {
         let pool = self.pool.gauges();
         let disk_bytes = self.opened.get().map_or(0, |(data, _)| data.disk_bytes());
         let (free_bytes, now) = (self.free_bytes(), self.host.elapsed());
-        let validators = self.validators();
+        let (validators, unavailable) = (self.validators(), self.serving().err());
         let condition = self.condition.lock();
         Health {
-            unavailable: condition.serving(now, self.block_time()).err(),
+            unavailable,
             identity: self.identity,
             header: condition.state.as_ref().map(|state| state.header().clone()),
             network_height: condition.network_height.max(condition.height()),

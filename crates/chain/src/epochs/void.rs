@@ -2,6 +2,7 @@
 //!
 //! Nobody knows how far the lost blocks went. But stamps are a block time apart, and those blocks were made before the
 //! new branch's first. So they reached no higher than the chain would now be, had it missed no slot since the loss.
+//! Slow clocks can keep the new stamps from showing that. So the time in the recovery counts as well.
 
 use super::Epochs;
 use stepwise_consensus::Recovery;
@@ -22,8 +23,9 @@ impl Epochs {
             Some((loss, faults(tenure.committee.members().len()) as Height + SLACK_BLOCKS))
         });
         let reach = |(loss, slack): (&Recovery, Height)| {
-            let slots = time_ms.saturating_sub(loss.last.time_ms) / block_time_ms.max(1);
-            let lost = slots.saturating_sub(height.saturating_sub(loss.end() + 1));
+            let slots = |until: u64| until.saturating_sub(loss.last.time_ms) / block_time_ms.max(1);
+            let missed = slots(time_ms).saturating_sub(height.saturating_sub(loss.end() + 1));
+            let lost = missed.max(loss.occasion.as_ref().map_or(0, |it| slots(it.time_ms)));
             loss.end().max(loss.last.height.saturating_add(lost)).saturating_add(slack + 1 + EXPIRY_WINDOW)
         };
         let through = losses.map(reach).max()?;

@@ -12,10 +12,21 @@ use serde_json::json;
 use std::{
     collections::BTreeSet,
     path::{Path, PathBuf},
+    time::Duration,
 };
-use stepwise_client::{files::read_text, keys};
-use stepwise_consensus::{Ending, Loss, Objection, Recovery, RecoveryFile, Testimony};
-use stepwise_types::{Hash, Header, api::MAX_RECOVERY_BYTES, quorum};
+use stepwise_client::{Client, files::read_text, keys};
+use stepwise_consensus::{Basis, Ending, Loss, Objection, Recovery, RecoveryFile, Testimony};
+use stepwise_types::{
+    Hash, Header,
+    api::{Cause, MAX_RECOVERY_BYTES},
+    quorum,
+};
+
+/// How often nodes are asked whether blocks come.
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// How often a validator is given a recovery for which it is still fetching blocks. It waits 20 s each time.
+const HANDINGS: u32 = 6;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -88,12 +99,49 @@ fn read(path: &Path) -> Result<RecoveryFile> {
 
 /// A node that is named must answer, since it may be the only one that holds the last block.
 async fn testimonies(nodes: &NodeUrls, chain_id: Hash) -> Result<Vec<Testimony>> {
-    let testimonies = join_all(nodes.clients.iter().map(|client| client.testimony())).await;
-    let testimonies = testimonies.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let testimonies = join_all(nodes.clients.iter().map(testimony)).await;
+    let testimonies = testimonies.into_iter().collect::<Result<Vec<_>>>()?;
     for (client, testimony) in nodes.clients.iter().zip(&testimonies) {
         ensure!(testimony.chain_id == chain_id, "{} is on chain {}", client.url(), testimony.chain_id);
     }
     Ok(testimonies)
+}
+
+async fn testimony(client: &Client) -> Result<Testimony> {
+    let error = match client.testimony().await {
+        Err(error) if error.problem().is_some() => error,
+        answer => return Ok(answer?),
+    };
+    let advice = match client.node().await {
+        Ok(node) if node.applied_height == 0 => {
+            ". It holds no block. If its log keeps saying that it waits for a state, stop it, and restore into its \
+             home a snapshot of the last final block"
+        }
+        _ => "",
+    };
+    Err(error).context(format!("{} cannot say where the chain ended{advice}", client.url()))
+}
+
+/// Whether the node has taken this recovery, and the chain has made blocks since.
+fn has_used(word: &Testimony, recovery: &Recovery, basis: &Basis) -> bool {
+    word.recovery == Some(recovery.hash()) && word.is_past(recovery, basis)
+}
+
+/// The nodes' words on a recovery. One that they have used is a harmless repeat only while blocks come, and a node takes
+/// some seconds to find that they have stopped. So it waits for either.
+async fn settled_testimonies(nodes: &NodeUrls, file: &RecoveryFile) -> Result<Vec<Testimony>> {
+    let (recovery, basis) = (&file.signed.recovery, file.basis()?);
+    let mut words = testimonies(nodes, recovery.chain_id).await?;
+    let tip = words.iter().map(|word| word.last.height).max().unwrap_or(0);
+    while words.iter().any(|word| has_used(word, recovery, basis) && !word.is_stopped) {
+        tokio::time::sleep(PAUSE).await;
+        let statuses = join_all(nodes.clients.iter().map(Client::status)).await;
+        if statuses.iter().flatten().any(|status| status.height > tip) {
+            break;
+        }
+        words = testimonies(nodes, recovery.chain_id).await?;
+    }
+    Ok(words)
 }
 
 /// Refuses nodes of another history than `end`, and says which cannot be compared with it.
@@ -132,7 +180,7 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     }
     let missing = file.missing();
     ensure!(missing == 0, Exit::CheckFailed(format!("{missing} more operators must sign it")));
-    let testimonies = testimonies(nodes, file.signed.recovery.chain_id).await?;
+    let testimonies = settled_testimonies(nodes, &file).await?;
     // The operators have weighed the doubts.
     compare_histories(nodes, &testimonies, &file.signed.recovery.last).await?;
     let verdicts = testimonies.iter().map(|word| foresee(word, &file)).collect::<Result<Vec<_>>>()?;
@@ -149,7 +197,7 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
 
     // Those that are behind can fetch the last block only until the others have sealed a new one.
     for clients in [behind, willing] {
-        let answers = join_all(clients.iter().map(|client| client.recover(&file))).await;
+        let answers = join_all(clients.iter().map(|client| hand_over(client, &file))).await;
         for (client, answer) in clients.iter().zip(&answers) {
             match answer {
                 Ok(()) => eprintln!("{} has taken it", client.url()),
@@ -161,18 +209,26 @@ async fn apply(files: &[PathBuf], nodes: &NodeUrls) -> Result<RecoveryFile> {
     Ok(file)
 }
 
+async fn hand_over(client: &Client, file: &RecoveryFile) -> Result<(), stepwise_client::Error> {
+    for _ in 1..HANDINGS {
+        match client.recover(file).await {
+            Err(error) if error.is(Cause::NotYet) => eprintln!("Waiting for {}: {error}", client.url()),
+            answer => return answer,
+        }
+    }
+    client.recover(file).await
+}
+
 /// What a node will say to a recovery, by its testimony.
 fn foresee(word: &Testimony, file: &RecoveryFile) -> Result<Result<(), Objection>> {
     let recovery = &file.signed.recovery;
     let (theirs, ours) = ((word.epoch, word.recoveries), (recovery.epoch, recovery.number));
     let has_taken = word.recovery == Some(recovery.hash());
     Ok(match word.weigh(recovery, file.basis()?) {
-        _ if has_taken && word.is_stopped && word.last.height > recovery.end() => {
-            Err(Objection::Ahead(format!(
-                "this is an earlier recovery, and the chain has gone on to block {} since",
-                word.last.height
-            )))
-        }
+        _ if has_used(word, recovery, file.basis()?) && word.is_stopped => Err(Objection::Ahead(format!(
+            "this is an earlier recovery, and the chain has gone on to block {} since",
+            word.known_height
+        ))),
         _ if has_taken => word.identity.map(drop).ok_or(Objection::NoValidator),
         _ if theirs >= ours => Err(Objection::Ahead("it is in another or a later term".to_owned())),
         _ if word.must_be_led_by(recovery, file.basis()?) => Ok(()),

@@ -107,7 +107,7 @@ fn drafted(genesis: &Genesis, term: &Committee, runs: u8, may_lose_payments: boo
         last: Header { height: 8, ..toy::first_header(genesis) },
         kept: Vec::new(),
         may_lose_payments,
-        occasion: Some(Occasion { runs: Hash([runs; 32]), follows: vec![term.id()] }),
+        occasion: Some(Occasion { runs: Hash([runs; 32]), follows: vec![term.id()], time_ms: 5 }),
     }
 }
 
@@ -142,12 +142,15 @@ fn a_recovery_with_an_occasion_and_the_epochs_after_it_are_pinned() {
         |rest: &[u8]| Hash::of(&[b"stepwise-consensus-v1".as_slice(), &chain_id.0, rest].concat());
     let recovery = drafted(&genesis, &first, 7, true);
     let bytes = |flags: u8| {
-        encode(&(chain_id, 0u64, 1u8, &recovery.last, 0u32, flags, [7u8; 32], 1u32, namespace(&[])))
+        encode(&(chain_id, 0u64, 1u8, &recovery.last, 0u32, flags, [7u8; 32], 1u32, namespace(&[]), 5u64))
     };
     assert_eq!(encode(&recovery), bytes(3));
     assert_eq!(borsh::from_slice::<Recovery>(&bytes(2)).unwrap(), drafted(&genesis, &first, 7, false));
     assert!([0, 1, 4, 7].iter().all(|&flags| borsh::from_slice::<Recovery>(&bytes(flags)).is_err()));
-    assert_eq!(json!(recovery)["occasion"], json!({"runs": "07".repeat(32), "follows": [first.id()]}));
+    assert_eq!(
+        json!(recovery)["occasion"],
+        json!({"runs": "07".repeat(32), "follows": [first.id()], "time_ms": 5})
+    );
     let next = first.recovered(&recovery).unwrap().of_epoch(1, 9, &genesis.validators).unwrap();
     assert_eq!(next.id(), namespace(&[&1u64.to_be_bytes()[..], &recovery.hash().0].concat()));
 }

@@ -35,6 +35,8 @@ const LEVEL_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) struct Recovering {
     /// As in [`Testimony::run`].
     run: OnceLock<Hash>,
+    /// The last block that it has testified to, and [`Testimony::asked_ms`].
+    asked: Mutex<(Hash, u64)>,
     /// The last recovery whose lost heights have been forgotten.
     forgotten: Mutex<Hash>,
     /// What the vote record says, while consensus cannot start.
@@ -86,7 +88,11 @@ impl Node {
             return Err(Unavailable::Syncing);
         }
         let sealed = data.sealed();
-        let state = self.condition.lock().state.clone().ok_or(Unavailable::Syncing)?;
+        // A node may put its state aside to fetch a later one, and then learn that its epoch has ended. It takes none
+        // until a recovery names one, so it must testify from the state that is still on its disk.
+        let put_aside = || data.state().filter(|state| state.epoch().number < data.epochs().term().epoch);
+        let state = self.condition.lock().state.clone();
+        let state = state.or_else(put_aside).ok_or(Unavailable::Syncing)?;
         let (tenure, last) = (data.epochs().after(state.height()).clone(), state.header().clone());
         let Tenure { committee, epoch, .. } = &*tenure;
         // It is about to join the term, or to publish the block.
@@ -127,6 +133,7 @@ impl Node {
                 },
             ),
             notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
+            asked_ms: self.first_asked_at(&last),
             is_stopped: self.is_stopped(is_level),
             known_height,
             knows_later_epoch: data.epochs().term().epoch > epoch.number,
@@ -145,6 +152,14 @@ impl Node {
             last,
         };
         Ok((testimony, votes.map_or(0, |votes| votes.view.max(votes.final_view))))
+    }
+
+    fn first_asked_at(&self, last: &Header) -> u64 {
+        let mut asked = self.recovering.asked.lock();
+        if asked.0 != last.hash() {
+            *asked = (last.hash(), self.host.now_ms());
+        }
+        asked.1
     }
 
     /// A node that knows of a later final block than its own first gets the time to fetch that.
@@ -299,6 +314,15 @@ impl Node {
             network.forget_after(term).await.map_err(|error| Error::Fault(error.to_string()))
         };
         self.settle_note(GIVEN_UP_AFTER, forget).await
+    }
+
+    /// Keeps clients from a state that no new block has reached since the last recovery. Until then they would miss the
+    /// payments of kept blocks and make them again, or act on a recovery that is never carried out.
+    pub(crate) fn check_past_recovery(&self, height: Height) -> Result<(), Unavailable> {
+        let epochs = self.epochs()?;
+        let last = epochs.handovers().filter_map(Handover::recovery).last();
+        let is_early = last.is_some_and(|signed| height <= signed.recovery.end());
+        if is_early { Err(Unavailable::Syncing) } else { Ok(()) }
     }
 
     /// The transactions that an accepted loss keeps out of the block with this height and stamp.

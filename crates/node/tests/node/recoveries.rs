@@ -1,6 +1,9 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate};
+use crate::{
+    cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, operators, simulate},
+    operators::Backup,
+};
 use stepwise_consensus::{Provenance, RecoveryFile};
 use stepwise_node::{Refused, TransactionStatus, Unavailable, recorded_halt};
 use stepwise_types::{
@@ -89,6 +92,35 @@ fn a_kept_block_is_kept_by_every_later_recovery_until_it_is_sealed() {
         }
         cluster.sim.heal();
         goes_on_with(cluster, &lost, ALL).await;
+    });
+}
+
+#[test]
+fn after_a_recovery_no_node_serves_before_the_kept_block_and_a_new_one() {
+    simulate(1, async |cluster| {
+        let kept = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        cluster.crash(1).await;
+        remake(cluster, 1);
+        start(cluster, &[1]).await;
+        // Nodes that have been up for longer refuse clients anyway, for want of a new block.
+        let file = loop {
+            cluster.pass(BLOCK_TIME / 10).await;
+            if let Some(file) = cluster.try_draft(ALL).await.filter(|file| !file.blocks.is_empty()) {
+                break file;
+            }
+        };
+        assert!(file.loss().is_some() && file.signed.recovery.kept == [kept.hash()]);
+        apply(cluster, &file, ALL).await;
+        cluster.sim.set_delay(BLOCK_TIME / 10..=BLOCK_TIME / 10);
+        while cluster.held(0) < kept.height + 3 {
+            for &index in ALL {
+                let (served, health) = (cluster.height(index), cluster.node(index).health());
+                assert!(served.is_none_or(|height| height > kept.height), "it serves block {served:?}");
+                assert_eq!(health.unavailable.is_none(), served.is_some());
+            }
+            cluster.pass(BLOCK_TIME / 20).await;
+        }
+        goes_on_with(cluster, &kept, ALL).await;
     });
 }
 
@@ -370,6 +402,38 @@ fn homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() 
 }
 
 #[test]
+fn founders_that_are_made_again_beside_pruned_homes_get_level_before_a_lost_change() {
+    for seed in 0..3 {
+        simulate(seed, async |cluster| {
+            cluster.keep_little_history().await;
+            cluster.grow(2 * EXPIRY_WINDOW).await;
+            let backups = [0, 1].map(|index| cluster.back_up(index));
+            let new = cluster.newcomers(1, ALL).await;
+            cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+            crash(cluster, &[ALL, &new].concat()).await;
+            for index in [0, 1] {
+                restore_with_handovers(cluster, index, &backups[index]);
+                cluster.remake(index + 2, ALL);
+                restore_to_the_start(cluster, index + 2);
+            }
+            start(cluster, ALL).await;
+            cluster.pass(60 * BLOCK_TIME).await;
+            let file = cluster.try_draft(ALL).await.expect("a draft");
+            apply(cluster, &file, &[2, 3, 0, 1]).await;
+            cluster.all_vote(ALL).await;
+            goes_on_with(cluster, &file.signed.recovery.last, ALL).await;
+        });
+    }
+}
+
+/// Puts a home back as a restore does.
+fn restore_with_handovers(cluster: &mut Cluster, index: usize, backup: &Backup) {
+    let handovers = Vec::from_iter(cluster.open(index).epochs().handovers().cloned());
+    cluster.put_back(index, backup, Provenance::Copy);
+    cluster.open(index).learn(&handovers).unwrap();
+}
+
+#[test]
 #[should_panic(expected = "known issue: remade-never-level")]
 fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
     simulate(4, async |cluster| {
@@ -378,10 +442,7 @@ fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
         cluster.change(&[ALL, &new].concat(), &new, &[]).await;
         crash(cluster, &[ALL, &new].concat()).await;
         for index in [0, 1] {
-            // A restore keeps these.
-            let handovers = Vec::from_iter(cluster.open(index).epochs().handovers().cloned());
-            cluster.put_back(index, &backups[index], Provenance::Copy);
-            cluster.open(index).learn(&handovers).unwrap();
+            restore_with_handovers(cluster, index, &backups[index]);
             cluster.remake(index + 2, ALL);
         }
         start(cluster, ALL).await;

@@ -41,6 +41,8 @@ pub struct Occasion {
     /// The terms that it may follow, each as [`crate::Committee::id`] names it. There are several if validators took
     /// different drafts.
     pub follows: Vec<Hash>,
+    /// The latest [`Testimony::asked_ms`] of the validators. If any one's clock is right, no lost block is younger.
+    pub time_ms: u64,
 }
 
 /// The bits of the byte after `kept`. In 0.5.0 it held only the first.

@@ -51,6 +51,9 @@ pub struct Testimony {
     pub notice_blocks: u64,
     /// The last final block that the node holds.
     pub last: Header,
+    /// Its clock, when this run first testified to that block. So later drafts from the same processes are alike.
+    #[serde(default)]
+    pub asked_ms: u64,
     /// Whether it finds that the chain has stopped.
     pub is_stopped: bool,
     /// The highest height that it knows to be final.
@@ -157,6 +160,12 @@ impl Testimony {
             && matches!(self.weigh(recovery, basis), Err(Objection::Behind(_)))
     }
 
+    /// Whether it knows of a final block that the recovery neither keeps nor gives up.
+    pub fn is_past(&self, recovery: &Recovery, basis: &Basis) -> bool {
+        let given_up = if recovery.may_lose_payments { basis.known_height } else { 0 };
+        self.last.height > recovery.end() || self.known_height > recovery.end().max(given_up)
+    }
+
     /// Whether the node may leave its term for the one that `recovery` begins.
     ///
     /// A final block that the recovery lacks had a quorum's votes, and the new term needs a quorum too. So more than
@@ -164,8 +173,7 @@ impl Testimony {
     pub fn weigh(&self, recovery: &Recovery, basis: &Basis) -> Result<(), Objection> {
         let (end, height) = (recovery.end(), self.last.height);
         let ahead = |reason| Err(Objection::Ahead(reason));
-        let given_up = if recovery.may_lose_payments { basis.known_height } else { 0 };
-        if height > end || self.known_height > end.max(given_up) {
+        if self.is_past(recovery, basis) {
             return ahead(format!("block {} is final, and the recovery ends at {end}", self.known_height));
         }
         if !recovery.allows(&self.last) {
@@ -344,6 +352,7 @@ impl<'a> Ending<'a> {
         let runs = encode(&Vec::from_iter(basis.heard.iter().map(|heard| heard.run)));
         let holders = level.iter().filter(|(_, it)| it.last == *last);
         let follows = BTreeSet::from_iter(holders.filter_map(|(_, it)| it.term));
+        let time_ms = self.validators.values().map(|it| it.asked_ms).max().unwrap_or(0);
         let recovery = Recovery {
             chain_id: *chain_id,
             epoch: *epoch,
@@ -353,7 +362,11 @@ impl<'a> Ending<'a> {
             last: last.clone(),
             kept: self.blocks.iter().map(|block| block.header.hash()).collect(),
             may_lose_payments: !self.doubts.is_empty(),
-            occasion: Some(Occasion { runs: Hash::of(&runs), follows: follows.into_iter().collect() }),
+            occasion: Some(Occasion {
+                runs: Hash::of(&runs),
+                follows: follows.into_iter().collect(),
+                time_ms,
+            }),
         };
         Ok(RecoveryFile {
             signed: SignedRecovery { recovery, approvals: Vec::new() },

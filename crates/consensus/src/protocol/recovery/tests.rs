@@ -22,6 +22,7 @@ fn testimonies() -> Vec<Testimony> {
         next_roster: None,
         notice_blocks: 3,
         last: last.clone(),
+        asked_ms: 0,
         is_stopped: true,
         known_height: 0,
         may_know_more: false,
