@@ -40,7 +40,7 @@ impl Node {
         };
         let cured = tokio::select! {
             biased;
-            () = self.see_new_blocks() => {
+            () = self.see_new_blocks(data) => {
                 tracing::warn!(?what, "discarding consensus storage");
                 network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
             }
@@ -51,9 +51,12 @@ impl Node {
     }
 
     /// Waits for blocks that were made after this call. Older ones can come at any time, on a stalled chain too.
-    async fn see_new_blocks(&self) {
+    async fn see_new_blocks(&self, data: &Data) {
         let began = self.host.elapsed() + self.block_time();
         let is_new = || {
+            // It has joined no term yet, so the clock still counts the founders.
+            let height = self.condition.lock().height();
+            self.clock.set_committee(&data.epochs().after(height).committee);
             let stamp = self.condition.lock().anchor.map_or(0, |anchor| anchor.time_ms);
             let age = Duration::from_millis(self.read_clocks(stamp).shared().saturating_sub(stamp));
             began.saturating_add(age) <= self.host.elapsed()

@@ -68,6 +68,29 @@ fn damage_heals_in_a_roster_that_is_smaller_than_the_founders_quorum() {
     });
 }
 
+/// Three validators keep failing, and the fourth brings them old blocks. Those look new by the slow clock.
+#[test]
+fn a_slow_clock_makes_no_failing_validator_of_a_smaller_roster_discard_its_vote_record() {
+    simulate_with(7, 4, async |cluster| {
+        cluster.change(FOUNDERS, &[], &[4, 5, 6]).await;
+        cluster.crash_all(FOUNDERS).await;
+        let behind = Vec::from_iter(cluster.sites.iter().map(|site| site.folders.copy()));
+        cluster.start_all(FOUNDERS).await;
+        cluster.all_vote(FOUNDERS).await;
+        cluster.reach(cluster.held(0) + 6, FOUNDERS).await;
+        cluster.crash_all(FOUNDERS).await;
+        for (site, folders) in cluster.sites.iter_mut().zip(behind).take(3) {
+            (site.folders, site.failed_runs) = (folders, 4);
+        }
+        cluster.sites[0].machine.set_clock_offset_ms(-3_600_000);
+        cluster.start_all(&[0, 1, 2]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        cluster.start(3).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert!(cluster.node(0).testify().await.unwrap().is_intact);
+    });
+}
+
 #[test]
 fn a_damaged_validator_that_missed_replacements_finds_its_new_peers() {
     simulate(5, async |cluster| {
