@@ -109,6 +109,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [correction-from-given-up-branch.md](correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
 | [correction-writes-unchecked.md](correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
+| [cure-counts-founders-clocks.md](cure-counts-founders-clocks.md) | In a smaller roster, one slow clock made a validator discard its vote record |
 | [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
@@ -271,6 +272,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [ready-answers-for-another-follower.md](ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
 | [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
 | [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
+| [ready-without-a-record.md](ready-without-a-record.md) | A newcomer was ready with a record that it had not earned, or with none |
 | [recovery-past-roster-change.md](recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
 | [refused-call-runs.md](refused-call-runs.md) | An operators' call ran, and was recorded as refused |
 | [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
@@ -342,6 +344,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [tx-send-exits-1-after-paying.md](tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
 | [tx-send-repeat-exits-1.md](tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
 | [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
+| [unseen-vote.md](unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
 | [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
 | [verify-never-asks-the-holder.md](verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
 | [verify-passes-on-stale-node.md](verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |

@@ -30,7 +30,8 @@ pub struct Disks {
 }
 
 impl Disks {
-    pub(crate) const FOLDERS: [&str; 2] = ["state", "history"];
+    /// The folders of the state and of the history.
+    pub const FOLDERS: [&str; 2] = ["state", "history"];
 
     /// The folders `state` and `history` in `dir`, made if they are missing.
     pub fn at(dir: &Path) -> Result<Self> {

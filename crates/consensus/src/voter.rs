@@ -127,21 +127,27 @@ impl Network {
     }
 
     /// Gives a vote record to a node that has no seat in this term, so that it can vote from the start of the
-    /// next. No later term may have begun before this run, which [`crate::Inquiry`] can show.
-    pub async fn stand_by(&self, committee: &Committee) {
+    /// next. No later term may have begun before this run, which [`crate::Inquiry`] can show. It says whether it
+    /// did: a disk that has gone on to a later term gets none.
+    pub async fn stand_by(&self, committee: &Committee) -> bool {
         let term = committee.term().number();
-        if let Some(record) = self.open_record(term).await {
-            record.mark(Some(comeback::MARGIN + 1)).await;
-            self.origin.renew_in(committee);
-            self.past.lock().unused_from = Some(term + 1);
-        }
+        let Some(record) = self.open_record(term).await else { return false };
+        record.mark(Some(comeback::MARGIN + 1)).await;
+        self.origin.renew_in(committee);
+        self.past.lock().unused_from = Some(term + 1);
+        true
     }
 
     /// Gives only the record, to an original. It has cast no vote that it lacks, but still holds a roll call.
-    pub async fn begin_record(&self, committee: &Committee) {
-        if let Some(record) = self.open_record(committee.term().number()).await {
-            record.mark(Some(comeback::MARGIN + 1)).await;
-        }
+    /// A founder gets none if it has none, since the ceremony may have made an original of its keys' second home.
+    pub async fn begin_record(&self, committee: &Committee) -> bool {
+        let is_founder = self.committee().has(&self.keys.identity.public());
+        let record = self.open_record(committee.term().number()).await;
+        let Some(record) = record.filter(|it| !is_founder || it.memory.complete_from.is_some()) else {
+            return false;
+        };
+        record.mark(Some(comeback::MARGIN + 1)).await;
+        true
     }
 
     /// What the vote record alone says, for a validator that cannot join the term. It has none of the blocks.
@@ -265,14 +271,16 @@ impl Network {
         let is_recovered = is_named && height == shared.committee.base();
         let provenance = match self.origin.provenance() {
             _ if is_unused || is_recovered => Provenance::Original,
-            // A home that took part in an earlier term has a record, so this one may be its key's second.
+            // A home that took part in an earlier term has a record, so this one may be its key's second. Blocks that
+            // a backup fetches may hide that it is one.
             provenance
-                if provenance.looks_original() && term > 0 && record.memory.complete_from.is_none() =>
+                if provenance.looks_original()
+                    && (may_be_backup || term > 0 && record.memory.complete_from.is_none()) =>
             {
                 self.origin.disown(self.origin.last_vote());
                 Provenance::Copy
             }
-            _ if last_vote.is_none() || may_be_backup => Provenance::Copy,
+            _ if last_vote.is_none() => Provenance::Copy,
             // Only the first term can be begun a second time from the genesis document, and 0.4.0 had no other.
             Provenance::Replacement | Provenance::Unmarked if term > 0 => Provenance::Copy,
             provenance => provenance,

@@ -11,7 +11,7 @@ use std::{
     io::{self, ErrorKind},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use stepwise_consensus::Provenance;
 
@@ -41,6 +41,16 @@ pub fn vote_in(name: &str) -> Option<u64> {
 /// clock does.
 pub fn cast_in(name: &str) -> Option<u64> {
     number_in(name, 2)
+}
+
+/// When a mark was made, by its name, which every copy keeps. It is 1970 if the name holds no time.
+pub fn made_in(name: &str) -> SystemTime {
+    let born = name.split_once('-').map_or("", |(_, born)| born);
+    let since = match born.split_once('.') {
+        Some((_, seconds)) => seconds.parse().map(Duration::from_secs),
+        None => born.parse().map(Duration::from_nanos),
+    };
+    since.ok().and_then(|since| UNIX_EPOCH.checked_add(since)).unwrap_or(UNIX_EPOCH)
 }
 
 fn number_in(name: &str, place: usize) -> Option<u64> {
@@ -176,7 +186,7 @@ pub fn sync(dir: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::{process::Command, time::Duration};
+    use std::process::Command;
 
     fn shell(dir: &Path, script: &str) {
         // File times move in ticks of up to 10 ms.

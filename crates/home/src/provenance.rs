@@ -5,19 +5,27 @@
 
 use super::{
     Home, HomeError, at,
-    birthmarks::{Folder, Mark, cast_in, sync, vote_in},
+    birthmarks::{Folder, Mark, cast_in, made_in, sync, vote_in},
     memory::{Memory, Recollection},
 };
 use std::{
-    fs::File,
+    fs::{self, File},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
+use stepwise_chain::Disks;
 use stepwise_consensus::Provenance;
 
 /// A home whose marks are older than this may be a disk image, unless the machine remembers them.
 pub const MAX_AGE: Duration = Duration::from_secs(600);
+
+/// Copies that are older than this found no chain. They may be the second that were made of these homes.
+const MAX_FOUNDING_AGE: Duration = Duration::from_secs(24 * 3600);
+
+/// A file that changed this long after it was last written was not changed by a write.
+const PUT_BACK_GAP: Duration = Duration::from_secs(1);
 
 /// What a validator's home and its machine know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +86,11 @@ impl Home {
         // Another user's word can make a home wait for everybody, and no more.
         let is_recent = marks.iter().any(is_no_old_image) && !foreign.iter().any(|it| is_later(it, &marks));
         let inherited_since = Folder::of(&self.consensus_dir()).inherited_since().map_err(at(&self.dir))?;
+        let may_found = marks.iter().any(|mark| age(made_in(&mark.name)) <= MAX_FOUNDING_AGE);
+        let marked = marks.iter().map(|mark| mark.written).max();
+        let inherited_since = inherited_since.map(|since| since.max(self.put_back_before(marked)));
         let provenance = match provenance {
+            Provenance::Copy if last_vote == 0 && !may_found => Provenance::OldCopy,
             Provenance::Unmarked if self.served().exists() || is_behind => Provenance::Replacement,
             Provenance::Original if is_behind => Provenance::Copy,
             // 0.5.0 gave true marks to a backup that had been put over its original.
@@ -86,6 +98,19 @@ impl Home {
             provenance => provenance,
         };
         Ok(Findings { provenance, last_vote, is_behind, inherited_since })
+    }
+
+    /// When a tool last gave a file of the history an earlier time, before `end`. That is the only trace of a backup
+    /// that was put over the home, once 0.5.0 has replaced its mark. A node only appends to those files.
+    fn put_back_before(&self, end: Option<SystemTime>) -> SystemTime {
+        let put_back = |entry: io::Result<fs::DirEntry>| {
+            let file = entry.ok()?.metadata().ok()?;
+            let changed = UNIX_EPOCH + Duration::new(file.ctime().try_into().ok()?, file.ctime_nsec() as u32);
+            (changed > file.modified().ok()? + PUT_BACK_GAP && Some(changed) < end).then_some(changed)
+        };
+        let [_, history] = Disks::FOLDERS;
+        let files = fs::read_dir(self.dir.join(history)).into_iter().flatten();
+        files.filter_map(put_back).max().unwrap_or(UNIX_EPOCH)
     }
 
     /// What the birthmarks say by themselves, those of them that change, and what the machine remembers.
@@ -163,7 +188,7 @@ impl Home {
 mod tests {
     use super::*;
     use crate::Config;
-    use std::{fs, os::unix::fs::MetadataExt, process::Command};
+    use std::process::Command;
     use stepwise_consensus::Keys;
     use stepwise_types::{Genesis, Hash, Params};
 
@@ -223,6 +248,26 @@ mod tests {
         assert!(home.vouch().unwrap_err().to_string().contains("not the validator's latest home"));
         assert_eq!(home.examine().unwrap(), behind);
         reboot(&home);
+    }
+
+    #[test]
+    fn a_copy_that_never_voted_knows_its_age_however_it_was_made() {
+        let dir = tempfile::tempdir().unwrap();
+        let [first, copy] = ["first", "copy"].map(|name| home(dir.path().join(name), 6));
+        first.mark_original(0).unwrap();
+        shell(dir.path(), "sleep 0.02; cp -r first/consensus copy");
+        assert_eq!(copy.examine().unwrap().provenance, Provenance::Copy);
+        for (hours, provenance) in [(23, Provenance::Copy), (25, Provenance::OldCopy)] {
+            // With a creation time, without one, and as 0.5.0 names it.
+            for name in ["last.0.0-%s%N", "last.0.0-77.%s", "last-%s%N"] {
+                let rename = format!("mv last* $(date -d '-{hours} hours' +{name})");
+                shell(&copy.consensus_dir().join("birthmarks"), &rename);
+                assert_eq!(copy.examine().unwrap().provenance, provenance, "{name}");
+            }
+        }
+        copy.vouch().unwrap();
+        assert_eq!(copy.examine().unwrap().provenance, Provenance::Original);
+        reboot(&copy);
     }
 
     #[test]
@@ -381,6 +426,25 @@ mod tests {
         home.mark_original(4).unwrap();
         shell(dir.path(), "rm -r home/consensus; mv image home/consensus");
         assert!(home.examine().unwrap().is_behind);
+        reboot(&home);
+    }
+
+    #[test]
+    fn a_history_that_was_put_back_before_0_5_0_last_ran_dates_its_word() {
+        let dir = tempfile::tempdir().unwrap();
+        let home = home(dir.path().join("home"), 6);
+        let since = || home.examine().unwrap().inherited_since.unwrap();
+        home.mark_original(0).unwrap();
+        shell(dir.path(), "sleep 0.02; mkdir home/history; echo block >home/history/receipts");
+        run_0_5_0(&home);
+        let first = since();
+        assert!(first < fs::metadata(home.dir.join("history/receipts")).unwrap().modified().unwrap());
+
+        // A `chown` at the update leaves the same times.
+        shell(dir.path(), "touch -d '-1 minute' backup; cp -a backup home/history/receipts");
+        assert_eq!(since(), first);
+        run_0_5_0(&home);
+        assert!(since() > first);
         reboot(&home);
     }
 

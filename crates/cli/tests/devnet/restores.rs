@@ -112,7 +112,7 @@ fn a_quorum_that_was_moved_goes_on_without_the_rest_once_operators_vouch_for_it(
     let network = Network::up(50);
     let (height, _) = run_a_while(&network);
     for_three(&network, "cp -a net/$node moved; rm -r net/$node; mv moved net/$node");
-    for node in 0..2 {
+    for node in 0..3 {
         network.run(&format!("node vouch --home net/node{node}"));
     }
     let _moved = start(&network, 0..3);

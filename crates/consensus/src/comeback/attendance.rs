@@ -17,6 +17,8 @@ pub enum Wait {
     SecondHomes(BTreeSet<PublicKey>),
     /// The vote records of these validators, who are more than f, are lost or old.
     LostRecords(BTreeSet<PublicKey>),
+    /// The chain has stalled, and its own home is a copy, which cannot help it on.
+    Copied,
     /// It is not a validator of the present epoch.
     NoSeat,
 }
@@ -65,9 +67,10 @@ impl fmt::Display for Wait {
             ),
             Self::SecondHomes(second) => write!(
                 f,
-                "the chain cannot begin, because these validators' keys have joined it before, or are copies: {}. \
-                 Only if this chain never had a block, stop them and run `stepwise node vouch` on each. Otherwise \
-                 their vote records are lost, and it needs a recovery: see docs/disaster-recovery.md",
+                "the chain cannot begin, because these validators' keys have joined it before or are copies, or \
+                 their homes are copies over a day old: {}. Only if this chain never had a block, stop them and run \
+                 `stepwise node vouch` on each. Otherwise their vote records are lost, and it needs a recovery: see \
+                 docs/disaster-recovery.md",
                 names(second)
             ),
             Self::LostRecords(lost) => write!(
@@ -75,6 +78,13 @@ impl fmt::Display for Wait {
                 "the chain has stopped, because the vote records of a third of the validators or more are lost \
                  or old: {}. It cannot resume without a recovery: see docs/disaster-recovery.md",
                 names(lost)
+            ),
+            Self::Copied => write!(
+                f,
+                "the chain has stalled, and this home is a copy, which may lack its last votes. It signs once the \
+                 others have gone on without it, so start those that are off. If it is its validator's latest home, \
+                 and no backup or disk image, stop it and run `stepwise node vouch`. Otherwise see \
+                 docs/disaster-recovery.md"
             ),
             Self::NoSeat => {
                 write!(f, "its key is not a validator's in the present epoch, so it only keeps up")

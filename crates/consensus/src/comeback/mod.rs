@@ -262,9 +262,12 @@ impl RollCall {
         self.shared.answered.send_if_modified(|known| std::mem::replace(known, answered) != answered);
     }
 
-    /// Whom the muster waits for, unless it only lacks a quorum as any start does.
+    /// Whom it waits for, unless it only lacks a quorum as any start does.
     fn awaited(&self) -> Option<Wait> {
         let (muster, shared) = (self.rules.muster(), &self.shared);
+        if self.rules.is_held_back(&self.situation()) {
+            return Some(Wait::Copied);
+        }
         if muster.is_complete() || !muster.has_quorum() && muster.own() != Standing::Doubtful {
             return None;
         }

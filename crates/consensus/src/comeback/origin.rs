@@ -17,6 +17,8 @@ pub enum Provenance {
     Unmarked,
     /// It was copied, so it may be a backup.
     Copy,
+    /// A copy that names no vote, and is so old that its chain may have been founded since.
+    OldCopy,
     /// Its keys have served on this chain, with a vote record that it no longer has.
     Replacement,
 }

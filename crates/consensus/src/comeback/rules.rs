@@ -205,17 +205,20 @@ impl Rules {
             Provenance::Aged => {
                 self.muster.has_everyone() && self.replies.values().all(|reply| reply.informed)
             }
-            Provenance::Unmarked | Provenance::Copy | Provenance::Replacement => false,
+            Provenance::Unmarked | Provenance::Copy | Provenance::OldCopy | Provenance::Replacement => false,
         }
     }
 
     /// Whether every validator has answered, and none knows of a vote or of an earlier home. Copied homes may found
-    /// a chain then. One that was joined from copied keys may not: all homes look so after a loss of every disk.
+    /// a chain then. One that is old or was joined from copied keys may not: all look so after a loss of every disk.
     fn is_ceremony(&self, bound: u64) -> bool {
         self.is_first_term
             && bound == MARGIN
             && self.muster.has_everyone()
-            && !matches!(self.provenance, Provenance::Replacement | Provenance::Unmarked)
+            && !matches!(
+                self.provenance,
+                Provenance::Replacement | Provenance::Unmarked | Provenance::OldCopy
+            )
             && !self.replies.values().any(|reply| reply.has_lost_record)
     }
 
@@ -230,7 +233,19 @@ impl Rules {
 
     /// Whether the record covers `view`, so that a chain that stalls there can go on with this validator.
     pub fn covers(&self, view: u64) -> bool {
-        self.muster.is_complete() && self.has_record_of(view)
+        let is_past_bound = self.through.is_some_and(|through| through < view.max(MARGIN + 1));
+        self.muster.is_complete()
+            && self.has_record_of(view)
+            && (self.provenance.looks_original() || is_past_bound)
+    }
+
+    /// Whether the chain has stalled in a view that only an original could give up from this record.
+    pub fn is_held_back(&self, situation: &Situation) -> bool {
+        self.muster.is_complete()
+            && situation.caught_up
+            && situation.idle >= self.waits.stall
+            && self.has_record_of(situation.view)
+            && !self.covers(situation.view)
     }
 
     /// Notes a peer's answer to this run's nonce. Its certificates and votes come first.
@@ -293,7 +308,9 @@ impl Rules {
         // The first certificate would shut out a peer that has yet to find the chain new.
         let is_too_early =
             is_new && !self.is_unused && (!founding || informed < self.replies.len() && waited < RECORD_WAIT);
-        self.resumed |= self.memory.complete_from.is_some()
+        // A copy's record may lack a vote that no peer saw.
+        self.resumed |= self.provenance.looks_original()
+            && self.memory.complete_from.is_some()
             && informed + 1 >= self.quorum()
             && situation.caught_up
             && self.is_stalled(situation);
@@ -322,8 +339,8 @@ impl Rules {
     }
 
     /// Giving up a view conflicts only with a vote to finalize it, which needs a notarization. So a
-    /// notarized view is given up only as a last resort: its block is lost or invalid. A copy may have lost its vote to
-    /// finalize it, so it goes after f + 1 others, who would not all have given up a final view.
+    /// notarized view is given up only as a last resort: its block is lost or invalid. An old image may have lost its
+    /// vote to finalize it, so it goes after f + 1 others, who would not all have given up a final view.
     fn may_give_up(&self, situation: &Situation) -> bool {
         situation.view > situation.certified
             || self.given_up == Some(situation.view)
@@ -457,6 +474,13 @@ mod tests {
             rules.permit(&AT_TIP);
             assert!(!rules.covers(22) && rules.covers(23));
         }
+    }
+
+    #[test]
+    fn an_aged_home_gives_up_a_notarized_view_only_after_more_than_f_others() {
+        let mut rules = Rules { provenance: Provenance::Aged, ..rules(Some(3), 5) };
+        let after = |given_up_by| Situation { view: 20, given_up_by, ..STALLED };
+        assert_eq!([2, 3].map(|others| rules.permit(&after(others)).nullify), [None, Some(20)]);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use crate::cluster::{BLOCK_TIME, Backup, Cluster, run, run_started};
 use std::time::Duration;
+use stepwise_consensus::Provenance;
 use stepwise_host::sim::Choice;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -292,16 +293,23 @@ fn a_notarized_block_that_is_invalid_does_not_block_the_restart() {
 }
 
 /// The known limit. No peer saw the lost vote or its notarization, the chain is stalled, and the
-/// disk is exactly what an earlier crash would have left. The validator counts as one of the f.
+/// image is exactly what an earlier power cut would have left. The validator counts as one of the f.
 #[test]
 fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_fork() {
-    assert_eq!(double_votes_after_losing_an_unseen_vote(), 1);
+    assert_eq!(double_votes_after_losing_an_unseen_vote(Provenance::Original), 1);
+}
+
+#[test]
+fn a_home_that_is_known_to_be_a_copy_contradicts_no_vote_that_nobody_saw() {
+    for provenance in [Provenance::Copy, Provenance::Replacement] {
+        assert_eq!(double_votes_after_losing_an_unseen_vote(provenance), 0);
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue: unseen vote")]
 fn known_issue_a_restored_disk_can_contradict_a_vote_that_nobody_saw() {
-    assert_eq!(double_votes_after_losing_an_unseen_vote(), 0, "known issue: unseen vote");
+    assert_eq!(double_votes_after_losing_an_unseen_vote(Provenance::Original), 0, "known issue: unseen vote");
 }
 
 /// One of the three founders stops for good, as a liar may. The fourth cannot know that it never voted.
@@ -320,7 +328,7 @@ fn known_issue_a_validator_that_missed_the_founding_cannot_replace_one_that_stop
     });
 }
 
-fn double_votes_after_losing_an_unseen_vote() -> usize {
+fn double_votes_after_losing_an_unseen_vote(provenance: Provenance) -> usize {
     run_started(10, 4, async |cluster| {
         cluster.crash([3]).await;
         cluster.turn_of(1).await;
@@ -333,8 +341,13 @@ fn double_votes_after_losing_an_unseen_vote() -> usize {
         cluster.crash([0]).await;
         cluster.sleep(10 * SECOND).await;
         cluster.nodes[0].restore(&backup);
+        cluster.nodes[0].behaviour.lock().provenance = provenance;
         cluster.sim.heal();
         cluster.start([0]);
+        if provenance != Provenance::Original {
+            cluster.sleep(MINUTE).await;
+            cluster.start([3]);
+        }
         cluster.advance(3).await;
         cluster.excused = vec![0];
         cluster.sim.double_votes().len()

@@ -72,7 +72,7 @@ fn a_restored_quorum_waits_for_the_rest_takes_their_blocks_and_names_the_lost_re
 
 /// They cannot know that they were only moved: backups from before a change of validators see the same.
 #[test]
-fn homes_that_were_only_moved_wait_until_more_than_f_are_vouched_for() {
+fn homes_that_were_only_moved_wait_until_a_quorum_is_vouched_for() {
     run_started(1, 4, async |cluster| {
         cluster.crash(0..4).await;
         let votes = cluster.sim.votes().len();
@@ -81,10 +81,16 @@ fn homes_that_were_only_moved_wait_until_more_than_f_are_vouched_for() {
         cluster.sleep(MINUTE).await;
         assert_waits(cluster, 0..3, &Wait::Silent(identities(cluster, 3..4)));
         cluster.start([3]);
-        for vouched in 0..2 {
+        let height = cluster.height();
+        for vouched in 0..3 {
             cluster.sleep(MINUTE).await;
-            assert_waits(cluster, 0..4, &Wait::Doubtful(identities(cluster, vouched..4)));
-            assert_eq!(cluster.sim.votes().len(), votes);
+            if vouched < 2 {
+                assert_waits(cluster, 0..4, &Wait::Doubtful(identities(cluster, vouched..4)));
+                assert_eq!(cluster.sim.votes().len(), votes);
+            } else {
+                assert_waits(cluster, 2..4, &Wait::Copied);
+                assert_eq!(cluster.height(), height);
+            }
             cluster.crash([vouched]).await;
             set_provenance(cluster, vouched..vouched + 1, Provenance::Original);
             cluster.start([vouched]);
@@ -163,7 +169,9 @@ fn a_copy_that_peers_have_cleared_becomes_an_original_only_when_it_may_vote() {
         set_provenance(cluster, 0..1, Provenance::Copy);
         cluster.start([0]);
         let node = &cluster.nodes[0];
-        cluster.until("its muster", || node.status().is_some_and(|status| status.dependable)).await;
+        cluster.until("its muster", || node.status().is_some_and(|status| status.tip.is_some())).await;
+        cluster.sleep(SECOND).await;
+        assert!(node.status().is_some_and(|status| !status.dependable && status.wait.is_none()));
         assert_eq!((node.behaviour.lock().provenance, node.is_signing()), (Provenance::Copy, false));
         cluster.all_sign().await;
         assert_eq!(node.behaviour.lock().provenance, Provenance::Original);
@@ -231,13 +239,13 @@ fn copies_that_lack_only_their_votes_to_finalize_do_not_give_up_a_final_view() {
         cluster.start(0..4);
         cluster.sleep(MINUTE).await;
         check_in(0..4, Duration::ZERO);
-        cluster.advance(2).await;
         assert!(!replaces(cluster, &last).await);
+        assert_waits(cluster, 1..3, &Wait::Copied);
     });
 }
 
 #[test]
-fn a_copy_that_the_quorum_needs_gives_up_an_invalid_block_after_the_originals() {
+fn an_aged_home_that_the_quorum_needs_gives_up_an_invalid_block_after_the_originals() {
     run_started(14, 4, async |cluster| {
         cluster.nodes.iter().for_each(|node| node.behaviour.lock().checking = SECOND);
         cluster.turn_of(1).await;
@@ -246,7 +254,7 @@ fn a_copy_that_the_quorum_needs_gives_up_an_invalid_block_after_the_originals() 
         next_vote(cluster, 2, |choice| matches!(choice, Choice::Notarize(_))).await;
         cluster.sleep(SECOND / 2).await;
         cluster.crash(0..4).await;
-        set_provenance(cluster, 0..1, Provenance::Copy);
+        set_provenance(cluster, 0..1, Provenance::Aged);
         cluster.start([0, 1, 3]);
         cluster.advance(1).await;
     });
@@ -317,7 +325,28 @@ fn founders_that_all_join_again_from_backups_of_their_keys_wait_and_name_the_rem
     });
 }
 
-/// The homes are copied again from where `deploy init` wrote them.
+#[test]
+fn founders_that_are_all_made_again_from_old_copies_wait_and_name_the_remedy() {
+    run_started(12, 4, async |cluster| {
+        assert!(!is_founded_again(cluster, Provenance::OldCopy).await);
+        assert_waits(cluster, 0..4, &Wait::SecondHomes(identities(cluster, 0..4)));
+    });
+}
+
+#[test]
+fn old_copies_found_a_chain_beside_more_than_f_that_are_new_or_vouched_for() {
+    for others in [Provenance::Copy, Provenance::Original] {
+        run(3, 4, BLOCK_TIME, async |cluster| {
+            set_provenance(cluster, 0..2, others);
+            set_provenance(cluster, 2..4, Provenance::OldCopy);
+            cluster.start(0..4);
+            cluster.advance(1).await;
+            cluster.all_sign().await;
+        });
+    }
+}
+
+/// The homes are copied again from where `deploy init` wrote them, within a day.
 #[test]
 #[should_panic(expected = "known issue: founded twice")]
 fn known_issue_founders_that_are_all_made_again_found_the_chain_anew() {
@@ -337,13 +366,26 @@ fn copied_keys_found_a_chain_beside_more_than_f_originals() {
 }
 
 #[test]
-fn one_home_can_be_moved_while_another_validator_is_gone() {
-    run_started(2, 4, async |cluster| {
-        cluster.crash([0, 3]).await;
-        set_provenance(cluster, 0..1, Provenance::Copy);
-        cluster.start([0]);
-        assert!(cluster.advance(1).await < 2 * BLOCK_TIME);
-    });
+fn a_home_that_is_moved_while_another_validator_is_gone_waits_for_that_or_to_be_vouched_for() {
+    for is_vouched_for in [true, false] {
+        run_started(2, 4, async |cluster| {
+            cluster.crash([0, 3]).await;
+            let votes = cluster.votes_of(0);
+            set_provenance(cluster, 0..1, Provenance::Copy);
+            cluster.start([0]);
+            cluster.sleep(MINUTE).await;
+            assert_waits(cluster, 0..1, &Wait::Copied);
+            assert_eq!(cluster.votes_of(0), votes);
+            if is_vouched_for {
+                cluster.crash([0]).await;
+                set_provenance(cluster, 0..1, Provenance::Original);
+            }
+            cluster.start([if is_vouched_for { 0 } else { 3 }]);
+            assert!(cluster.advance(1).await < 2 * BLOCK_TIME);
+            cluster.all_sign().await;
+            assert_eq!(cluster.nodes[0].status().unwrap().wait, None);
+        });
+    }
 }
 
 #[test]

@@ -31,8 +31,9 @@ type Addresses = BTreeMap<PublicKey, Option<String>>;
 /// How far a newcomer has got towards standing by in one term.
 struct Candidacy {
     term: Term,
-    /// It is gone once the newcomer stands by.
+    /// It is gone once a quorum has answered.
     inquiry: Option<Inquiry>,
+    has_record: bool,
     /// The height at which to say that it cannot report ready.
     warn_at: Option<Height>,
 }
@@ -194,27 +195,27 @@ impl Node {
         };
         let term = committee.term();
         candidacy.take_if(|it| it.term != term);
-        if candidacy.is_none() && network.is_original() {
-            network.begin_record(&committee).await;
-        }
-        let Candidacy { inquiry, warn_at, .. } = candidacy.get_or_insert_with(|| Candidacy {
+        let has_record =
+            candidacy.is_none() && network.is_original() && network.begin_record(&committee).await;
+        let Candidacy { inquiry, has_record, warn_at, .. } = candidacy.get_or_insert_with(|| Candidacy {
             term,
+            has_record,
             inquiry: Some(network.inquire(&committee)),
             warn_at: Some(state.height() + INQUIRY_BLOCKS),
         });
         if inquiry.take_if(|it| it.is_term_open(next.first_height - 1)).is_some() {
-            network.stand_by(&committee).await;
+            *has_record = network.stand_by(&committee).await;
         }
-        if inquiry.is_none() || network.is_original() {
-            return true;
+        if !*has_record && warn_at.take_if(|height| *height <= state.height()).is_some() {
+            let cause = if inquiry.is_some() {
+                "this home is no original, and no quorum has answered it. Update the validators to 0.6.0. Or, if \
+                 its keys are no founder's, stop this node and run `stepwise node vouch`"
+            } else {
+                "its vote record is of a later term than the chain's. Make the home again with `stepwise node join`"
+            };
+            tracing::warn!("not ready for the change of validators: {cause}");
         }
-        if warn_at.take_if(|height| *height <= state.height()).is_some() {
-            tracing::warn!(
-                "not ready for the change of validators: this home is no original, and no quorum has answered it. \
-                 Update the validators to 0.6.0, or stop this node and run `stepwise node vouch`"
-            );
-        }
-        false
+        *has_record
     }
 
     /// One that stays or joins is ready once it hears a quorum of the next epoch.

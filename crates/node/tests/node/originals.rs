@@ -1,6 +1,6 @@
 //! What may make a home an original: neither old blocks, nor the word of 0.5.0.
 
-use crate::cluster::{BLOCK_TIME, Cluster, Folders, Marks, genesis_folder, simulate};
+use crate::cluster::{BLOCK_TIME, Cluster, Folders, Marks, genesis_folder, simulate, simulate_with};
 use stepwise_chain::{Data, Storage};
 use stepwise_consensus::{Birthmarks, Ending, Provenance};
 
@@ -173,15 +173,56 @@ fn a_founder_that_joins_again_does_not_begin_a_later_epoch_again() {
     });
 }
 
+#[test]
+fn a_removed_founder_that_nobody_answers_comes_back_only_with_its_vote_record() {
+    for has_record in [true, false] {
+        simulate(2, async |cluster| {
+            cluster.mark(FOUNDERS).await;
+            let new = cluster.newcomers(1, FOUNDERS).await;
+            let stay = &[0, 1, 2, new[0]];
+            cluster.change(stay, &new, &[3]).await;
+            if !has_record {
+                join_again(cluster, 3, &unused_folders(cluster));
+            }
+            cluster.sites[3].settings.hears_no_assurance = true;
+            cluster.start(3).await;
+            let last = cluster.schedule(0, &[3], &[]).await;
+            cluster.reach(last + 3, stay).await;
+            assert_eq!(cluster.node(0).validators(), if has_record { 5 } else { 4 });
+        });
+    }
+}
+
+/// As a home of a branch that was given up has it.
+#[test]
+fn a_newcomer_whose_vote_record_is_of_a_later_term_is_not_ready() {
+    simulate(3, async |cluster| {
+        let new = cluster.newcomers(1, FOUNDERS).await;
+        cluster.crash_all(&new).await;
+        let host = cluster.sites[new[0]].machine.boot();
+        let (network, links) = cluster.connect(&host, new[0]).await;
+        let later = network.committee().of_epoch(2, 100, &cluster.genesis.validators).unwrap();
+        assert!(network.begin_record(&later).await);
+        drop((network, links));
+        cluster.crash_all(&new).await;
+        cluster.start_all(&new).await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        cluster.reach(last + 3, FOUNDERS).await;
+        assert_eq!(cluster.node(0).validators(), 4);
+    });
+}
+
 /// The chain stops with the epoch's last block notarized, and not final. It gives its height, and the newcomer.
+/// The first three founders stay.
 async fn stop_on_the_last_block(cluster: &mut Cluster) -> (u64, usize) {
-    cluster.mark(FOUNDERS).await;
-    let new = cluster.newcomers(1, FOUNDERS).await;
-    let last = cluster.schedule(0, &new, &[3]).await;
+    let mut founders = Vec::from_iter(0..cluster.genesis.validators.len());
+    cluster.mark(&founders).await;
+    let new = cluster.newcomers(1, &founders).await;
+    let last = cluster.schedule(0, &new, &founders[3..]).await;
     cluster.lock_in(0, last).await;
-    cluster.crash(3).await;
-    cluster.crash_after_voting(&[0, 1, 2]).await;
-    assert!((0..3).all(|index| cluster.open(index).history().last() == Some(last - 1)));
+    cluster.crash(founders.remove(3)).await;
+    cluster.crash_after_voting(&founders).await;
+    assert!(founders.iter().all(|&index| cluster.open(index).history().last() == Some(last - 1)));
     (last, new[0])
 }
 
@@ -192,11 +233,11 @@ fn become_of(cluster: &mut Cluster, index: usize, provenance: Provenance) {
 
 #[test]
 fn a_home_that_is_no_original_helps_to_end_its_epoch() {
-    for provenance in [Provenance::Copy, Provenance::Aged] {
+    for (provenance, running) in [(Provenance::Copy, FOUNDERS), (Provenance::Aged, &[0, 1, 2])] {
         simulate(6, async |cluster| {
             let (last, new) = stop_on_the_last_block(cluster).await;
             become_of(cluster, 2, provenance);
-            cluster.start_all(&[0, 1, 2]).await;
+            cluster.start_all(running).await;
             cluster.reach(last + 3, &[0, 1, 2, new]).await;
             cluster.until("it earned its marks", || is_original(cluster, 2)).await;
         });
@@ -205,11 +246,15 @@ fn a_home_that_is_no_original_helps_to_end_its_epoch() {
 
 #[test]
 fn a_home_that_helped_to_end_its_epoch_is_no_witness_of_the_next() {
-    simulate(6, async |cluster| {
+    simulate_with(7, 6, async |cluster| {
         let (last, new) = stop_on_the_last_block(cluster).await;
         cluster.crash(new).await;
         [1, 2].into_iter().for_each(|index| become_of(cluster, index, Provenance::Copy));
-        cluster.start_all(FOUNDERS).await;
+        // The copies alone hear a quorum at first, so they may sign before the epoch ends.
+        cluster.split(&[&[0], &[3], &[4], &[5], &[6]]);
+        cluster.start_all(&Vec::from_iter(0..7)).await;
+        cluster.pass(5 * BLOCK_TIME).await;
+        cluster.sim.heal();
         cluster.until("it ended", || (0..3).all(|index| cluster.held(index) == last)).await;
         for _ in 0..2 {
             cluster.pass(30 * BLOCK_TIME).await;
@@ -217,6 +262,36 @@ fn a_home_that_helped_to_end_its_epoch_is_no_witness_of_the_next() {
             cluster.crash_all(&[1, 2]).await;
             cluster.start_all(&[1, 2]).await;
         }
+    });
+}
+
+/// A node with no state sees no pending change, as if that had lapsed.
+#[test]
+fn a_home_that_may_have_missed_its_epochs_end_is_no_original_for_fetching_a_state() {
+    simulate(6, async |cluster| {
+        cluster.keep_little_history().await;
+        let (last, new) = stop_on_the_last_block(cluster).await;
+        become_of(cluster, 2, Provenance::Copy);
+        // It alone hears a quorum, and may sign.
+        cluster.split(&[&[0], &[1], &[3], &[new]]);
+        cluster.start_all(FOUNDERS).await;
+        cluster.pass(5 * BLOCK_TIME).await;
+        let next = &[0, 1, new];
+        cluster.sim.heal();
+        cluster.split(&[&[2], &[0, 1, 3, new]]);
+        cluster.reach(last + 2, next).await;
+        cluster.crash(3).await;
+        while next.iter().any(|&index| cluster.node(index).history().unwrap().block(last).unwrap().is_some())
+        {
+            cluster.traffic(4, next).await;
+        }
+        assert_eq!(cluster.held(2), last - 1);
+        cluster.crash(new).await;
+        cluster.sim.set_delay(BLOCK_TIME / 20..=BLOCK_TIME / 20);
+        cluster.sim.heal();
+        cluster.until("it has a new state", || cluster.held(2) > last).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        assert!(!is_original(cluster, 2));
     });
 }
 
@@ -260,6 +335,9 @@ fn backups_that_0_5_0_marked_after_their_last_block_do_not_restart_the_chain() {
         assert!(
             FOUNDERS.iter().all(|&index| cluster.held(index) < height && cluster.height(index).is_none())
         );
+        assert!(
+            cluster.sites.iter().all(|site| site.marks.as_ref().unwrap().provenance() == Provenance::Copy)
+        );
     });
 }
 
@@ -286,6 +364,15 @@ fn a_quorum_of_backups_that_0_5_0_started_does_not_restart_the_chain() {
     simulate(9, async |cluster| {
         let height = restore_under_0_5_0(cluster, &[0, 1, 2], Some(0)).await;
         assert!(cluster.held(0) < height);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: backups with no trace")]
+fn known_issue_backups_of_all_that_0_5_0_started_fork_the_chain_if_no_file_shows_it() {
+    simulate(9, async |cluster| {
+        let height = restore_under_0_5_0(cluster, FOUNDERS, Some(0)).await;
+        assert!(cluster.held(0) < height, "known issue: backups with no trace");
     });
 }
 
