@@ -5,11 +5,11 @@ use crate::record::Event;
 use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
-use std::{collections::BTreeSet, future::ready};
+use std::collections::{BTreeSet, HashMap};
 use stepwise_client::Client;
 use stepwise_offline::traffic::account_query;
 use stepwise_types::{
-    Header, Height,
+    Hash, Header, Height,
     api::{Cause, ParkedItem},
 };
 
@@ -19,24 +19,62 @@ const LATE_BLOCKS: u64 = 35;
 /// The reads that look for parked items at once.
 const PROBES: usize = 16;
 
-/// The most that a block gets while the chain lists none, so that an overload does not hold up the record.
+/// The most that a block gets while none is known to be parked, so that an overload does not hold up the record.
 const PROBES_UNPROMPTED: usize = 4 * PROBES;
 
+/// A record that is behind gets the time of this many blocks to catch up, between two looks at what is parked.
+const CATCH_UP_BLOCKS: u64 = 5;
+
+/// Whether each item that a late transaction needs is parked, as far as a read has shown. Only new code changes that,
+/// and to read them all for every block would leave the record far behind the chain.
+#[derive(Default)]
+pub struct Probed {
+    code: Hash,
+    verdicts: HashMap<String, bool>,
+    /// The height of the last look, and the tip when it had ended.
+    height: Height,
+    tip: Height,
+}
+
 /// Records what has been parked or repaired by the time that block `header` is followed.
-pub async fn follow(session: &Session, client: &Client, header: &Header) -> Result<()> {
-    let (mut now, mut height) = (BTreeSet::new(), header.height);
+pub async fn follow(session: &Session, client: &Client, header: &Header, probed: &mut Probed) -> Result<()> {
+    let (mut now, mut height, mut verdicts) = (BTreeSet::new(), header.height, HashMap::new());
     if header.migration.phase.is_open() {
+        let is_same_code = probed.code == header.code_hash;
+        if is_same_code && header.height <= probed.height && session.height() < probed.tip + CATCH_UP_BLOCKS {
+            return Ok(());
+        }
         let listed = client.parked().await?;
         now.extend(listed.items.iter().filter_map(query_of));
-        now.extend(unlisted(session, client, header.height, &now).await);
+        let mut suspects = suspects(session, &now);
+        if is_same_code {
+            verdicts.extend(suspects.iter().filter_map(|it| Some((it.clone(), *probed.verdicts.get(it)?))));
+            suspects.retain(|it| !verdicts.contains_key(it));
+        }
+        if now.is_empty() && session.parked.lock().is_empty() {
+            suspects.truncate(PROBES_UNPROMPTED);
+        }
+        for (query, verdict) in probe(client, suspects, header.height).await {
+            match verdict {
+                Some(is_parked) => _ = verdicts.insert(query, is_parked),
+                // A node that does not answer shows no repair.
+                None => now.extend(session.parked.lock().get(&query).cloned()),
+            }
+        }
+        now.extend(verdicts.iter().filter(|(_, is_parked)| **is_parked).map(|(query, _)| query.clone()));
         height = height.max(listed.height);
     }
     let mut known = session.parked.lock();
-    if *known != now {
-        let [parked, freed] = [(&now, &*known), (&*known, &now)].map(|(a, b)| Vec::from_iter(a - b));
-        session.recorder.add(Event::Parking { height, parked, freed });
-        *known = now;
+    // The list is of the node's height. What a read had found is free from this block, which has the repair.
+    let (repaired, delisted): (Vec<_>, _) =
+        known.difference(&now).cloned().partition(|it| probed.verdicts.contains_key(it));
+    let changes = [(header.height, Vec::new(), repaired), (height, Vec::from_iter(&now - &known), delisted)];
+    for (height, parked, freed) in changes {
+        if !parked.is_empty() || !freed.is_empty() {
+            session.recorder.add(Event::Parking { height, parked, freed });
+        }
     }
+    (*known, *probed) = (now, Probed { code: header.code_hash, verdicts, height, tip: session.height() });
     Ok(())
 }
 
@@ -72,51 +110,68 @@ fn hold_query(account: &str, id: u64) -> String {
     json!({"hold": {"account": account, "hold": id.to_string()}}).to_string()
 }
 
-/// The chain lists a failing item only once the sweep has passed it. So this reads the items of
-/// transactions that are about to expire, the oldest first, and gives those that are refused as parked.
-async fn unlisted(
-    session: &Session,
-    client: &Client,
-    height: Height,
-    listed: &BTreeSet<String>,
-) -> Vec<String> {
-    let is_late = |open: &&Open| open.signed.transaction.expires < height + LATE_BLOCKS;
+/// The chain lists a failing item only once the sweep has passed it. So these are the other items of the transactions
+/// that are about to expire, the oldest first. That goes by the tip, since a repair hides what was parked before it.
+fn suspects(session: &Session, listed: &BTreeSet<String>) -> Vec<String> {
+    let tip = session.height();
+    let is_late = |open: &&Open| open.signed.transaction.expires < tip + LATE_BLOCKS;
     let mut late = Vec::from_iter(session.open.lock().values().filter(is_late).map(|it| it.signed.clone()));
     late.sort_by_key(|signed| signed.due);
     let mut seen = listed.clone();
-    let suspects = late.iter().flat_map(|signed| needs(signed)).filter(|query| seen.insert(query.clone()));
-    let suspects =
-        Vec::from_iter(suspects.take(if listed.is_empty() { PROBES_UNPROMPTED } else { usize::MAX }));
-    let probe = |query: String| async move {
-        // A node that does not answer shows no repair.
-        let is_parked = match client.query(&query, 0).await {
-            Err(error) => error.is(Cause::Parked) || session.parked.lock().contains(&query),
-            Ok(_) => false,
+    late.iter().flat_map(|signed| needs(signed)).filter(|query| seen.insert(query.clone())).collect()
+}
+
+/// Whether each is refused as parked at block `height` or later, if the node says.
+async fn probe(client: &Client, queries: Vec<String>, height: Height) -> Vec<(String, Option<bool>)> {
+    let read = |query: String| async move {
+        let verdict = match client.query(&query, height).await {
+            Err(error) => error.is(Cause::Parked).then_some(true),
+            Ok(_) => Some(false),
         };
-        is_parked.then_some(query)
+        (query, verdict)
     };
-    stream::iter(suspects).map(probe).buffer_unordered(PROBES).filter_map(ready).collect().await
+    stream::iter(queries).map(read).buffer_unordered(PROBES).collect().await
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Recorder;
-    use std::{sync::Arc, time::Duration};
+    use crate::record::{Recorder, Recording};
+    use std::{
+        fs,
+        sync::{
+            Arc,
+            atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        },
+        time::Duration,
+    };
     use stepwise_types::{Nonce, Phase, SecretKey, Transaction, api::Problem};
+    use tempfile::NamedTempFile;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::{TcpListener, TcpStream},
     };
 
-    /// Answers as a node that lists nothing, though it cannot convert the account `broken`.
-    async fn answer(mut stream: TcpStream) {
+    const TIP: Height = 100;
+
+    /// A node that lists nothing, though it cannot convert the account `broken`. It answers for `fine`, and no other.
+    #[derive(Default)]
+    struct Node {
+        is_repaired: AtomicBool,
+        lists: AtomicUsize,
+        reads: AtomicUsize,
+    }
+
+    async fn answer(node: Arc<Node>, mut stream: TcpStream) {
         let mut request = String::new();
         while !request.ends_with(if request.starts_with("GET") { "\r\n\r\n" } else { "}}" }) {
             request.push(stream.read_u8().await.unwrap().into());
         }
+        if request.starts_with("GET") { &node.lists } else { &node.reads }.fetch_add(1, Relaxed);
         let (status, body) = if request.starts_with("GET") {
-            (200, json!({"height": 0, "items": []}))
+            (200, json!({"height": TIP, "items": []}))
+        } else if request.contains("fine") || node.is_repaired.load(Relaxed) {
+            (200, json!({"height": TIP, "result": null}))
         } else if request.contains("broken") {
             (503, json!(Problem::new(Cause::Parked, "its conversion failed")))
         } else {
@@ -126,34 +181,78 @@ mod tests {
         stream.write_all(response.as_bytes()).await.unwrap();
     }
 
+    /// A run in a migration, with a transfer from each of `payers` that is about to expire.
+    struct Run {
+        node: Arc<Node>,
+        client: Client,
+        session: Arc<Session>,
+        header: Header,
+        probed: Probed,
+        record: (NamedTempFile, Recording),
+    }
+
+    impl Run {
+        async fn new(payers: impl Iterator<Item = String>) -> Self {
+            let (listener, node) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<Node>::default());
+            let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+            let (client, served) = (client.with_timeout(Duration::from_secs(600)), node.clone());
+            tokio::spawn(async move {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(answer(served.clone(), stream));
+                }
+            });
+            let (start, file) = (crate::judge::tests::start(), NamedTempFile::new().unwrap());
+            let (chain_id, mut header, key) = (start.chain_id, start.opening, SecretKey::from_seed([7; 32]));
+            (header.height, header.migration.phase) = (TIP, Phase::Migrating);
+            let (recorder, recording) = Recorder::start(file.reopen().unwrap());
+            let session = Session::new(chain_id, start.params, &[], recorder, 0, header.clone(), None);
+            for (due, from) in (0..).zip(payers) {
+                let call = json!({"transfer": {"from": from, "to": "fine", "amount": 1}}).to_string();
+                let transaction = Transaction::sign(&chain_id, &key, TIP + 5, Nonce::default(), call);
+                let signed =
+                    Arc::new(Signed { id: transaction.id(&chain_id), due, transaction, refusals: 0.into() });
+                session.open.lock().insert(signed.id, Open { signed, holder: None });
+            }
+            Self { node, client, session, header, probed: Probed::default(), record: (file, recording) }
+        }
+
+        /// Follows a block, and gives what is then known to be parked.
+        async fn follow(&mut self, height: Height) -> Vec<String> {
+            self.header.height = height;
+            follow(&self.session, &self.client, &self.header, &mut self.probed).await.unwrap();
+            Vec::from_iter(self.session.parked.lock().clone())
+        }
+    }
+
     #[tokio::test]
     async fn a_failing_item_is_found_before_the_sweep_has_parked_any() {
-        let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = Client::new(&node.local_addr().unwrap().to_string()).unwrap();
-        let client = client.with_timeout(Duration::from_secs(600));
-        tokio::spawn(async move {
-            while let Ok((stream, _)) = node.accept().await {
-                tokio::spawn(answer(stream));
-            }
-        });
-        let start = crate::judge::tests::start();
-        let (chain_id, mut header, key) = (start.chain_id, start.opening, SecretKey::from_seed([7; 32]));
-        let (recorder, _recording) = Recorder::start(tempfile::tempfile().unwrap());
-        let session = Session::new(chain_id, start.params, &[], recorder, 0, header.clone(), None);
         // More calls wait behind it than a block has probes.
-        for due in 0..10 * PROBES_UNPROMPTED as u64 {
-            let from = if due == 3 { "broken".to_owned() } else { format!("a{due}") };
-            let call = json!({"transfer": {"from": from, "to": "b", "amount": 1}}).to_string();
-            let transaction = Transaction::sign(&chain_id, &key, 5, Nonce::default(), call);
-            let signed =
-                Arc::new(Signed { id: transaction.id(&chain_id), due, transaction, refusals: 0.into() });
-            session.open.lock().insert(signed.id, Open { signed, holder: None });
+        let payer = |number| if number == 3 { "broken".to_owned() } else { format!("a{number}") };
+        let mut run = Run::new((0..10 * PROBES_UNPROMPTED).map(payer)).await;
+        assert_eq!(run.follow(TIP).await, [account_query("broken")]);
+        run.header.migration.phase = Phase::Finished;
+        assert!(run.follow(TIP + 1).await.is_empty());
+    }
+
+    #[tokio::test]
+    async fn a_record_that_is_behind_reads_an_item_once_and_frees_it_in_the_block_of_its_repair() {
+        let (mut run, broken) =
+            (Run::new(["broken".to_owned()].into_iter()).await, vec![account_query("broken")]);
+        assert_eq!(run.follow(10).await, broken);
+        run.node.is_repaired.store(true, Relaxed);
+        for (height, blocks_made, lists) in [(11, 1, 1), (12, CATCH_UP_BLOCKS, 2)] {
+            run.session.tip.send_modify(|tip| tip.header.height += blocks_made);
+            assert_eq!(run.follow(height).await, broken);
+            assert_eq!([&run.node.lists, &run.node.reads].map(|it| it.load(Relaxed)), [lists, 2]);
         }
-        for (phase, parked) in [(Phase::Migrating, vec![account_query("broken")]), (Phase::Finished, vec![])]
-        {
-            header.migration.phase = phase;
-            follow(&session, &client, &header).await.unwrap();
-            assert_eq!(Vec::from_iter(session.parked.lock().clone()), parked);
-        }
+        run.header.code_hash = Hash::of(b"repair");
+        assert!(run.follow(13).await.is_empty());
+
+        let (file, recording) = run.record;
+        recording.close().unwrap();
+        let record = fs::read_to_string(file.path()).unwrap();
+        let events = Vec::from_iter(record.lines().map(|line| serde_json::from_str::<Event>(line).unwrap()));
+        let parked = Event::Parking { height: TIP, parked: broken.clone(), freed: Vec::new() };
+        assert_eq!(events[..2], [parked, Event::Parking { height: 13, parked: Vec::new(), freed: broken }]);
     }
 }

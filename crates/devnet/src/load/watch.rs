@@ -153,6 +153,7 @@ struct Followed {
     correction: Option<Correcting>,
     /// No later block that has been seen holds a call of a correction.
     corrected_by: Height,
+    probed: parked::Probed,
 }
 
 /// Records each block's order, and the decisions up to it. Returns only if no node can give one.
@@ -226,7 +227,7 @@ async fn record_governance(
     session: &Session,
     client: &Client,
     header: &Header,
-    Followed { decisions, correction, corrected_by }: &mut Followed,
+    Followed { decisions, correction, corrected_by, probed }: &mut Followed,
 ) -> Result<()> {
     let chain = client.governance().await?;
     ensure!(chain.height >= header.height, "the node's state is behind its blocks");
@@ -243,7 +244,7 @@ async fn record_governance(
     if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
         session.recorder.add(Event::LockedIn(pending.terms));
     }
-    parked::follow(session, client, header).await
+    parked::follow(session, client, header, probed).await
 }
 
 /// Sends a final transaction again, which must not run it again, and asks every node for its status.
