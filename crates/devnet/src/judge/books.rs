@@ -30,6 +30,7 @@ pub struct Books {
 
 /// Why a call does not take effect on the books.
 enum Stop {
+    /// With Marrow's error. If several apply, every version gives the one that `changes` meets first.
     Fails(&'static str),
     Unknown,
 }
@@ -103,19 +104,17 @@ impl Books {
         let changed = |name: Name, account| (name.into(), Row::Account(account));
         match *op {
             Op::Open { account } => {
-                self.vacant(account.into())?;
+                self.vacant(account.into(), "the account id is in use")?;
                 Ok(vec![changed(account, Account { owner: *signer, balance: 0, purses: Vec::new() })])
             }
             Op::Transfer { from, to, currency, amount } => {
-                let currency = self.existing(currency.other())?;
-                let sender = self
-                    .owned(from, signer)?
-                    .adjust(currency, |free, held| Some((free.checked_sub(amount)?, held)))?;
+                let (sender, currency) = (self.owned(from, signer)?, self.existing(currency.other())?);
+                let sender = sender.adjust(currency, |free, held| Some((free.checked_sub(amount)?, held)))?;
                 if from == to {
                     return Ok(Vec::new());
                 }
                 let receiver = self
-                    .account(to)?
+                    .receiver(to)?
                     .adjust(currency, |free, held| Some((free.checked_add(amount)?, held)))?;
                 Ok(vec![changed(from, sender), changed(to, receiver)])
             }
@@ -128,18 +127,22 @@ impl Books {
                 Ok(draft.rows.into_iter().collect())
             }
             Op::PlaceHold { item, currency, amount, memo } => {
-                let currency = self.existing(currency.other())?;
+                let (account, currency) =
+                    (self.owned(item.account, signer)?, self.existing(currency.other())?);
+                self.vacant(item, "the hold id is in use")?;
                 let set_aside =
                     |free: u128, held: u128| Some((free.checked_sub(amount)?, held.checked_add(amount)?));
-                let account = self.owned(item.account, signer)?.adjust(currency, set_aside)?;
-                self.vacant(item)?;
+                let account = account.adjust(currency, set_aside)?;
                 Ok(vec![changed(item.account, account), (item, Row::Hold(Hold { currency, amount, memo }))])
             }
             Op::ReleaseHold { item, currency } => {
                 let account = self.owned(item.account, signer)?;
                 let hold = match self.row(item).ok_or(Stop::Unknown)? {
                     Row::Hold(hold) if hold.currency == currency.other() => hold,
-                    _ => return Err(Stop::Fails("no such hold in that currency")),
+                    Row::Hold(_) => {
+                        return Err(Stop::Fails("the hold is in another currency, which the call must name"));
+                    }
+                    _ => return Err(Stop::Fails("the hold does not exist")),
                 };
                 let free_up = |free: u128, held: u128| {
                     Some((free.checked_add(hold.amount)?, held.saturating_sub(hold.amount)))
@@ -147,40 +150,49 @@ impl Books {
                 Ok(vec![changed(item.account, account.adjust(hold.currency, free_up)?), (item, Row::Absent)])
             }
             Op::Issue { currency, to, amount } => {
-                match self.currencies.get(&currency) {
-                    Some((issuer, supply)) if issuer == signer && supply.checked_add(amount).is_some() => {}
-                    _ => return Err(Stop::Fails("no right to issue that much of it")),
+                let (issuer, supply) = self.issuance(currency)?;
+                if issuer != *signer {
+                    return Err(Stop::Fails("the signer is not the currency's issuer"));
                 }
+                let receiver = self.receiver(to)?;
+                supply
+                    .checked_add(amount)
+                    .ok_or(Stop::Fails("a currency's supply may be at most 2^128-1"))?;
                 let credit = |free: u128, held| Some((free.checked_add(amount)?, held));
-                Ok(vec![changed(to, self.account(to)?.adjust(Some(currency), credit)?)])
+                Ok(vec![changed(to, receiver.adjust(Some(currency), credit)?)])
             }
-            Op::AddCurrency { .. } => Err(Stop::Fails("a member's signature")),
+            Op::AddCurrency { .. } => Err(Stop::Fails("only the operators can add a currency")),
             Op::Unknown { .. } => Err(Stop::Unknown),
         }
     }
 
-    fn account(&self, name: Name) -> Result<Account, Stop> {
+    fn account(&self, name: Name, if_missing: &'static str) -> Result<Account, Stop> {
         match self.row(name.into()).ok_or(Stop::Unknown)? {
             Row::Account(account) => Ok(account.clone()),
-            _ => Err(Stop::Fails("a missing account")),
+            _ => Err(Stop::Fails(if_missing)),
         }
     }
 
-    fn owned(&self, name: Name, signer: &PublicKey) -> Result<Account, Stop> {
-        Some(self.account(name)?)
-            .filter(|account| account.owner == *signer)
-            .ok_or(Stop::Fails("the wrong owner"))
+    fn receiver(&self, name: Name) -> Result<Account, Stop> {
+        self.account(name, "the receiving account does not exist")
     }
 
-    fn vacant(&self, item: Item) -> Result<(), Stop> {
-        (*self.row(item).ok_or(Stop::Unknown)? == Row::Absent)
-            .then_some(())
-            .ok_or(Stop::Fails("an id in use"))
+    fn owned(&self, name: Name, signer: &PublicKey) -> Result<Account, Stop> {
+        Some(self.account(name, "the account does not exist")?)
+            .filter(|account| account.owner == *signer)
+            .ok_or(Stop::Fails("the signer does not own the account"))
+    }
+
+    fn vacant(&self, item: Item, if_taken: &'static str) -> Result<(), Stop> {
+        (*self.row(item).ok_or(Stop::Unknown)? == Row::Absent).then_some(()).ok_or(Stop::Fails(if_taken))
     }
 
     fn existing(&self, currency: Option<Name>) -> Result<Option<Name>, Stop> {
-        let exists = currency.is_none_or(|name| self.has_currency(name));
-        exists.then_some(currency).ok_or(Stop::Fails("a missing currency"))
+        currency.map(|name| self.issuance(name).map(|_| name)).transpose()
+    }
+
+    fn issuance(&self, currency: Name) -> Result<(PublicKey, u128), Stop> {
+        self.currencies.get(&currency).copied().ok_or(Stop::Fails("the currency does not exist"))
     }
 }
 
@@ -192,7 +204,7 @@ impl Account {
         currency: Option<Name>,
         change: impl Fn(u128, u128) -> Option<(u128, u128)>,
     ) -> Result<Self, Stop> {
-        let change = |available, held| change(available, held).ok_or(Stop::Fails("too little money"));
+        let change = |available, held| change(available, held).ok_or(Stop::Fails("insufficient funds"));
         let Some(currency) = currency else {
             return Ok(Self { balance: change(self.balance, 0)?.0, ..self });
         };
@@ -203,7 +215,7 @@ impl Account {
             self.purses.insert(place.unwrap_or_else(|index| index), Purse { currency, available, held });
         }
         if self.purses.len() > MAX_OTHER_CURRENCIES {
-            Err(Stop::Fails("too many currencies"))
+            Err(Stop::Fails("an account may hold at most 32 currencies besides the original one"))
         } else {
             Ok(self)
         }

@@ -15,7 +15,7 @@ use crate::{
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 use stepwise_types::{
     Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Transaction, api::Cause,
-    limits::PROMISED_EXPIRY, receipts_hash,
+    limits::PROMISED_EXPIRY, reason::in_words, receipts_hash,
 };
 
 /// The transactions that are not settled yet.
@@ -25,8 +25,8 @@ pub struct Writes {
     by_expiry: BTreeMap<Height, Vec<Hash>>,
     /// Those that have expired, and are still to be named by a record.
     lingering: Vec<Hash>,
-    /// Each block's transactions until it is run, with whether the chain says that they succeeded.
-    orders: BTreeMap<Height, Vec<(Hash, bool)>>,
+    /// Each block's transactions until it is run, each with its error if the chain says that it failed.
+    orders: BTreeMap<Height, Vec<(Hash, Option<String>)>>,
     /// How many no node accepted, for no reason that the record shows.
     shut_out: u64,
 }
@@ -153,7 +153,7 @@ impl Writes {
         let (mut order, mut receipts) = (Vec::new(), Vec::new());
         for (id, error) in results {
             let Some(write) = self.find(&id, report) else { return };
-            order.push((id, error.is_none()));
+            order.push((id, error.clone()));
             let outcome = error.map_or(Outcome::Succeeded, Outcome::Failed);
             receipts.push(Receipt { id, expires: write.expires, outcome });
         }
@@ -175,9 +175,9 @@ impl Writes {
         report: &mut Report,
     ) -> Option<impl Iterator<Item = &'a Write> + use<'a>> {
         let order = self.orders.remove(&height)?;
-        for &(id, succeeded) in &order {
+        for &(id, ref error) in &order {
             let Some(write) = self.find(&id, report) else { continue };
-            let ours = write.due.is_some();
+            let (ours, succeeded) = (write.due.is_some(), error.is_none());
             if let Some((first, _)) = write.ran {
                 report.fail(
                     Check::Finality,
@@ -200,7 +200,7 @@ impl Writes {
                     report.fail_unchecked(format!("in block {height}, {call} {LOST_TRACK} ({id})"));
                 }
                 None => report.writes.unchecked += u64::from(ours),
-                Some(expected) if expected.is_ok() == succeeded => {}
+                Some(expected) if expected.err() == error.as_deref() => {}
                 Some(_) if is_corrected => {
                     report.writes.unchecked += u64::from(ours);
                     let call = write.op.describe(names);
@@ -208,13 +208,18 @@ impl Writes {
                 }
                 Some(expected) => {
                     report.writes.wrong += u64::from(ours);
-                    let what =
-                        expected.map_or_else(|why| format!("succeeded despite {why}"), |()| "failed".into());
+                    let what = match (error, expected) {
+                        (None, Err(why)) => format!("succeeded, against the books, despite {why:?}"),
+                        (Some(error), Err(why)) => {
+                            format!(
+                                "failed, against the books, with {:?} and not {why:?}",
+                                in_words(error.clone())
+                            )
+                        }
+                        _ => "failed, against the books".to_owned(),
+                    };
                     let call = write.op.describe(names);
-                    report.fail(
-                        Check::Answers,
-                        format!("in block {height}, {call} {what}, against the books ({id})"),
-                    );
+                    report.fail(Check::Answers, format!("in block {height}, {call} {what} ({id})"));
                 }
             }
             report.foreign_transactions += u64::from(!ours);

@@ -13,8 +13,8 @@ fn a_currency_from_before_the_opening_has_the_snapshots_issuer_and_supply() {
         })
     };
     assert!(founded_with(u128::MAX - 9).passed, "{}", founded_with(0));
-    caught(founded_with(u128::MAX - 8), Check::Answers, "no right to issue that much");
-    caught(after(|run| drop(run.decisions.pop())), Check::Answers, "no right to issue");
+    caught(founded_with(u128::MAX - 8), Check::Answers, "supply may be at most");
+    caught(after(|run| drop(run.decisions.pop())), Check::Answers, "the currency does not exist");
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn what_a_correction_may_have_changed_is_unproven_and_no_other_answer_is() {
         caught(misread(event), Check::Answers, "answered");
     }
     let refused = after(|run| {
-        run.blocks[4].results[1].1 = false;
+        run.blocks[4].results[1].1 = NO_FUNDS;
         run.extra.splice(3.., [corrected(4, "a")]);
     });
     assert_eq!(caught(refused, Check::Coverage, "a correction").writes.wrong, 0);
@@ -58,12 +58,8 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
     caught(with(hold(row("4", "m"))), Check::Answers, "answered");
     caught(with(hold(row("0", "n"))), Check::Answers, "memo hash");
 
-    caught(
-        after(|run| run.blocks[1].results[0].1 = true),
-        Check::Answers,
-        "succeeded despite too little money",
-    );
-    caught(after(|run| run.blocks[0].results[0].1 = false), Check::Answers, "failed, against the books");
+    caught(after(|run| run.blocks[1].results[0].1 = None), Check::Answers, "despite \"insufficient funds");
+    caught(after(|run| run.blocks[0].results[0].1 = NO_FUNDS), Check::Answers, "failed, against the books");
     let rejection = Event::Submitted {
         at: 0,
         node: 1,
@@ -71,6 +67,35 @@ fn a_slow_block_or_a_wrong_answer_breaks_the_fourth_promise() {
         answer: Answer::Rejected("no".into()),
     };
     caught(with(rejection), Check::Answers, "rejected the valid");
+}
+
+#[test]
+fn a_call_must_fail_with_the_error_that_marrow_gives_first() {
+    let failing =
+        |call: &Value, error| after(|run| run.blocks[4].results.push((signed(call.clone()), Some(error))));
+    let pay = |from, to, amount, currency| json!({"transfer": {"from": from, "to": to, "amount": amount, "currency": currency}});
+    let hold = |id, currency| json!({"place_hold": {"account": "a", "hold": id, "amount": 99, "currency": currency}});
+    let release = |id| json!({"release_hold": {"account": "a", "hold": id}});
+    let issue =
+        |currency| json!({"issue": {"currency": currency, "to": "nobody", "amount": u128::MAX.to_string()}});
+    for (call, error) in [
+        (json!({"open": {"account": "a"}}), "the account id is in use"),
+        (pay("nobody", "nobody", 1, "LEAD"), "the account does not exist"),
+        (pay("a", "nobody", 99, "LEAD"), "the currency does not exist"),
+        (pay("a", "nobody", 99, "GOLD"), "insufficient funds"),
+        (pay("a", "nobody", 1, "GOLD"), "the receiving account does not exist"),
+        (hold(8, "LEAD"), "the currency does not exist"),
+        (hold(8, "GOLD"), "the hold id is in use"),
+        (hold(9, "GOLD"), "insufficient funds"),
+        (release(9), "the hold does not exist"),
+        (release(8), "the hold is in another currency, which the call must name"),
+        (issue("LEAD"), "the currency does not exist"),
+        (issue("GOLD"), "the receiving account does not exist"),
+    ] {
+        let report = failing(&call, error);
+        assert!(report.passed, "{report}");
+        caught(failing(&call, "account is blocked"), Check::Answers, &format!("and not {error:?}"));
+    }
 }
 
 #[test]
@@ -98,20 +123,20 @@ fn a_retryable_refusal_is_counted_and_is_no_fault() {
 #[test]
 fn a_batch_runs_in_order_and_whole_or_not_at_all() {
     // `a` has 45 and `b` has 60 before block 4, whose one transfer moves those 45.
-    let with_batch = |amounts: [u64; 2], succeeded| {
+    let with_batch = |amounts: [u64; 2], error| {
         let [out, back] = amounts;
         let transfers =
             json!([{"from": "a", "to": "b", "amount": out}, {"from": "b", "to": "a", "amount": back}]);
         after(|run| {
-            run.blocks[3].results.insert(0, (signed(json!({"batch": {"transfers": transfers}})), succeeded))
+            run.blocks[3].results.insert(0, (signed(json!({"batch": {"transfers": transfers}})), error))
         })
     };
-    for report in [with_batch([45, 45], true), with_batch([45, 106], false)] {
+    for report in [with_batch([45, 45], None), with_batch([45, 106], NO_FUNDS)] {
         assert!(report.passed && report.reads.unchecked + report.writes.unchecked == 0, "{report}");
     }
-    caught(with_batch([46, 46], true), Check::Answers, "succeeded despite too little money");
-    caught(with_batch([45, 105], false), Check::Answers, "a batch that starts with a transfer of 45");
-    caught(with_batch([45, 46], true), Check::Answers, "at block 5");
+    caught(with_batch([46, 46], None), Check::Answers, "despite \"insufficient funds");
+    caught(with_batch([45, 105], NO_FUNDS), Check::Answers, "a batch that starts with a transfer of 45");
+    caught(with_batch([45, 46], None), Check::Answers, "at block 5");
 }
 
 #[test]

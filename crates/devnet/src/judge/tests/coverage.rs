@@ -45,7 +45,7 @@ fn foreign_traffic_is_followed_and_losing_track_of_an_account_fails_the_run() {
     assert_eq!((report.foreign_transactions, report.reads.checked), (1, 3));
 
     let report =
-        after(|run| run.blocks[3].results.push((signed(json!({"merge": {"accounts": ["a"]}})), true)));
+        after(|run| run.blocks[3].results.push((signed(json!({"merge": {"accounts": ["a"]}})), None)));
     let report = caught(report, Check::Coverage, r#"in block 5, issuing 9 to "a" is unchecked"#);
     assert!(report.notes.iter().any(|note| note.contains("unchecked")));
     assert_eq!((report.reads.checked, report.reads.unchecked, report.writes.unchecked), (2, 1, 2));

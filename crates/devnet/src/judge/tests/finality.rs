@@ -6,7 +6,7 @@ use super::*;
 fn a_lost_repeated_or_reverted_transaction_breaks_the_first_promise() {
     let lost = caught(after(|run| run.blocks[1].results.clear()), Check::Finality, "never ran");
     assert_eq!(lost.writes.lost, 1);
-    caught(after(|run| run.blocks[3].results.push((transfer(60), false))), Check::Finality, "again in 4");
+    caught(after(|run| run.blocks[3].results.push((transfer(60), NO_FUNDS))), Check::Finality, "again in 4");
 
     let status = |floor, status| Event::Status {
         at: 0,

@@ -17,7 +17,7 @@ fn long_run() -> (Start, Vec<Event>) {
     run.blocks.extend((6..=BLOCKS).map(|height| Block {
         code,
         items,
-        results: vec![(overdraft(height), false)],
+        results: vec![(overdraft(height), NO_FUNDS)],
     }));
     let (start, recorded) = run.record();
     let mut events = Vec::new();
@@ -83,7 +83,7 @@ fn what_is_said_long_after_a_block_is_still_checked() {
     let mut run = Run::honest();
     let (code, items) = (V2, run.blocks[4].items);
     run.blocks.extend((6..=BLOCKS).map(|_| Block { code, items, results: Vec::new() }));
-    run.blocks[200].results.push((transfer(60), false));
+    run.blocks[200].results.push((transfer(60), NO_FUNDS));
     let (start, mut events) = run.record();
     events.push(Event::End { at: 0, height: BLOCKS });
     caught(judge_events(start, events), Check::Finality, "ran in block 1 and again in 201");

@@ -52,8 +52,11 @@ struct Run {
 struct Block {
     code: Hash,
     items: Progress,
-    results: Vec<(Transaction, bool)>,
+    /// Each with its error, if it failed.
+    results: Vec<(Transaction, Option<&'static str>)>,
 }
+
+const NO_FUNDS: Option<&str> = Some("insufficient funds");
 
 /// The first line of the honest record.
 pub fn start() -> Start {
@@ -106,11 +109,11 @@ impl Run {
             json!({"place_hold": {"account": "a", "hold": 8, "amount": 4, "memo": "m", "currency": "GOLD"}}),
         );
         let blocks = [
-            (V1, Progress::default(), vec![(transfer(60), true)]),
-            (V1, Progress::default(), vec![(transfer(41), false)]),
-            (V2, migrating, vec![(release, true)]),
-            (V2, finished, vec![(transfer(45), true)]),
-            (V2, finished, vec![(issue, true), (hold, true)]),
+            (V1, Progress::default(), vec![(transfer(60), None)]),
+            (V1, Progress::default(), vec![(transfer(41), NO_FUNDS)]),
+            (V2, migrating, vec![(release, None)]),
+            (V2, finished, vec![(transfer(45), None)]),
+            (V2, finished, vec![(issue, None), (hold, None)]),
         ];
         let blocks = Vec::from(blocks.map(|(code, items, results)| Block { code, items, results }));
         let sent = (1..)
@@ -170,8 +173,7 @@ impl Run {
                     answer,
                 });
             }
-            let results =
-                block.results.iter().map(|(it, succeeded)| (it.id(&CHAIN), (!succeeded).then(String::new)));
+            let results = block.results.iter().map(|(it, error)| (it.id(&CHAIN), error.map(str::to_owned)));
             let foreign = block.results.iter().map(|(transaction, _)| transaction.clone()).collect();
             events.push(Event::Order { node: 0, header, results: results.collect(), foreign });
         }
@@ -195,10 +197,10 @@ impl Run {
 }
 
 fn header(height: Height, parent: Hash, block: &Block) -> Header {
-    let receipt = |(transaction, succeeded): &(Transaction, bool)| Receipt {
+    let receipt = |(transaction, error): &(Transaction, Option<&str>)| Receipt {
         id: transaction.id(&CHAIN),
         expires: transaction.expires,
-        outcome: if *succeeded { Outcome::Succeeded } else { Outcome::Failed(String::new()) },
+        outcome: error.map_or(Outcome::Succeeded, |error| Outcome::Failed(error.to_owned())),
     };
     Header {
         height,

@@ -120,6 +120,7 @@ fn a_node_that_sticks_fails_merged_records_as_it_fails_its_own() {
 #[test]
 fn the_format_of_a_record_is_pinned() {
     let mut run = Run::honest();
+    run.blocks[1].results[0].1 = Some("");
     run.extra.extend([
         Event::Status { at: 1, node: 0, floor: 1, id: CHAIN, answer: Answer::Given(Status::Succeeded(1)) },
         Event::Block { at: 1, node: 0, floor: 1, height: 1, answer: Answer::Silent("gone".into()) },
