@@ -15,7 +15,7 @@ fn the_promises_hold_through_a_crash_of_all_a_cut_and_an_old_disk() {
         "chaos --faults kill-all,one-way,restore --accounts 2000 --rate 100 --block-time {BLOCK_TIME} --scratch ."
     );
     let Ended { code, json: report, stderr } = start(dir.path(), &line).wait();
-    // A busy machine may miss the budget, or be too late for the last step. Nothing else may go wrong.
+    // A busy machine may miss the budget, or a fault's aim. Nothing else may go wrong.
     let (problems, is_void) = (list(&report, "problems"), !report["void"].is_null());
     assert!(problems.iter().all(|problem| problem["check"] == "budget"), "{problems:#?}\n{stderr}");
     assert_eq!(
@@ -40,7 +40,8 @@ fn the_promises_hold_through_a_crash_of_all_a_cut_and_an_old_disk() {
     let faults = list(&report, "faults");
     let inside: Vec<_> =
         faults.iter().filter(|it| (enactment - 1..=finish).contains(&count(&it["height"]))).collect();
-    assert!(inside.len() >= 5 && is_void == (inside.len() < 6), "{faults:#?}");
+    let has_missed = inside.len() < 6 || faults.iter().any(|fault| fault["on_target"] == false);
+    assert!(inside.len() >= 5 && is_void == has_missed, "{faults:#?}");
     for aim in ["before_enactment", "enactment", "after_enactment", "giant"] {
         assert!(inside.iter().any(|fault| fault["aim"] == aim), "{faults:#?}");
     }

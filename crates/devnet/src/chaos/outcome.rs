@@ -209,7 +209,7 @@ impl Findings {
         let late: Vec<String> =
             late.map(|fault| fault.fault).chain(missed).map(|it| it.to_string()).collect();
         let void = (!late.is_empty()).then(|| format!("the migration finished before {}", late.join(", ")));
-        let void = void.or_else(|| shortfall(&report, soak_blocks?));
+        let void = void.or_else(|| shortfall(&report, soak_blocks?)).or_else(|| stray(&faults));
         report.passed &= void.is_none();
 
         let promises = Promise::all(&report, void.is_some());
@@ -229,6 +229,12 @@ fn shortfall(report: &Report, asked: u64) -> Option<String> {
     let ran = (report.finish_height? + 1).saturating_sub(report.enactment_height?);
     (ran < asked - asked / 4)
         .then(|| format!("the migration took {ran} blocks, and the soak asked for {asked}"))
+}
+
+/// Names the faults that missed their aim, if any did. Those places are untested.
+fn stray(faults: &[Landed]) -> Option<String> {
+    let missed = Vec::from_iter(faults.iter().filter(|fault| !fault.on_target).map(Landed::to_string));
+    (!missed.is_empty()).then(|| format!("not every fault hit its aim: {}", missed.join("; ")))
 }
 
 impl Display for Landed {
@@ -299,14 +305,18 @@ mod tests {
     }
 
     #[test]
-    fn a_fault_after_the_finish_voids_the_run_and_an_early_one_only_misses() {
-        for (height, on_target) in [(19, false), (20, true)] {
-            let outcome = conclude(Aim::LastStep, height, None);
-            assert!(outcome.report.passed && outcome.void.is_none());
-            assert_eq!(outcome.faults[0].on_target, on_target);
+    fn a_fault_that_misses_its_aim_voids_the_run() {
+        let aims =
+            [(Aim::BeforeEnactment, 9), (Aim::Enactment, 10), (Aim::AfterEnactment, 11), (Aim::LastStep, 20)];
+        for (aim, place) in aims {
+            for height in [place - 1, place, place + 1] {
+                let Outcome { report, void, promises, faults, .. } = conclude(aim, height, None);
+                assert_eq!([faults[0].on_target, report.passed, void.is_none()], [height == place; 3]);
+                let verdict = if height == place { Verdict::Held } else { Verdict::Unproven };
+                assert!(promises.iter().all(|promise| promise.verdict == verdict));
+            }
         }
-        let late = conclude(Aim::LastStep, 21, None);
-        assert!(!late.report.passed && late.void.is_some());
-        assert!(late.promises.iter().all(|promise| promise.verdict == Verdict::Unproven));
+        assert!(conclude(Aim::Giant, 15, None).void.is_some());
+        assert_eq!([20, 21].map(|height| conclude(Aim::Anywhere, height, None).report.passed), [true, false]);
     }
 }
