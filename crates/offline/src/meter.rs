@@ -17,6 +17,16 @@ const LOG_PERIOD: Duration = Duration::from_secs(3);
 /// When the log last got a line. All stages share it, so that several short ones are not silent together.
 static LOGGED: Mutex<Option<Instant>> = Mutex::new(None);
 
+/// What a stage counts.
+#[derive(Clone, Copy)]
+enum Unit {
+    Bytes,
+    /// Things that take about the same time each.
+    Even(&'static str),
+    /// Blocks that are run. One may cost more than all before it, so their pace tells no time left.
+    Blocks,
+}
+
 /// The progress of one stage of a job. It shows until it is dropped, even while nothing is counted.
 pub struct Meter {
     bar: ProgressBar,
@@ -26,37 +36,39 @@ pub struct Meter {
 impl Meter {
     /// Starts a stage of `total` units.
     pub fn new(stage: &str, total: u64, unit: &'static str) -> Self {
-        Self::start(stage, total, Some(unit), |_| {})
+        Self::start(stage, total, Unit::Even(unit), |_| {})
+    }
+
+    /// Starts to run `total` blocks.
+    pub fn replaying(total: u64) -> Self {
+        Self::start("replaying", total, Unit::Blocks, |_| {})
     }
 
     /// Starts a stage of `total` bytes. Zero stands for an unknown size.
     pub fn of_bytes(stage: &str, total: u64) -> Self {
-        Self::start(stage, total, None, |_| {})
+        Self::start(stage, total, Unit::Bytes, |_| {})
     }
 
     /// Follows the copying of a state of `bytes` into each of `folders`, by how they grow.
     pub fn copying(bytes: u64, folders: Vec<PathBuf>) -> Self {
         let total = bytes * folders.len() as u64;
-        Self::start("copying the state", total, None, move |bar| {
+        Self::start("copying the state", total, Unit::Bytes, move |bar| {
             bar.set_position(folders.iter().map(|folder| size_of_files(folder).min(bytes)).sum());
         })
     }
 
-    fn start(
-        stage: &str,
-        total: u64,
-        unit: Option<&'static str>,
-        update: impl Fn(&ProgressBar) + Send + 'static,
-    ) -> Self {
+    fn start(stage: &str, total: u64, unit: Unit, update: impl Fn(&ProgressBar) + Send + 'static) -> Self {
         let style = ProgressStyle::with_template("{wide_bar} {msg}").expect("the template is valid");
         let bar = ProgressBar::new(total).with_style(style).with_prefix(stage.to_owned());
         let (shown, (alive, dropped)) = (bar.clone(), mpsc::channel());
         LOGGED.lock().get_or_insert_with(Instant::now);
+        // A replay leaves the log to the stages that run inside one of its blocks.
+        let period = if matches!(unit, Unit::Blocks) { LOG_PERIOD + 2 * TICK } else { LOG_PERIOD };
         thread::spawn(move || {
             while dropped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
                 update(&shown);
                 shown.set_message(describe(&shown, unit));
-                let is_due = |logged: &mut Instant| shown.is_hidden() && logged.elapsed() >= LOG_PERIOD;
+                let is_due = |logged: &mut Instant| shown.is_hidden() && logged.elapsed() >= period;
                 let mut logged = LOGGED.lock();
                 if logged.take_if(is_due).is_some() {
                     *logged = Some(Instant::now());
@@ -77,9 +89,14 @@ impl Meter {
         self.bar.set_position(units);
     }
 
+    /// States how many units there are, if that has changed.
+    pub fn set_total(&self, units: u64) {
+        self.bar.set_length(units);
+    }
+
     /// Shows how far a download has come.
     pub fn follow(&self, transfer: stepwise_chain::Transfer) {
-        self.bar.set_length(transfer.total_bytes);
+        self.set_total(transfer.total_bytes);
         self.set(transfer.done_bytes);
     }
 }
@@ -90,14 +107,17 @@ impl Drop for Meter {
     }
 }
 
-fn describe(bar: &ProgressBar, unit: Option<&str>) -> String {
+fn describe(bar: &ProgressBar, unit: Unit) -> String {
     let (done, total) = (bar.position(), bar.length().unwrap_or(0));
+    let count = |name| format!("{} of {} {name}", HumanCount(done), HumanCount(total));
     let amount = match unit {
-        Some(unit) => format!("{} of {} {unit}", HumanCount(done), HumanCount(total)),
-        None if done > total => DecimalBytes(done).to_string(),
-        None => format!("{} of {}", DecimalBytes(done), DecimalBytes(total)),
+        Unit::Even(name) => count(name),
+        Unit::Blocks => count("blocks"),
+        Unit::Bytes if done > total => DecimalBytes(done).to_string(),
+        Unit::Bytes => format!("{} of {}", DecimalBytes(done), DecimalBytes(total)),
     };
-    let left = (1..total).contains(&done).then(|| format!(", {} left", HumanDuration(bar.eta())));
+    let is_foreseeable = (1..total).contains(&done) && !matches!(unit, Unit::Blocks);
+    let left = is_foreseeable.then(|| format!(", {} left in this stage", HumanDuration(bar.eta())));
     format!("{}: {amount}{}", bar.prefix(), left.unwrap_or_default())
 }
 
@@ -113,4 +133,18 @@ fn size_of_files(folder: &Path) -> u64 {
 /// Prints a line on stderr. A closed stderr is no reason to stop a job.
 pub fn note(text: impl std::fmt::Display) {
     let _ = writeln!(io::stderr(), "{text}");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replay_gives_no_time_left() {
+        let bar = ProgressBar::hidden().with_prefix("replaying");
+        bar.set_length(50);
+        bar.set_position(42);
+        assert_eq!(describe(&bar, Unit::Blocks), "replaying: 42 of 50 blocks");
+        assert!(describe(&bar, Unit::Even("items")).ends_with(" left in this stage"));
+    }
 }

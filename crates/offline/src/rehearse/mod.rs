@@ -315,7 +315,7 @@ fn run_offline(
     if last.migration.phase.is_open() {
         return Ok(Offline { conversion, at_finish: None, disagreement: None });
     }
-    let meter = Meter::new("replaying", last.height - before.height(), "blocks");
+    let meter = Meter::replaying(last.height - before.height());
     for height in before.height() + 1..=last.height {
         let block =
             history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))?;

@@ -219,11 +219,14 @@ fn replay_blocks(
         let none = format!("no upgrade was enacted after height {from} and up to height {checked}");
         return Err(missing.map_or(Unusable::False(none), |height| Error::Pruned(height).into()));
     };
-    let meter = Meter::new("replaying", last - from, "blocks");
+    let meter = Meter::replaying(last - from);
     let mut blocks = remote.blocks(state.header().clone());
     let mut auditor = Auditor::new(state, store, scratch, &options.accepted, report);
     // No header shows a correction, so the blocks are read for as long as there may be one.
     while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
+        if auditor.height() == last {
+            meter.set_total(checked - from);
+        }
         let stopped = format!("the node stopped serving blocks at height {}", auditor.height());
         match blocks.next().ok_or(Error::Retry(stopped))? {
             Err(Unusable::Error(Error::Pruned(_))) => {
