@@ -14,6 +14,6 @@ If that passes the limit, a validator reports that it is not ready, even with `s
 | The worst of 28 new ones, with 864 merged locals on the operand stack | 3,506 KiB |
 
 **Test.** `the_bound_on_the_native_stack_is_just_above_what_a_recursion_takes` in `crates/vm/tests/calls.rs` compares the bound with measured stack addresses, for each form of prologue. So it fails if wasmtime changes those.
-The refusal itself has no test, since no module is known that reaches the limit.
+No module is known that reaches the limit, so `code_that_might_overflow_the_native_stack_is_not_ready_even_if_the_trial_is_skipped` tests the refusal with a lower one.
 
 **Not covered.** Only x86-64's prologues are read. On other processors the margin is all there is.

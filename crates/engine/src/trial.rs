@@ -24,6 +24,11 @@ impl State {
     /// Compiles the pending code and converts or reads a sample of real items with it. Gives the reason why
     /// this validator is not ready, if there is one.
     pub fn trial(&self) -> Result<Option<String>, Fault> {
+        self.trial_with_stack(NATIVE_STACK_BYTES as u64)
+    }
+
+    /// The same, as if a call got `stack_bytes` of native stack. No known module needs more than it really gets.
+    pub fn trial_with_stack(&self, stack_bytes: u64) -> Result<Option<String>, Fault> {
         let Some(pending) = self.system.pending.as_ref().filter(|pending| pending.code_stored) else {
             return Ok(Some("the code is not on chain".to_owned()));
         };
@@ -31,8 +36,8 @@ impl State {
             Err(Fault::Vm(reason)) => return Ok(Some(clipped(reason))),
             compiled => compiled?,
         };
-        if let Some(bytes) = runtime.native_stack_bytes().filter(|bytes| *bytes > NATIVE_STACK_BYTES as u64) {
-            let (needed, limit) = (bytes >> 10, NATIVE_STACK_BYTES >> 10);
+        if let Some(bytes) = runtime.native_stack_bytes().filter(|bytes| *bytes > stack_bytes) {
+            let (needed, limit) = (bytes >> 10, stack_bytes >> 10);
             return Ok(Some(format!(
                 "a call of the code might take {needed} KiB of stack, and gets {limit}"
             )));

@@ -94,3 +94,17 @@ fn the_trial_names_a_failing_account_unless_the_operators_skip_it() {
     assert_eq!(trial("faulty/marrow-v2-lose-cent", true), None);
     assert_eq!(trial("marrow-v2", false), None);
 }
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn code_that_might_overflow_the_native_stack_is_not_ready_even_if_the_trial_is_skipped() {
+    for skip_trial in [false, true] {
+        let mut chain = Chain::new(&accounts(2, 0));
+        chain.decide(Action::Upgrade(Upgrade { skip_trial, ..chain.terms("marrow-v2") }));
+        chain.govern(vec![Message::Upload(code("marrow-v2"))]);
+        let needed = stepwise_vm::Runtime::compile(&code("marrow-v2")).unwrap().native_stack_bytes().unwrap();
+        assert_eq!(chain.state.trial_with_stack(needed).unwrap(), None);
+        let obstacle = chain.state.trial_with_stack(needed - 1).unwrap().unwrap();
+        assert!(obstacle.contains(&format!("might take {} KiB of stack", needed >> 10)), "{obstacle}");
+    }
+}
