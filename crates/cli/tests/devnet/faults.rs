@@ -54,7 +54,7 @@ fn code_with_one_byte_changed_never_runs_and_the_authorization_lapses() {
 fn a_validator_killed_mid_migration_restarts_and_the_result_is_the_offline_one() {
     let network = Network::up(3000);
     let load = network.load();
-    let height = count(&network.run("devnet upgrade --dir net --items-per-block 10")["height"]);
+    let height = network.upgrade("devnet upgrade --dir net --items-per-block 10").upgrade.terms.height;
     let killed = network.status_when(2, "the sweep to begin", |status| status.migration.progress.swept > 0);
     signal(network.pid(2), "KILL");
     let without = network.status_when(0, "blocks without it", |status| status.height > killed.height + 6);
@@ -95,7 +95,7 @@ fn an_item_that_cannot_convert_is_parked_and_everyone_else_is_served_until_its_r
         fs::rename(dir.join("keys"), dir.join("genesis/keys")).unwrap();
     });
     network.code("faulty/marrow-v2-trap-one");
-    network.run("devnet upgrade --dir net --code code.wasm --skip-trial");
+    network.upgrade("devnet upgrade --dir net --code code.wasm --skip-trial");
     network.status_when(0, "the enactment", |status| status.layout == 2);
     let load = network.load();
     let stuck = network
@@ -114,7 +114,7 @@ fn an_item_that_cannot_convert_is_parked_and_everyone_else_is_served_until_its_r
         (block.transactions > block.failed).then_some(())
     });
 
-    network.run("devnet upgrade --dir net");
+    network.upgrade("devnet upgrade --dir net");
     network.status_when(0, "the repair", |status| status.migration.progress.phase == Phase::Finished);
     assert!(read().unwrap().result.get().contains("POISON"));
     let report = load.finish();
@@ -126,7 +126,8 @@ fn a_wrong_conversion_that_every_validator_agrees_on_is_caught_by_the_books() {
     let network = Network::up(200);
     let load = network.load();
     network.code("faulty/marrow-v2-swap-owner");
-    let height = count(&network.run("devnet upgrade --dir net --code code.wasm --skip-trial")["height"]);
+    let height =
+        network.upgrade("devnet upgrade --dir net --code code.wasm --skip-trial").upgrade.terms.height;
     let (mut next, mut calls) = (height, 0);
     eventually("traffic on the new code", || {
         calls += network

@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::Client;
-use stepwise_types::api::Status;
+use stepwise_types::api::{EndedUpgrade, Ending, Status};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
@@ -201,6 +201,27 @@ impl Network {
         let copy = self.path().join("code.wasm");
         fs::copy(dist.join(format!("{name}.wasm")), &copy).unwrap();
         copy
+    }
+
+    /// Runs `line`, which proposes an upgrade, and gives how that ended.
+    pub fn upgrade(&self, line: &str) -> EndedUpgrade {
+        self.outcome_of(count(&self.run(line)["height"]), line)
+    }
+
+    /// How the upgrade for `height` or later ended. If it lapsed with no validator against it, the machine was too slow
+    /// to compile it within the notice, and `line` proposes it again.
+    pub fn outcome_of(&self, mut height: u64, line: &str) -> EndedUpgrade {
+        eventually("the upgrade to end", || {
+            let ended = self.ask(0, async |client| client.governance().await).ok()?.ended;
+            let ended = ended.filter(|ended| ended.upgrade.terms.height >= height)?;
+            if ended.ending == Ending::Lapsed
+                && ended.upgrade.validators.iter().all(|it| it.obstacle.is_none())
+            {
+                height = count(&self.run(line)["height"]);
+                return None;
+            }
+            Some(ended)
+        })
     }
 
     pub fn api(&self, node: usize) -> &str {

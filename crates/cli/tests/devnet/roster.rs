@@ -16,7 +16,7 @@ use stepwise_types::{
 fn every_validator_is_replaced_in_mid_migration_and_the_chain_id_still_proves_everything() {
     let mut network = Network::up(2000);
     let chain = network.manifest["chain_id"].as_str().unwrap().to_owned();
-    network.run("devnet upgrade --dir net --items-per-block 1");
+    network.upgrade("devnet upgrade --dir net --items-per-block 1");
     network.status_when(0, "the migration", |status| status.migration.progress.phase == Phase::Migrating);
     let load = network.load();
     network.replace_all();

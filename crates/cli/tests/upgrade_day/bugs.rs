@@ -1,6 +1,6 @@
 //! Runtimes with a planted bug: each is caught beforehand, enacted anyway, and repaired.
 
-use crate::harness::{Network, Running, count, eventually, is_of_speed, run, signal, start};
+use crate::harness::{Network, Running, count, is_of_speed, run, signal, start};
 use serde_json::{Value, json};
 use std::{
     fs,
@@ -110,10 +110,7 @@ fn most_items_fail(bug: &str) {
     let day = Day::begin(bug);
     assert!(count(&day.rehearse()["offline"]["failing"]["count"]) >= ACCOUNTS);
 
-    day.network.run("devnet upgrade --dir net --code code.wasm");
-    let ended = eventually("the upgrade to end", || {
-        day.network.ask(0, async |client| client.governance().await).ok()?.ended
-    });
+    let ended = day.network.upgrade("devnet upgrade --dir net --code code.wasm");
     assert_eq!((ended.ending, ended.upgrade.ready), (Ending::Lapsed, 0));
     assert!(ended.upgrade.validators.iter().any(|validator| validator.obstacle.is_some()), "{ended:?}");
 
@@ -145,7 +142,7 @@ impl Day {
     }
 
     fn enact(&self, options: &str) {
-        self.network.run(&format!("devnet upgrade --dir net --code code.wasm --skip-trial {options}"));
+        self.network.upgrade(&format!("devnet upgrade --dir net --code code.wasm --skip-trial {options}"));
         self.network.status_when(0, "the enactment", |status| status.layout == 2);
     }
 
@@ -163,7 +160,7 @@ impl Day {
 
     fn repair(&self) {
         self.network.code("faulty/marrow-v2-repair");
-        self.network.run("devnet upgrade --dir net --code code.wasm");
+        self.network.upgrade("devnet upgrade --dir net --code code.wasm");
         self.network
             .status_when(0, "the finish", |status| status.migration.progress.phase == Phase::Finished);
     }

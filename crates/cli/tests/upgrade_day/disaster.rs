@@ -54,6 +54,7 @@ fn follow_the_page(adapt: impl FnOnce(String) -> String) -> Network {
     let [setup, recovery @ .., founding] = &page[..] else { panic!("the page has no commands") };
     let network = Network::with_genesis(|dir| shell(dir, setup));
     let load = network.load();
+    network.outcome_of(0, setup.lines().last().unwrap().strip_prefix("stepwise ").unwrap());
     network.status_when(0, "converted items", |status| status.migration.progress.on_access > 0);
     load.finish();
     let served = network.status_when(0, "a status", |_| true);
@@ -119,7 +120,7 @@ fn a_parked_item_needs_a_repair_and_a_stopped_home_rules_out_an_older_snapshot()
     let network = Network::up(3000);
     let save = |name| network.run(&format!("snapshot save --node {} --out {name}", network.api(0)));
     network.code("faulty/marrow-v2-fail-all");
-    network.run("devnet upgrade --dir net --code code.wasm --skip-trial");
+    network.upgrade("devnet upgrade --dir net --code code.wasm --skip-trial");
     network.status_when(0, "parked items", |status| status.migration.progress.phase == Phase::Paused);
     let height = count(&save("stuck")["height"]);
     network.status_when(1, "a later block", |status| status.height > height);
