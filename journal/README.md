@@ -104,6 +104,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cancellation-void-when-drafted.md](cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
 | [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
 | [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
+| [chaos-passes-missed-aim.md](chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
 | [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
 | [closed-stderr-hides-nonce.md](closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
 | [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
@@ -202,6 +203,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [leave-and-leave-behind.md](leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
 | [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
 | [left-behind-homes.md](left-behind-homes.md) | Homes that were left behind reverted a payment |
+| [load-behind-misses-parked.md](load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
 | [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
 | [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
 | [load-blames-leading-zeros.md](load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
@@ -209,6 +211,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-calls-unswept-parked-lost.md](load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
 | [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
 | [load-fails-after-lifted-hold.md](load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
+| [load-ignores-error-text.md](load-ignores-error-text.md) | `load` passed a chain that changed an error's text |
 | [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
 | [load-passes-cut-script.md](load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
 | [load-passes-dead-nodes.md](load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
@@ -338,6 +341,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [sync-while-warming-halts.md](sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
+| [tests-miss-the-notice.md](tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
 | [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [trial-panics-on-unknown-protocol.md](trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
@@ -350,6 +354,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [verify-passes-on-stale-node.md](verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
 | [verify-shares-the-conversion.md](verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
 | [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
+| [verify-time-left.md](verify-time-left.md) | `verify` gave a misleading time left |
 | [void-comes-back.md](void-comes-back.md) | A later outage made new payments void |
 | [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 | [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |
