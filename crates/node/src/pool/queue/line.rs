@@ -5,6 +5,8 @@
 //!
 //! Flooders always have the oldest, so they must go last. While blocks carry the traffic, nothing waits much longer
 //! than the outage's own transactions did. So a line that gets older than that holds a flood.
+//!
+//! A flood that is never resent, or that gets in, does not grow old. It shows by having more than its part.
 
 use super::{room::LEAST_BLOCKS, size};
 use crate::pool::shares::Shares;
@@ -27,6 +29,9 @@ const RECOVERY_BLOCKS: Height = 8;
 /// Under one part in so many of the line, or of its members, are stragglers and decide nothing.
 const FEW: usize = 8;
 
+/// So many of a member's resent transactions may be missing from the sample by chance.
+const CHANCE: usize = 2;
+
 /// A transaction of the sample.
 struct Waiter {
     signer: PublicKey,
@@ -34,6 +39,7 @@ struct Waiter {
     size: usize,
     /// The finalized height at its last try.
     tried: Height,
+    is_resent: bool,
 }
 
 /// It lasts from an outage until nothing waits outside, or until blocks cannot carry it even without the flooders.
@@ -54,6 +60,8 @@ pub struct Line {
     flooders: BTreeSet<PublicKey>,
     members: Shares,
     up_to: BTreeMap<Height, usize>,
+    /// How many of each of those members' have been resent.
+    resent: Shares,
 }
 
 /// Where a transaction stands in the line.
@@ -66,15 +74,15 @@ pub struct Rank {
 
 impl Line {
     pub fn after(outage: Height, salt: [u8; 16]) -> Self {
-        let (waiters, flooders, members, up_to) = Default::default();
+        let (waiters, flooders, members, up_to, resent) = Default::default();
         let (height, waited, stranded) = (outage, outage, outage + RECOVERY_BLOCKS);
-        Self { salt, height, outage, waited, stranded, block: 0, waiters, flooders, members, up_to }
+        Self { salt, height, outage, waited, stranded, block: 0, waiters, flooders, members, up_to, resent }
     }
 
     /// Notes that a transaction is refused, and says whether it should be checked so that it can [`join`](Self::join).
     pub fn refuse(&mut self, id: &Hash, expires: Height) -> bool {
         if let Some(waiter) = self.waiters.get_mut(id) {
-            waiter.tried = self.height;
+            (waiter.tried, waiter.is_resent) = (self.height, true);
             return false;
         }
         self.explains(expires)
@@ -86,7 +94,8 @@ impl Line {
     pub fn join(&mut self, checked: &Checked) {
         let (id, signer, expires) = (checked.id(), checked.signer, checked.expires);
         if self.refuse(&id, expires) {
-            self.waiters.insert(id, Waiter { signer, expires, size: size(checked), tried: self.height });
+            let (size, tried) = (size(checked), self.height);
+            self.waiters.insert(id, Waiter { signer, expires, size, tried, is_resent: false });
         }
     }
 
@@ -112,9 +121,10 @@ impl Line {
         if !self.waiters.is_empty() {
             self.see_backlog();
         }
-        let is_flooder = if self.holds_flood() { Shares::is_large } else { Shares::is_dominant };
-        let flooders =
-            BTreeSet::from_iter(self.members.keys().filter(|key| is_flooder(&self.members, key)).copied());
+        let stands_out = if self.holds_flood() { Shares::is_large } else { Shares::is_dominant };
+        let is_flooder =
+            |key: &&PublicKey| stands_out(&self.members, key) || self.exceeds_part(&self.members, key);
+        let flooders = BTreeSet::from_iter(self.members.keys().filter(is_flooder).copied());
         if !flooders.is_empty() {
             self.add_up(flooders);
         }
@@ -122,16 +132,26 @@ impl Line {
     }
 
     fn add_up(&mut self, flooders: BTreeSet<PublicKey>) {
-        (self.flooders, self.members, self.up_to) = (flooders, Shares::default(), BTreeMap::new());
+        self.flooders = flooders;
+        (self.members, self.up_to, self.resent) = Default::default();
         for waiter in self.waiters.values().filter(|it| !self.flooders.contains(&it.signer)) {
             self.members.take(waiter.signer, waiter.size);
             *self.up_to.entry(waiter.expires).or_default() += waiter.size;
+            if waiter.is_resent {
+                self.resent.take(waiter.signer, 1);
+            }
         }
         let mut sum = 0;
         for size in self.up_to.values_mut() {
             sum += *size;
             *size = sum;
         }
+    }
+
+    /// Whether a member holds over an eighth of `shares`, and half as much again as its part of what is being resent.
+    fn exceeds_part(&self, shares: &Shares, key: &PublicKey) -> bool {
+        let (held, resent) = (shares.held_by(key), self.resent.held_by(key) + CHANCE);
+        FEW * held > shares.bytes() && 2 * held * self.resent.bytes() > 3 * resent * shares.bytes()
     }
 
     /// Whether the line has grown too old, or more of the traffic since the outage waits than whole blocks could hold.
@@ -165,7 +185,10 @@ impl Line {
     /// A flood that gets in shows only in what is `queued`.
     pub fn rank(&self, &Transaction { signer, expires, .. }: &Transaction, queued: &Shares) -> Option<Rank> {
         let blocks_left = expires.min(self.first()?).saturating_sub(self.height);
-        if self.flooders.contains(&signer) || queued.is_dominant(&signer) {
+        if self.flooders.contains(&signer)
+            || queued.is_dominant(&signer)
+            || self.exceeds_part(queued, &signer)
+        {
             return Some(Rank { percent: 100, blocks_left });
         }
         let is_bound = self.members.count() >= FEW || self.members.held_by(&signer) > 0;

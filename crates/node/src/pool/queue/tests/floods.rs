@@ -133,6 +133,40 @@ fn after_an_outage_one_flood_does_not_keep_out_a_few_members() {
     assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
 }
 
+/// The same three beside a flood that is never resent. As on real nodes, they rest for two blocks between their tries,
+/// the first blocks are small, and the flood comes first to free room all through a block.
+#[test]
+fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
+    const TICKS: u64 = 4;
+    for (flood, least_expiry) in [(200, 47), (80, 47), (200, 0)] {
+        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), 0u64.., 0);
+        let each_tick = |percent| TRAFFIC * percent / 100 / TICKS as usize;
+        let mut unsent = Vec::from_iter(numbers.by_ref().take(25 * TRAFFIC * 2 / 5).map(|it| (it, 51, 0)));
+        queue.note_outage();
+        for block in 0..100 {
+            let (height, percent) = (queue.height(), *[30, 50, 70, 85].get(block as usize).unwrap_or(&100));
+            queue.expect(BlockSize { validators: 4, ..blocks_of(TRAFFIC * percent.max(50) * 3 / 200) });
+            for tick in block * TICKS..(block + 1) * TICKS {
+                for number in numbers.by_ref().take(each_tick(flood)) {
+                    queue.insert(admitted(0, number, (height + 12).max(least_expiry)));
+                }
+                unsent.extend(numbers.by_ref().take(each_tick(40)).map(|it| (it, height + 50, tick)));
+                unsent.sort_by_cached_key(|(number, ..)| draw(number << 12 | tick));
+                unsent.retain(|&(number, expires, first)| {
+                    assert!(expires >= height + 25, "one has been refused for 25 blocks in block {block}");
+                    (tick - first) % (2 * TICKS) != 0
+                        || !queue.insert(admitted(1 + (number % 3) as u8, number, expires))
+                });
+                if tick % TICKS == 1 {
+                    forwarded = queue.count();
+                }
+            }
+            let ran = queue.offered().into_iter().take(forwarded.min(TRAFFIC * percent / 100));
+            assert_eq!(queue.run_beside(ran, 0, false), [0; 0]);
+        }
+    }
+}
+
 /// Most of the members that the node hears from are flooding it, and resend.
 #[test]
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
