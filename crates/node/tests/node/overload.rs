@@ -133,24 +133,41 @@ fn a_node_that_has_seen_no_block_since_its_start_accepts_by_its_pace() {
 /// New transfers come first to the room that each block frees, and are as many as it holds.
 #[test]
 fn after_a_start_the_oldest_of_what_is_refused_get_in_first() {
+    let_the_oldest_in_first(usize::MAX);
+}
+
+/// An array that finds some room is checked as a whole. These are refused unchecked, unless the line asks for them.
+#[test]
+fn after_a_start_the_oldest_get_in_first_though_each_comes_alone() {
+    let_the_oldest_in_first(1);
+}
+
+fn let_the_oldest_in_first(at_once: usize) {
     simulate_with(VALIDATORS, 13, async |cluster| {
         let call = transfer("a0", "a1", 1).to_string() + &" ".repeat(PADDING);
         let sign = |cluster: &mut Cluster, count| {
             let expires = cluster.height(0).unwrap() + 50;
             Vec::from_iter((0..count).map(|_| cluster.sign(expires, &call)))
         };
+        let refused = async |cluster: &Cluster, offered: &[Transaction]| {
+            let mut refused = Vec::new();
+            for batch in offered.chunks(at_once) {
+                let verdicts = cluster.node(0).submit(batch.to_vec()).await;
+                refused.extend(batch.iter().zip(verdicts).filter(|it| it.1.is_err()).map(|it| it.0.clone()));
+            }
+            refused
+        };
         let (mut old, mut new_taken) = (sign(cluster, 25 * BLOCK), 0);
         loop {
             let height = cluster.height(0).unwrap();
             assert!(old[0].expires >= height + 10, "{} were given up", old.len());
-            let mut verdicts = cluster.node(0).submit(old.clone()).await.into_iter();
-            old.retain(|_| verdicts.next().unwrap().is_err());
+            old = refused(cluster, &old).await;
             if old.is_empty() {
                 break;
             }
             cluster.reach(height + 1, &[0]).await;
             let new = sign(cluster, BLOCK);
-            new_taken += cluster.node(0).submit(new).await.into_iter().flatten().count();
+            new_taken += BLOCK - refused(cluster, &new).await.len();
         }
         assert!(new_taken < 4 * BLOCK, "{new_taken} new ones went first");
     });
