@@ -133,38 +133,56 @@ fn after_an_outage_one_flood_does_not_keep_out_a_few_members() {
     assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
 }
 
-/// The same three beside a flood that is never resent. As on real nodes, they rest for two blocks between their tries,
-/// the first blocks are small, and the flood comes first to free room all through a block.
 #[test]
 fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
+    let near_the_outages = |height: Height| (height + 12).max(47);
+    let longest = [
+        longest_refusal_of_few(3, 200, false, near_the_outages),
+        longest_refusal_of_few(3, 80, false, near_the_outages),
+        longest_refusal_of_few(3, 200, false, |height| height + 12),
+    ];
+    assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
+}
+
+/// The member's backlog of the outage is as large as the flood's, so the line takes both for floods.
+#[test]
+#[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
+fn known_issue_a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage() {
+    let longest = longest_refusal_of_few(1, 200, true, |height| height + 30);
+    assert!(longest < 40, "known issue: near-expiry-flood-keeps-others-out: one was given up");
+}
+
+/// So many `members` send two fifths of what blocks take, also through an outage of 25 blocks. After it another sends
+/// `flood` percent, and comes first to free room. As on real nodes, the first blocks are small, and clients rest for
+/// two blocks between their tries. Nothing that is accepted may expire.
+fn longest_refusal_of_few(members: u64, flood: usize, resends: bool, expiry: fn(Height) -> Height) -> Height {
     const TICKS: u64 = 4;
-    for (flood, least_expiry) in [(200, 47), (80, 47), (200, 0)] {
-        let (mut queue, mut numbers, mut forwarded) = (queue_among(4), 0u64.., 0);
-        let each_tick = |percent| TRAFFIC * percent / 100 / TICKS as usize;
-        let mut unsent = Vec::from_iter(numbers.by_ref().take(25 * TRAFFIC * 2 / 5).map(|it| (it, 51, 0)));
-        queue.note_outage();
-        for block in 0..100 {
-            let (height, percent) = (queue.height(), *[30, 50, 70, 85].get(block as usize).unwrap_or(&100));
-            queue.expect(BlockSize { validators: 4, ..blocks_of(TRAFFIC * percent.max(50) * 3 / 200) });
-            for tick in block * TICKS..(block + 1) * TICKS {
-                for number in numbers.by_ref().take(each_tick(flood)) {
-                    queue.insert(admitted(0, number, (height + 12).max(least_expiry)));
-                }
-                unsent.extend(numbers.by_ref().take(each_tick(40)).map(|it| (it, height + 50, tick)));
-                unsent.sort_by_cached_key(|(number, ..)| draw(number << 12 | tick));
-                unsent.retain(|&(number, expires, first)| {
-                    assert!(expires >= height + 25, "one has been refused for 25 blocks in block {block}");
-                    (tick - first) % (2 * TICKS) != 0
-                        || !queue.insert(admitted(1 + (number % 3) as u8, number, expires))
-                });
-                if tick % TICKS == 1 {
-                    forwarded = queue.count();
-                }
+    let (mut queue, mut numbers, mut forwarded, mut longest) = (queue_among(4), 0u64.., 0, 0);
+    let each_tick = |percent| TRAFFIC * percent / 100 / TICKS as usize;
+    let member = |number| 1 + (number % members) as u8;
+    let stranded = numbers.by_ref().take(25 * TRAFFIC * 2 / 5);
+    let mut unsent = Vec::from_iter(stranded.map(|it| (member(it), it, 51, 0)));
+    queue.note_outage();
+    for block in 0..100 {
+        let (height, percent) = (queue.height(), *[30, 50, 70, 85].get(block as usize).unwrap_or(&100));
+        queue.expect(BlockSize { validators: 4, ..blocks_of(TRAFFIC * percent.max(50) * 3 / 200) });
+        for tick in block * TICKS..(block + 1) * TICKS {
+            unsent.retain(|&(signer, _, expires, _)| (signer > 0 || resends) && expires >= height + 10);
+            unsent.extend(numbers.by_ref().take(each_tick(flood)).map(|it| (0, it, expiry(height), tick)));
+            unsent.extend(numbers.by_ref().take(each_tick(40)).map(|it| (member(it), it, height + 50, tick)));
+            unsent.sort_by_cached_key(|&(signer, number, ..)| (signer > 0, draw(number << 12 | tick)));
+            unsent.retain(|&(signer, number, expires, first)| {
+                (tick - first) % (2 * TICKS) != 0 || !queue.insert(admitted(signer, number, expires))
+            });
+            if tick % TICKS == 1 {
+                forwarded = queue.count();
             }
-            let ran = queue.offered().into_iter().take(forwarded.min(TRAFFIC * percent / 100));
-            assert_eq!(queue.run_beside(ran, 0, false), [0; 0]);
         }
+        longest = unsent.iter().filter(|it| it.0 > 0).map(|it| height + 50 - it.2).fold(longest, Height::max);
+        let ran = queue.offered().into_iter().take(forwarded.min(TRAFFIC * percent / 100));
+        assert_eq!(queue.run_beside(ran, 0, false), [0; 0]);
     }
+    longest
 }
 
 /// Most of the members that the node hears from are flooding it, and resend.
