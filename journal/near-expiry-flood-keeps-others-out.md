@@ -9,6 +9,28 @@ Found by a model that wrote none of the code, on real processes. [The line](outa
 - **Cost.** On a node with few members, one that is merely six times as busy as the others goes last after an outage.
 - **Not taken.** Twice the average, or half of all, failed that test in another way.
 
-**What is open.** With the fix, the finder's script held in one run of four. In the others 187, 701 and 1,240 of about 18,000 payments were never accepted, the first on quiet cores.
-In that run the others' payments still waited about 30 blocks, 100 blocks after the outage, though they fill two fifths of a block. It was not traced, and the test does not show it.
-To try: a flooder that never resends leaves only four blocks of refusals in the line, so it is not the largest there until the others' backlog is gone. What it has had accepted since the outage would show it.
+## A flood that is never resent
+
+With that fix, the finder's script held in one run of four. It was written again: three members send two fifths of a block to one node, through an outage of 25 blocks. A fourth then sends two blocks' worth in each block,
+for the outage's expiry and later for 12 blocks ahead, and never resends.
+
+- **How it showed.** 4,722 of the three's 31,584 payments were never accepted. The rest waited about 42 blocks for as long as the flood lasted.
+- **Cause.** The line forgets a refusal after four blocks, so this flood stayed small in it. Its near expiry put it first. Only its part of the queue could give it away, and beside three members that takes two thirds. So they got about a third of each block, and never caught up.
+- **Fix.** The line notes which of its sample come again. A member goes last if it has over an eighth of the line or the queue, and half as much again as its part of those.
+- **Test.** `a_flood_that_is_never_resent_gains_nothing_by_its_expiry`. Without the fix a payment is refused for over the 25 blocks that it allows.
+- **On real nodes.** The script held with the fix. So did those of the outage in a fold, of one member's flood and of a sudden overload, in one run each.
+- **Cost.** After an outage, a busy member goes last at a node to which it resends much less often than the others do.
+
+The wrong guesses were tried in a model of one node's queue:
+
+- With three times the others' average as the limit, a member with 60% of the traffic lost payments though nobody flooded.
+- With a sixteenth in place of an eighth, two tests of outages failed.
+- With no allowance for chance, clients that fail over among 30 nodes lost payments in 29 cases of 100. It was 5 before, and is 5 now.
+
+## What is open
+
+A flood that is resent looks like the backlog of a member that is itself very busy. Beside one member that sent two fifths of a block, with a flood that expired 30 blocks ahead, 6,862 of its 31,608 payments were never accepted.
+On 0.5.0 it was 4,388 of 30,444, in one run each. `known_issue_a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage` shows it.
+
+The model also loses payments beside several flooders, and where a few members fill 70% of each block, whether the flood is resent or not. Of its 192 cases with one flooder, 52 lose some, where 84 did before this fix and 152 do with no line.
+In one of them, one of the flooder's own accepted payments expires.

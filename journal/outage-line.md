@@ -19,6 +19,7 @@ The sample also shows who floods, which [the queue alone could not](several-floo
 | `a_node_that_comes_back_late_lets_the_oldest_in_first` | A first form of the fix gave up 2,049 of 4,000 |
 | `floods_gain_nothing_by_their_expiry_after_an_outage` | It passed. It guards the new rule |
 | `after_a_start_the_oldest_of_what_is_refused_get_in_first`, on simulated nodes | Not run. It passes even if admission asks for no sample, since what an array has too much is checked anyway |
+| `after_a_start_the_oldest_get_in_first_though_each_comes_alone`, the same with no arrays | If admission asks for no sample, 74 of 775 are given up |
 
 **A test was wrong.** In `longest_refusal_beside`, six flooders or more shared keys with the other members, so a flooder's payments counted as another's. The keys are now apart, and the bounds are the same.
 
@@ -50,4 +51,6 @@ Three members that flood from a start on, too little to fill whole blocks, can k
 
 **What is open.** An overload that follows no outage has no line, so room still goes to whoever asks next. In the control that failed, blocks held about 1,100 calls for 18 blocks, and over 2,000 later.
 `known_issue_every_payment_gets_in_after_blocks_were_small_for_a_while` shows it. It may also be why [one member's flood](one-member-flood.md) kept 687 of the others' payments out in one run of three, where they alone filled 70% of each block. That run was not traced.
-Starting a line at any backlog was not tried.
+
+Starting a line at any backlog was tried, and not kept. That test then passed, but three others failed. In a flood a quiet member's payment no longer made the next block, a busy member was refused for 3 blocks where 2 are allowed,
+and the test of what is accepted near its expiry failed. The same three failed when modest members were spared. Neither form was run on real nodes.

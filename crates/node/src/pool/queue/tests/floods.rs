@@ -144,12 +144,14 @@ fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
     assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
 }
 
-/// The member's backlog of the outage is as large as the flood's, so the line takes both for floods.
+/// The member's backlog of the outage is as large as the flood's, so the line cannot tell which is which.
 #[test]
 #[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
 fn known_issue_a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage() {
-    let longest = longest_refusal_of_few(1, 200, true, |height| height + 30);
-    assert!(longest < 40, "known issue: near-expiry-flood-keeps-others-out: one was given up");
+    let expiries: [fn(Height) -> Height; 3] = [|it| it + 20, |it| it + 30, |it| it + 42];
+    let longest = expiries.map(|expiry| longest_refusal_of_few(1, 200, true, expiry));
+    let all_got_in = longest.iter().all(|blocks| *blocks < 40);
+    assert!(all_got_in, "known issue: near-expiry-flood-keeps-others-out: refused for {longest:?} blocks");
 }
 
 /// So many `members` send two fifths of what blocks take, also through an outage of 25 blocks. After it another sends
