@@ -56,6 +56,8 @@ pub struct Line {
     /// The most that a block was expected to hold since.
     block: usize,
     waiters: BTreeMap<Hash, Waiter>,
+    /// Those that left because they did not come again in time. A slow client's still count as resent.
+    lapsed: BTreeSet<Hash>,
     /// As of the last block: who floods, and the size of the others' by member and up to each expiry.
     flooders: BTreeSet<PublicKey>,
     members: Shares,
@@ -74,9 +76,22 @@ pub struct Rank {
 
 impl Line {
     pub fn after(outage: Height, salt: [u8; 16]) -> Self {
-        let (waiters, flooders, members, up_to, resent) = Default::default();
+        let (waiters, lapsed, flooders, members, up_to, resent) = Default::default();
         let (height, waited, stranded) = (outage, outage, outage + RECOVERY_BLOCKS);
-        Self { salt, height, outage, waited, stranded, block: 0, waiters, flooders, members, up_to, resent }
+        Self {
+            salt,
+            height,
+            outage,
+            waited,
+            stranded,
+            block: 0,
+            waiters,
+            lapsed,
+            flooders,
+            members,
+            up_to,
+            resent,
+        }
     }
 
     /// Notes that a transaction is refused, and says whether it should be checked so that it can [`join`](Self::join).
@@ -94,8 +109,8 @@ impl Line {
     pub fn join(&mut self, checked: &Checked) {
         let (id, signer, expires) = (checked.id(), checked.signer, checked.expires);
         if self.refuse(&id, expires) {
-            let (size, tried) = (size(checked), self.height);
-            self.waiters.insert(id, Waiter { signer, expires, size, tried, is_resent: false });
+            let (size, tried, is_resent) = (size(checked), self.height, self.lapsed.remove(&id));
+            self.waiters.insert(id, Waiter { signer, expires, size, tried, is_resent });
         }
     }
 
@@ -112,7 +127,13 @@ impl Line {
     /// `wait` so many blocks.
     pub fn advance(mut self, height: Height, block: usize, wait: Height) -> Option<Self> {
         (self.height, self.block) = (height, self.block.max(block));
-        self.waiters.retain(|_, it| it.tried + MEMORY_BLOCKS > height && it.expires >= height + LEAST_BLOCKS);
+        if self.lapsed.len() > MAX_WAITERS {
+            self.lapsed.clear();
+        }
+        let has_left = |_: &Hash, it: &mut Waiter| {
+            it.tried + MEMORY_BLOCKS <= height || it.expires < height + LEAST_BLOCKS
+        };
+        self.lapsed.extend(self.waiters.extract_if(.., has_left).map(|(id, _)| id));
         self.add_up(BTreeSet::new());
         let from_outage = self.waiters.values().filter(|it| it.expires <= self.outage + PROMISED_EXPIRY);
         if FEW * BTreeSet::from_iter(from_outage.map(|it| it.signer)).len() > self.members.count() {
