@@ -18,7 +18,7 @@ for the outage's expiry and later for 12 blocks ahead, and never resends.
 - **Cause.** The line forgets a refusal after four blocks, so this flood stayed small in it. Its near expiry put it first. Only its part of the queue could give it away, and beside three members that takes two thirds. So they got about a third of each block, and never caught up.
 - **Fix.** The line notes which of its sample come again. A member goes last if it has over an eighth of the line or the queue, and half as much again as its part of those.
 - **Test.** `a_flood_that_is_never_resent_gains_nothing_by_its_expiry`. Without the fix a payment is refused for over the 25 blocks that it allows.
-- **On real nodes.** The script held in two runs of two, one of them with clients that rest five blocks. So did those of the outage in a fold, of one member's flood and of a sudden overload, in one run each.
+- **On real nodes.** The script held in four runs of four, one of them with clients that rest five blocks. So did those of the outage in a fold, of one member's flood and of a sudden overload, in one run each.
 - **Cost.** After an outage, a busy member goes last at a node to which it resends much less often than the others do.
 
 A first form held in two runs of three, and lost 5,187 in the other. There the clients seem to have resent more slowly than the line forgets, so nothing counted as resent. The test's slow clients fail in the same way.
