@@ -155,6 +155,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |
 | [half-led-home-never-halts.md](half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
 | [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overran block H |
+| [handover-without-block-stops.md](handover-without-block-stops.md) | A handover without its block stopped the chain |
 | [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
 | [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
 | [import-guesses-amounts.md](import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |

@@ -8,7 +8,7 @@ use crate::{
     protocol::{Certificate, Gate, Marshal, Timeouts},
     shared::Shared,
 };
-use commonware_consensus::Viewable;
+use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -317,6 +317,16 @@ impl Voter {
         let mut witness = self.shared.witness.lock();
         witness.sealed(&header, &seal);
         witness.certified(certificate);
+    }
+
+    /// Has the block that it last voted to finalize delivered, if this is its seal.
+    pub fn deliver_if_voted_for(&self, header: &Header, seal: &Seal) {
+        let Some(voted) = self.shared.finalize.lock().clone() else { return };
+        if let Some(finalization) = self.shared.committee.open(header, seal)
+            && finalization.proposal.payload == voted.payload
+        {
+            self.marshal.clone().report(Activity::Finalization(finalization));
+        }
     }
 
     /// Says that the node has applied [`Status::tip`], so signing may start. Call it even if the chain

@@ -26,6 +26,8 @@ impl Node {
     ) -> Result<Infallible> {
         let (mut heights, mut joined, mut first_tip) = (self.heights(), None, None);
         let mut logged = (None, self.host.elapsed());
+        // The height, and since when the node has been at it.
+        let mut idle = (None, self.host.elapsed());
         loop {
             let height = self.condition.lock().state.as_ref().map(|state| state.height());
             let tenure = height.map(|height| data.epochs().after(height).clone());
@@ -39,6 +41,13 @@ impl Node {
                 let status = voter.status();
                 first_tip = first_tip.or(status.tip);
                 self.heed(&voter, status, first_tip, data);
+                let is_stuck = height == idle.0 && self.host.elapsed() >= idle.1 + 2 * self.block_time();
+                if is_stuck || height != idle.0 {
+                    idle = (height, self.host.elapsed());
+                }
+                if let Some(height) = height.filter(|_| is_stuck) {
+                    end_by_handover(&voter, data, height);
+                }
             }
             // A wait that is over within a moment is part of any start.
             let wait = self.condition.lock().wait.clone();
@@ -136,6 +145,15 @@ impl Node {
         if is_level {
             voter.caught_up();
         }
+    }
+}
+
+/// Gives consensus the seal in the next handover. Its block may be in no history that is left, and nobody who knows of
+/// the handover votes for it again.
+fn end_by_handover(voter: &Voter, data: &Data, height: Height) {
+    let epochs = data.epochs();
+    if let Some(Handover::Epoch { last, .. }) = epochs.handovers().find(|it| it.last().height > height) {
+        voter.deliver_if_voted_for(&last.header, &last.seal);
     }
 }
 

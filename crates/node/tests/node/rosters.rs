@@ -47,6 +47,24 @@ fn the_next_roster_fetches_an_epochs_last_blocks_from_those_who_left() {
 }
 
 #[test]
+fn a_handover_whose_block_is_final_only_on_a_dead_validator_stops_nothing() {
+    simulate(3, async |cluster| {
+        let new = cluster.newcomers(1, FOUNDERS).await;
+        let (last, rest) = (cluster.schedule(0, &new, &[]).await, &[1, 2, 3, new[0]]);
+        cluster.lock_in(0, last).await;
+        cluster.crash_all(&[3, new[0]]).await;
+        cluster.crash_after_voting(&[1, 2]).await;
+        cluster.until("ended", || cluster.held(0) == last).await;
+        let epochs = cluster.node(0).epochs().unwrap();
+        cluster.crash(0).await;
+        assert!(rest.iter().all(|&index| cluster.open(index).history().last() < Some(last)));
+        cluster.open(3).learn(&Vec::from_iter(epochs.handovers().cloned())).unwrap();
+        cluster.start_all(rest).await;
+        cluster.reach(last + 2, rest).await;
+    });
+}
+
+#[test]
 fn a_validator_that_missed_a_removal_waits_only_for_a_quorum_of_those_who_stay() {
     simulate_with(7, 3, async |cluster| {
         cluster.crash(0).await;
