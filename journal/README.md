@@ -229,6 +229,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
 | [may-stop-halted-reserves-nothing.md](may-stop-halted-reserves-nothing.md) | A halted validator's yes from `node may-stop` reserved nothing |
 | [may-stop-ignores-roster-change.md](may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
+| [may-stop-in-roll-trusts-0.5.md](may-stop-in-roll-trusts-0.5.md) | In a roll from 0.5.0, `node may-stop` passes on the old node's false yes (open) |
 | [may-stop-misses-broken-link.md](may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
 | [may-stop-never-after-removal.md](may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
 | [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
@@ -342,6 +343,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [sync-while-warming-halts.md](sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
+| [ten-thousand-seeds.md](ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
 | [tests-miss-the-notice.md](tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
 | [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |
 | [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |

@@ -77,5 +77,8 @@ If no piece of staging has been timed, it still stops there.
 **Tests.** `a_block_takes_its_floor_though_only_a_part_of_that_is_staged` needs no seed. It took one step of four before the fix. `a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it` guards the budget.
 The seed was not run again on its own build with the fix, and this was not shown on real processes.
 
-**Seed 200516** had passed, and fails `progress` since other fixes shifted it. It has the dearest steps and a liar that never catches up, and each of its last 140 blocks took one step, as in 202046.
-It moved from the list that must pass to `known_issue_a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar`, which still demands every other check, the budget among them. If a change shifts it again, it goes back.
+**Seed 200516** had passed, and fails `progress` since other fixes shifted it. It has the dearest steps and a liar that never catches up, and 421 of its 450 blocks took one step, as in 202046.
+It moved from the list that must pass to `known_issue_a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar`. If a change shifts it again, it goes back.
+
+A model that wrote none of the code found that test and the one of seed 300376 too loose: any stall, or any overrun, satisfied them. Each now accepts only its own kind.
+A stalled run still skips the fold's comparison with the offline migration, and the demands that follow healing. Which commit moved either seed is not known.

@@ -35,7 +35,8 @@ pub struct Scenario {
     pub(crate) validators: usize,
     /// The validators, and then any other machines.
     pub(crate) cast: Vec<Character>,
-    pub(crate) params: Params,
+    /// The chain's parameters.
+    pub params: Params,
     pub(crate) retention: Retention,
     pub(crate) longest_delay: Duration,
     /// The longest that a blocking call takes on a machine that is not overloaded.
