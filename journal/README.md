@@ -5,360 +5,427 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Decision |
 |---|---|
-| [lazy-or-scheduled.md](lazy-or-scheduled.md) | Convert items both on access and by a sweep |
-| [fold.md](fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
-| [correction.md](correction.md) | Correct a wrong conversion by operators' calls that are computed from the ledger of H-1 |
-| [protocol-versions.md](protocol-versions.md) | Keep the version of the node's rules in a record of its own, and change it by a motion |
-| [pace.md](pace.md) | Every validator sweeps ahead and reports its times, and the leader chooses the steps from those. The next entry replaced this controller |
-| [staged-pace.md](staged-pace.md) | Stage the sweep in idle time, and follow the slowest validator within a bound |
-| [producer.md](producer.md) | Decide all work on blocks in one state machine without I/O |
-| [metering.md](metering.md) | Inject our own gas and stack counters, and leave wasmtime only to compile and run |
-| [instance-reset.md](instance-reset.md) | Make an instance fresh by restoring only the memory that a call wrote |
-| [call-totals.md](call-totals.md) | Check in the host that each call's own writes keep the totals |
-| [authoring.md](authoring.md) | Embed the SDK in the program, and copy it into an author's project |
-| [execution-speed.md](execution-speed.md) | Check signatures in wide batches, keep calls serial, and prepare the next ones meanwhile. The next entry made calls parallel |
-| [parallel-calls.md](parallel-calls.md) | Run calls ahead of their turn on all cores, and keep a result only if what it read still holds |
-| [fold-calls.md](fold-calls.md) | Note once which old accounts have no entries, and run calls without allocating for each |
-| [payment-path.md](payment-path.md) | Top a block up while it is built, propose it early, and check each signature once |
-| [state-root-and-store.md](state-root-and-store.md) | A binary Merkle trie with fat leaves, in our own append-only files |
-| [store-speed.md](store-speed.md) | Speed up the store without changing its roots or files |
-| [patches.md](patches.md) | Keep a page's small changes in its parent's record, and keep the device busy when the state outgrows memory |
-| [deltas.md](deltas.md) | Keep branches indexed in memory, and write only their changed children |
-| [staging.md](staging.md) | Convert ahead of the cursor in idle time, let blocks adopt the pages, and keep swept bulk under patches |
-| [state-sync.md](state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
-| [consensus-library.md](consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
-| [coming-back.md](coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
-| [who-may-clear-a-muster.md](who-may-clear-a-muster.md) | Only more than f original homes let the validators resume |
-| [a-recovery-is-a-proposal.md](a-recovery-is-a-proposal.md) | A recovery is a proposal until its term seals a block |
-| [no-block-is-erased.md](no-block-is-erased.md) | Only pruning and a restore remove a block |
-| [recovery-time.md](recovery-time.md) | A returning node times a replay against a state sync, and takes the faster |
-| [going-back.md](going-back.md) | A node remembers the highest block that it held, and a new chain gets a new id |
-| [terms.md](terms.md) | Run consensus anew for each set of validators, and for each recovery |
-| [chain-of-trust.md](chain-of-trust.md) | Prove each next set of validators by a seal and a Merkle proof |
-| [clocks.md](clocks.md) | Stamp a block with a time that a quorum's clocks have reached |
-| [thousand-validators.md](thousand-validators.md) | Send certificates to a few peers, skip dead leaders at once, and repeat less as the network grows |
-| [pool-and-forwarding.md](pool-and-forwarding.md) | Forward transactions to leaders, and refuse an overload as it arrives |
-| [block-first.md](block-first.md) | Serving, checking and replaying wait for their turn, so that a block has both cores |
-| [http-api.md](http-api.md) | A node that is behind refuses, and each kind of request has room of its own |
-| [proofs-and-feed.md](proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
-| [paying-once.md](paying-once.md) | A client signs afresh only when the old bytes can never run |
-| [signs-without-terminal.md](signs-without-terminal.md) | Without a terminal, naming the key is the consent |
-| [operating.md](operating.md) | Found a network from signed cards, and count each address's requests by the second |
-| [health.md](health.md) | The server makes one list of notices for every surface, and nothing waits for the log |
-| [offline-reference.md](offline-reference.md) | The reference converts the state of H-1 in one pass, and replays the calls up to F |
-| [rehearsal-time.md](rehearsal-time.md) | A rehearsal gives a range, whose upper end is the pace policy's answer to doubled costs |
-| [offline-tools.md](offline-tools.md) | Rehearse on the node's own block production, and convert offline in runs |
-| [false-passes.md](false-passes.md) | Fail, and do not only warn, on five kinds of mistake that the tools had passed |
-| [tool-times.md](tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
-| [checking-answers.md](checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
+| [lazy-or-scheduled.md](decisions/lazy-or-scheduled.md) | Convert items both on access and by a sweep |
+| [fold.md](decisions/fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
+| [correction.md](decisions/correction.md) | Correct a wrong conversion by operators' calls that are computed from the ledger of H-1 |
+| [protocol-versions.md](decisions/protocol-versions.md) | Keep the version of the node's rules in a record of its own, and change it by a motion |
+| [pace.md](decisions/pace.md) | Every validator sweeps ahead and reports its times, and the leader chooses the steps from those. The next entry replaced this controller |
+| [staged-pace.md](decisions/staged-pace.md) | Stage the sweep in idle time, and follow the slowest validator within a bound |
+| [producer.md](decisions/producer.md) | Decide all work on blocks in one state machine without I/O |
+| [metering.md](decisions/metering.md) | Inject our own gas and stack counters, and leave wasmtime only to compile and run |
+| [instance-reset.md](decisions/instance-reset.md) | Make an instance fresh by restoring only the memory that a call wrote |
+| [call-totals.md](decisions/call-totals.md) | Check in the host that each call's own writes keep the totals |
+| [authoring.md](decisions/authoring.md) | Embed the SDK in the program, and copy it into an author's project |
+| [execution-speed.md](decisions/execution-speed.md) | Check signatures in wide batches, keep calls serial, and prepare the next ones meanwhile. The next entry made calls parallel |
+| [parallel-calls.md](decisions/parallel-calls.md) | Run calls ahead of their turn on all cores, and keep a result only if what it read still holds |
+| [fold-calls.md](decisions/fold-calls.md) | Note once which old accounts have no entries, and run calls without allocating for each |
+| [payment-path.md](decisions/payment-path.md) | Top a block up while it is built, propose it early, and check each signature once |
+| [state-root-and-store.md](decisions/state-root-and-store.md) | A binary Merkle trie with fat leaves, in our own append-only files |
+| [store-speed.md](decisions/store-speed.md) | Speed up the store without changing its roots or files |
+| [patches.md](decisions/patches.md) | Keep a page's small changes in its parent's record, and keep the device busy when the state outgrows memory |
+| [deltas.md](decisions/deltas.md) | Keep branches indexed in memory, and write only their changed children |
+| [staging.md](decisions/staging.md) | Convert ahead of the cursor in idle time, let blocks adopt the pages, and keep swept bulk under patches |
+| [state-sync.md](decisions/state-sync.md) | Keep history in checksummed logs, and move state as subtrees that are checked one by one |
+| [consensus-library.md](decisions/consensus-library.md) | Use commonware's Simplex, and execute a block before the vote that finalizes it |
+| [coming-back.md](decisions/coming-back.md) | A restarted validator asks its peers before it trusts its own vote record |
+| [who-may-clear-a-muster.md](decisions/who-may-clear-a-muster.md) | Only more than f original homes let the validators resume |
+| [a-recovery-is-a-proposal.md](decisions/a-recovery-is-a-proposal.md) | A recovery is a proposal until its term seals a block |
+| [no-block-is-erased.md](decisions/no-block-is-erased.md) | Only pruning and a restore remove a block |
+| [recovery-time.md](decisions/recovery-time.md) | A returning node times a replay against a state sync, and takes the faster |
+| [going-back.md](decisions/going-back.md) | A node remembers the highest block that it held, and a new chain gets a new id |
+| [terms.md](decisions/terms.md) | Run consensus anew for each set of validators, and for each recovery |
+| [chain-of-trust.md](decisions/chain-of-trust.md) | Prove each next set of validators by a seal and a Merkle proof |
+| [clocks.md](decisions/clocks.md) | Stamp a block with a time that a quorum's clocks have reached |
+| [thousand-validators.md](decisions/thousand-validators.md) | Send certificates to a few peers, skip dead leaders at once, and repeat less as the network grows |
+| [pool-and-forwarding.md](decisions/pool-and-forwarding.md) | Forward transactions to leaders, and refuse an overload as it arrives |
+| [block-first.md](decisions/block-first.md) | Serving, checking and replaying wait for their turn, so that a block has both cores |
+| [http-api.md](decisions/http-api.md) | A node that is behind refuses, and each kind of request has room of its own |
+| [proofs-and-feed.md](decisions/proofs-and-feed.md) | Prove a read by running the query on proven pages, and give the feed a cursor that holds on every node |
+| [paying-once.md](decisions/paying-once.md) | A client signs afresh only when the old bytes can never run |
+| [signs-without-terminal.md](decisions/signs-without-terminal.md) | Without a terminal, naming the key is the consent |
+| [operating.md](decisions/operating.md) | Found a network from signed cards, and count each address's requests by the second |
+| [health.md](decisions/health.md) | The server makes one list of notices for every surface, and nothing waits for the log |
+| [offline-reference.md](decisions/offline-reference.md) | The reference converts the state of H-1 in one pass, and replays the calls up to F |
+| [rehearsal-time.md](decisions/rehearsal-time.md) | A rehearsal gives a range, whose upper end is the pace policy's answer to doubled costs |
+| [offline-tools.md](decisions/offline-tools.md) | Rehearse on the node's own block production, and convert offline in runs |
+| [false-passes.md](decisions/false-passes.md) | Fail, and do not only warn, on five kinds of mistake that the tools had passed |
+| [tool-times.md](decisions/tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
+| [checking-answers.md](decisions/checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
 
 | File | Findings of |
 |---|---|
-| [first-version.md](first-version.md) | Timing the first version, which later ones are measured against |
-| [cost-of-0.6.md](cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
-| [earlier-runs.md](earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
-| [upgrade-day.md](upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
-| [sixty-validators.md](sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
-| [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
-| [changes-of-roster-by-seed.md](changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
-| [bugs-found-by-chaos.md](bugs-found-by-chaos.md) | Injecting faults into real processes |
-| [wide-area-faults.md](wide-area-faults.md) | Injecting faults on separate machines in four regions |
-| [steady-tests.md](steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
-| [fuzzing.md](fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
-| [review-findings.md](review-findings.md) | A model's reading of code that it had not written |
-| [review-of-0.5.md](review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
-| [review-of-changed-tests.md](review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
-| [contradictions.md](contradictions.md) | A model's list of places where the manual contradicted itself |
-| [dependencies-runtime.md](dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
-| [dependencies-consensus.md](dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
-| [newcomer-trials.md](newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
+| [first-version.md](decisions/first-version.md) | Timing the first version, which later ones are measured against |
+| [cost-of-0.6.md](decisions/cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
+| [earlier-runs.md](decisions/earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
+| [upgrade-day.md](decisions/upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
+| [sixty-validators.md](decisions/sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
+| [bugs-found-by-simulation.md](decisions/bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
+| [changes-of-roster-by-seed.md](decisions/changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
+| [bugs-found-by-chaos.md](decisions/bugs-found-by-chaos.md) | Injecting faults into real processes |
+| [wide-area-faults.md](decisions/wide-area-faults.md) | Injecting faults on separate machines in four regions |
+| [steady-tests.md](decisions/steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
+| [fuzzing.md](decisions/fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
+| [review-findings.md](decisions/review-findings.md) | A model's reading of code that it had not written |
+| [review-of-0.5.md](decisions/review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
+| [review-of-changed-tests.md](decisions/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
+| [contradictions.md](decisions/contradictions.md) | A model's list of places where the manual contradicted itself |
+| [dependencies-runtime.md](decisions/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
+| [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
+| [newcomer-trials.md](decisions/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
 
 ## Bugs
 
 Each file says who found the bug, how it showed, its cause, the fix, its test and its cost. [The README](../README.md#known-issues) lists those that are open.
 
+### Budget
+
 | File | Bug |
 |---|---|
-| [accept-loss-cannot-pass-lost-blocks.md](accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
-| [again-after-any-number.md](again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
-| [aged-0.5-homes.md](aged-0.5-homes.md) | Original homes of 0.5.0 counted as old images |
-| [apply-of-old-recovery-exits-0.md](apply-of-old-recovery-exits-0.md) | `recover apply` with an earlier recovery's file exited with 0 |
-| [apply-to-follower-exits-0.md](apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
-| [approvals-count-after-loss.md](approvals-count-after-loss.md) | After an accepted loss, approvals from the lost blocks counted again |
-| [archive-copies-damage.md](archive-copies-damage.md) | A follower archived a damaged state in silence |
-| [archive-damage-halts-follower.md](archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
-| [archive-serves-lost-branch.md](archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
-| [archive-unusable-after-next-upgrade.md](archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
-| [array-429-after-taken.md](array-429-after-taken.md) | An array got 429 after its payment was taken |
-| [backup-started-by-0.5.md](backup-started-by-0.5.md) | Backups that 0.5.0 had started testified as intact |
-| [backups-from-before-growth-fork.md](backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
-| [bad-sector-halts-for-good.md](bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
-| [batch-loads-before-weighing.md](batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
-| [batch-on-large-accounts-expires.md](batch-on-large-accounts-expires.md) | A call demanded its large accounts one at a time |
-| [budget-in-simulation.md](budget-in-simulation.md) | Seeds of the simulation passed the budget (open in part) |
-| [build-hash-follows-cargo-config.md](build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
-| [burst-of-holds.md](burst-of-holds.md) | A burst of holds passed the budget |
-| [burst-on-parked-item-shuts-out-others.md](burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
-| [busy-operator-blocks-submit.md](busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
-| [calls-on-failing-item-shut-out-others.md](calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
-| [cancellation-void-when-drafted.md](cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
-| [cancelled-change-reported-decided.md](cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
-| [catching-up-node-false-success.md](catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
-| [chaos-passes-missed-aim.md](chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
-| [cleaner-falls-behind.md](cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
-| [closed-stderr-hides-nonce.md](closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
-| [correction-behind-a-lift.md](correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
-| [correction-from-given-up-branch.md](correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
-| [correction-writes-unchecked.md](correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
-| [cure-counts-founders-clocks.md](cure-counts-founders-clocks.md) | In a smaller roster, one slow clock made a validator discard its vote record |
-| [cut-in-short-cut-erases-history.md](cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
-| [damaged-home-stops-deploy.md](damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
-| [dead-newcomer-counts-as-ready.md](dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
-| [dear-step.md](dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
-| [deploy-starts-backups.md](deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
-| [devnet-recover-accepts-loss.md](devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
-| [devnet-recover-races.md](devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
-| [devnet-recover-waits-with-no-home.md](devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
-| [diff-passes-damaged-state.md](diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
-| [digest-stores-password.md](digest-stores-password.md) | A URL's password reached digests and messages |
-| [doubted-for-good.md](doubted-for-good.md) | A moved home stayed a copy if the change of roster lapsed |
-| [down-signals-other-namespace.md](down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
-| [draft-ignores-certificate.md](draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
-| [draft-offers-needless-loss.md](draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
-| [early-resend-expires-others.md](early-resend-expires-others.md) | A resend that ran early made other accepted payments expire (open in part) |
-| [expired-runs-after-accepted-loss.md](expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
-| [failed-writes-end-the-process.md](failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
-| [false-handover-crashes-follower.md](false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
-| [false-not-ready.md](false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
-| [feed-skips-after-accepted-loss.md](feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
-| [feed-skips-on-successor.md](feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
-| [feed-two-losses.md](feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
-| [field-set-to-its-wrong-value.md](field-set-to-its-wrong-value.md) | A correction overwrote a field that a call had set to its wrong value |
-| [first-module-unchecked.md](first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
-| [fold-runs-waiting-calls-out-of-order.md](fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
-| [follower-ahead.md](follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
-| [follower-array-out-of-order.md](follower-array-out-of-order.md) | A follower ran a large array out of order |
-| [follower-pair-freezes.md](follower-pair-freezes.md) | Two followers that listed each other froze |
-| [follower-serves-far-behind.md](follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
-| [forked-client-crosses-answers.md](forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
-| [forked-client-misses-own-write.md](forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
-| [former-quorum-feeds-lagging-node.md](former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
-| [former-quorum-halts-follower.md](former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
-| [founded-twice.md](founded-twice.md) | Founders that are all made again found the chain anew |
-| [founder-joined-again.md](founder-joined-again.md) | A founder that joined again passed as an original |
-| [founding-on-damaged-genesis.md](founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
-| [from-snapshot-drops-correction.md](from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
-| [from-snapshot-drops-voted-block.md](from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
-| [from-snapshot-ignores-fixed-module.md](from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
-| [gap-fills-disk.md](gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
-| [given-up-epoch.md](given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
-| [governance-believes-one-node.md](governance-believes-one-node.md) | Governance commands believed one node |
-| [half-led-home-never-halts.md](half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
-| [half-speed-in-fold.md](half-speed-in-fold.md) | A validator at half speed overran block H |
-| [handover-without-block-stops.md](handover-without-block-stops.md) | A handover without its block stopped the chain |
-| [hold-misses-batch.md](hold-misses-batch.md) | A hold on transfers missed batches under older modules |
-| [hot-backup-passes-as-original.md](hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
-| [import-guesses-amounts.md](import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
-| [import-padded-split-number.md](import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
-| [interrupted-at-once.md](interrupted-at-once.md) | A command that was interrupted at once left its output folder |
-| [join-twice-never-starts.md](join-twice-never-starts.md) | Joining twice kept a new chain from starting |
-| [joined-again-from-safe.md](joined-again-from-safe.md) | A newcomer that joined again from its untouched keys forked the chain |
-| [judge-passes-failed-run.md](judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
-| [judge-passes-thinned-record.md](judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
-| [judges-excuse-overruns.md](judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
-| [kept-block-called-undone.md](kept-block-called-undone.md) | The manual had members pay a kept block's payments twice |
-| [kept-block-not-spread.md](kept-block-not-spread.md) | A recovery spread without its kept block |
-| [kept-rival.md](kept-rival.md) | A loss named too few heights when it kept a block that never became final |
-| [known10-disk-images-revert.md](known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
-| [known11-cut-record-passes-as-intact.md](known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
-| [known11-two-flipped-bits-fork.md](known11-two-flipped-bits-fork.md) | A flipped bit in each of two vote records reverted a payment |
-| [known13-kill-in-short-cut.md](known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
-| [known14-correction-twice.md](known14-correction-twice.md) | A correction could run twice |
-| [known15-cancel-wrong-change.md](known15-cancel-wrong-change.md) | A cancellation withdrew the wrong change |
-| [known15-old-removal.md](known15-old-removal.md) | An old removal undid a newer addition |
-| [known16-unchecked-module-mints.md](known16-unchecked-module-mints.md) | A module without `stepwise-buckets` created money |
-| [known22-python-a-third-suffices.md](known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
-| [known22-tx-send-believes-expired.md](known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
-| [known23-killed-export-imports.md](known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
-| [known25-protocol-3-unpinned.md](known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
-| [known26-testimony-memory.md](known26-testimony-memory.md) | A testimony took many times its blocks in memory |
-| [known27-demands-delay-payment.md](known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
-| [known28-repair-waits-in-pause.md](known28-repair-waits-in-pause.md) | A repair did not reach a large parked account in a paused fold |
-| [known29-damaged-blocks-on-all.md](known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
-| [known30-missed-founding.md](known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
-| [known33-handshakes-from-many-addresses.md](known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
-| [known34-identity-of-zeros.md](known34-identity-of-zeros.md) | The wide signature library takes (0, 0, 0) for the identity |
-| [known35-native-stack.md](known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
-| [known37-honest-peer-ignored.md](known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
-| [known37-relay-starts-over.md](known37-relay-starts-over.md) | A follower's relay started over at any 429 |
-| [lacks-protocol-aborts-in-migration.md](lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
-| [lacks-protocol-says-catching-up.md](lacks-protocol-says-catching-up.md) | A node that lacked the next protocol said that it was catching up |
-| [lagging-node-false-exit-3.md](lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
-| [lagging-node-false-success.md](lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
-| [lagging-validator-runs-out-of-files.md](lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
-| [last-block-without-seal.md](last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
-| [lasting-overload-expires-accepted.md](lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
-| [late-relative-height-revives.md](late-relative-height-revives.md) | A late repeat of `--height +N` signed a second motion, which revived a cancelled upgrade |
-| [leading-zeros-run-out-of-gas.md](leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
-| [leads-on-nodes.md](leads-on-nodes.md) | Leads on nodes that led to no change |
-| [leave-and-leave-behind.md](leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
-| [leavers-hold-last-block.md](leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
-| [left-behind-homes.md](left-behind-homes.md) | Homes that were left behind reverted a payment |
-| [load-behind-misses-parked.md](load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
-| [load-blames-cancelled-roster.md](load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
-| [load-blames-correction.md](load-blames-correction.md) | `load` blamed the nodes for what a correction did |
-| [load-blames-leading-zeros.md](load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
-| [load-blames-removed-member.md](load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
-| [load-calls-unswept-parked-lost.md](load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
-| [load-excuses-loss-after-repair.md](load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
-| [load-fails-after-lifted-hold.md](load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
-| [load-ignores-error-text.md](load-ignores-error-text.md) | `load` passed a chain that changed an error's text |
-| [load-lacks-genesis-currencies.md](load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
-| [load-passes-cut-script.md](load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
-| [load-passes-dead-nodes.md](load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
-| [load-passes-on-less-than-asked.md](load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
-| [load-passes-unlinked-last-block.md](load-passes-unlinked-last-block.md) | `load` passed a node that showed only a made-up block past the run's end |
-| [locked-change-blocks-cancel.md](locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
-| [long-absence.md](long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
-| [long-polls-take-every-connection.md](long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
-| [loss-across-a-term.md](loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
-| [lost-staging.md](lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
-| [lying-leader-stops-old-release.md](lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
-| [lying-leader.md](lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
-| [may-stop-counts-stuck-validator.md](may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
-| [may-stop-counts-syncing-validator.md](may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
-| [may-stop-halted-reserves-nothing.md](may-stop-halted-reserves-nothing.md) | A halted validator's yes from `node may-stop` reserved nothing |
-| [may-stop-ignores-roster-change.md](may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
-| [may-stop-in-roll-trusts-0.5.md](may-stop-in-roll-trusts-0.5.md) | In a roll from 0.5.0, `node may-stop` passes on the old node's false yes (open) |
-| [may-stop-misses-broken-link.md](may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
-| [may-stop-never-after-removal.md](may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
-| [may-stop-never-on-0.4.md](may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
-| [may-stop-reserves-nothing.md](may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
-| [merged-records-pass-stuck-node.md](merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
-| [mixed-cancel-never-adds-up.md](mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
-| [move-with-slow-clock.md](move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
-| [moved-at-handover.md](moved-at-handover.md) | A moved home never signed if the chain stopped on an epoch's last block |
-| [moved-newcomer-unknown-to-latecomer.md](moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
-| [moved-validators-cannot-meet.md](moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
-| [named-node-on-rival-history-passes.md](named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
-| [near-expiry-flood-keeps-others-out.md](near-expiry-flood-keeps-others-out.md) | After an outage, one member's flood kept a few other members out |
-| [needless-wait-for-staging.md](needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
-| [new-holds-starve-the-sweep.md](new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
-| [new-home-shut-out.md](new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
-| [newcomer-stands-by.md](newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |
-| [no-birth-time-backup-forks.md](no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
-| [no-failover-after-proxy-4xx.md](no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
-| [offline-signers-lack-the-tag.md](offline-signers-lack-the-tag.md) | After an accepted loss, what `tx sign` signed could not run |
-| [old-blocks-discard-records.md](old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
-| [old-history-damage-wipes-node.md](old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
-| [old-home-poisons-memory.md](old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
-| [old-newcomers.md](old-newcomers.md) | A change of protocol ignored the newcomers of a change of roster, and the chain stopped |
-| [old-recovery-releases-backups.md](old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
-| [one-member-flood.md](one-member-flood.md) | One member's flood shut out the other busy members |
-| [one-slow-clock-holds-stamps-back.md](one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
-| [one-upstream-erases-follower.md](one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
-| [open-motions-halt.md](open-motions-halt.md) | Open motions outgrew the system record |
-| [outage-in-fold.md](outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
-| [outage-line.md](outage-line.md) | After an outage, a node could not see what it kept out |
-| [own-nonce-on-successor.md](own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
-| [pending-on-a-node-that-never-took-it.md](pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
-| [program-needs-the-builders-processor.md](program-needs-the-builders-processor.md) | The program needed its builder's processor |
-| [protocol-approval-after-rollback.md](protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
-| [proxy-refuses-recovery.md](proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
-| [proxy-spools-bodies.md](proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
-| [python-feed-stuck-on-a-failed-call.md](python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
-| [python-lowers-height-twice.md](python-lowers-height-twice.md) | A late refusal of the feed made the Python client miss its own payment |
-| [python-never-confirms-expired.md](python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
-| [python-one-liar-fakes-rejected.md](python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
-| [python-reads-another-chain.md](python-reads-another-chain.md) | The Python client used a node of another chain |
-| [python-search-stuck-on-dead-url.md](python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
-| [python-stuck-after-accepted-loss.md](python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
-| [python-takes-other-chains-refusal.md](python-takes-other-chains-refusal.md) | The Python client took another chain's refusal |
-| [ready-answers-for-another-follower.md](ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
-| [ready-ignores-memory-limit.md](ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
-| [ready-strict-after-restart.md](ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
-| [ready-without-a-record.md](ready-without-a-record.md) | A newcomer was ready with a record that it had not earned, or with none |
-| [recovery-past-roster-change.md](recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
-| [refused-call-runs.md](refused-call-runs.md) | An operators' call ran, and was recorded as refused |
-| [refused-recovery-halts-all.md](refused-recovery-halts-all.md) | A refused recovery halted every validator |
-| [rehearse-counts-non-members.md](rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
-| [rehearse-genesis-runs-protocol-1.md](rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
-| [rehearse-ignores-error-text.md](rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
-| [rehearse-misses-mint-after-sample.md](rehearse-misses-mint-after-sample.md) | `rehearse` passed a module that it had just seen try to create money |
-| [rehearse-on-archive-compares-new-with-new.md](rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
-| [rehearse-passes-miscounting-repair.md](rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
-| [rehearse-passes-wrong-additions.md](rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |
-| [rehearse-recorded-empty-first-block.md](rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
-| [rehearse-reports-false-damage.md](rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
-| [rehearse-skips-held-calls.md](rehearse-skips-held-calls.md) | `rehearse` compared no held call |
-| [relative-height-never-joins.md](relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
-| [relay-after-accepted-loss.md](relay-after-accepted-loss.md) | A follower relayed an expired payment after an accepted loss |
-| [released-phantom-hold.md](released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
-| [remade-home-releases-backups.md](remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
-| [remade-never-level.md](remade-never-level.md) | Homes at different blocks before a lost change of roster never get level (open) |
-| [remove-members-typo.md](remove-members-typo.md) | Removing a key that was no member exited with 0 |
-| [removed-founders-block-sync.md](removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
-| [repaired-call-not-woken.md](repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |
-| [repeat-runs-twice.md](repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
-| [repeat-with-another-key.md](repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
-| [replace-interrupted-orphans-node.md](replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
-| [replaced-correction.md](replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
-| [restart-makes-backup-intact.md](restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
-| [restore-as-root-bricks-service.md](restore-as-root-bricks-service.md) | A restore as root left a node that could not start |
-| [restore-wipes-rival-history.md](restore-wipes-rival-history.md) | A restore destroyed the only copy of final blocks |
-| [restore-without-state-forgets-height.md](restore-without-state-forgets-height.md) | A home without its state forgot how far it had come |
-| [restored-peers-make-holder-erase.md](restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
-| [resumed-save-keeps-damage.md](resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
-| [reused-hold-id.md](reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
-| [rewritten-after-prepare.md](rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
-| [rewritten-proof-called-false.md](rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
-| [rival-draft-strands-validator.md](rival-draft-strands-validator.md) | A validator that took a rival draft never came back |
-| [rollback-makes-copies.md](rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
-| [roster-needed-miscounts.md](roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
-| [same-recovery-twice.md](same-recovery-twice.md) | Two recoveries from the same backups signed alike |
-| [saved-proof-lacks-handovers.md](saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
-| [search-believes-old-home.md](search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
-| [second-recovery-drops-kept-block.md](second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
-| [serves-below-kept-block.md](serves-below-kept-block.md) | After an accepted loss, nodes served before the kept block had run again |
-| [several-flooders.md](several-flooders.md) | Several floods kept the other members' payments out (open in part) |
-| [short-notice-in-migration.md](short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
-| [short-pause-in-fold.md](short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
-| [since-accepts-former-quorum.md](since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
-| [slow-clocks-unvoid.md](slow-clocks-unvoid.md) | With two slow clocks of four, a lost payment was not void |
-| [slow-disk-serves-far-behind.md](slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
-| [smaller-roster-damage-never-heals.md](smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
-| [smaller-roster-strands-validator.md](smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
-| [soak-ends-early.md](soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
-| [staged-damage.md](staged-damage.md) | Touching staged files just before a block overran the budget |
-| [staged-file-lost-wipes-node.md](staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
-| [stale-cancel.md](stale-cancel.md) | A late operator's cancellation spoiled the next one |
-| [stale-recovery-strands-its-taker.md](stale-recovery-strands-its-taker.md) | A validator that alone took a recovery stayed out for good |
-| [stale-removal-blocks-removal.md](stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
-| [status-passes-gutted-archive.md](status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
-| [stored-moves-override-peers.md](stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
-| [successor-beside-restored-home.md](successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
-| [successor-drops-decisions.md](successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
-| [successor-from-given-up-branch.md](successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
-| [successor-takes-other-fix-with-correction.md](successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
-| [sudden-overload-expires-accepted.md](sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
-| [sync-keeps-old-state-open.md](sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
-| [sync-while-warming-halts.md](sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
-| [ten-thousand-seeds.md](ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
-| [tests-miss-the-notice.md](tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
-| [tools-memory.md](tools-memory.md) | The tools' memory grows with an account, or with a run |
-| [transfer-between-large-accounts-is-overtaken.md](transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
-| [trial-panics-on-unknown-protocol.md](trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
-| [tx-send-exits-1-after-paying.md](tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
-| [tx-send-repeat-exits-1.md](tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
-| [unprinted-nonce-pays-twice.md](unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
-| [unseen-vote.md](unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
-| [verify-forgets-unfinished-correction.md](verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
-| [verify-never-asks-the-holder.md](verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
-| [verify-passes-on-stale-node.md](verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
-| [verify-shares-the-conversion.md](verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
-| [verify-skips-pruned-correction.md](verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
-| [verify-time-left.md](verify-time-left.md) | `verify` gave a misleading time left |
-| [void-comes-back.md](void-comes-back.md) | A later outage made new payments void |
-| [void-motion-says-try-again.md](void-motion-says-try-again.md) | A motion that was void for good got "try again" |
-| [voting-after-panic.md](voting-after-panic.md) | A validator said that it voted after consensus had panicked |
-| [wrong-quorum-of-clocks.md](wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
+| [budget-in-simulation.md](bugs/budget/budget-in-simulation.md) | Seeds of the simulation passed the budget (open in part) |
+| [burst-of-holds.md](bugs/budget/burst-of-holds.md) | A burst of holds passed the budget |
+| [cleaner-falls-behind.md](bugs/budget/cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
+| [dear-step.md](bugs/budget/dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
+| [half-speed-in-fold.md](bugs/budget/half-speed-in-fold.md) | A validator at half speed overran block H |
+| [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
+| [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
+| [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
+| [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
+| [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
+| [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
+
+### Checks
+
+| File | Bug |
+|---|---|
+| [build-hash-follows-cargo-config.md](bugs/checks/build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
+| [chaos-passes-missed-aim.md](bugs/checks/chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
+| [diff-passes-damaged-state.md](bugs/checks/diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
+| [digest-stores-password.md](bugs/checks/digest-stores-password.md) | A URL's password reached digests and messages |
+| [judge-passes-failed-run.md](bugs/checks/judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
+| [judge-passes-thinned-record.md](bugs/checks/judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
+| [judges-excuse-overruns.md](bugs/checks/judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
+| [known35-native-stack.md](bugs/checks/known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
+| [load-behind-misses-parked.md](bugs/checks/load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
+| [load-blames-cancelled-roster.md](bugs/checks/load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
+| [load-blames-correction.md](bugs/checks/load-blames-correction.md) | `load` blamed the nodes for what a correction did |
+| [load-blames-leading-zeros.md](bugs/checks/load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
+| [load-blames-removed-member.md](bugs/checks/load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
+| [load-calls-unswept-parked-lost.md](bugs/checks/load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
+| [load-excuses-loss-after-repair.md](bugs/checks/load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
+| [load-fails-after-lifted-hold.md](bugs/checks/load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
+| [load-ignores-error-text.md](bugs/checks/load-ignores-error-text.md) | `load` passed a chain that changed an error's text |
+| [load-lacks-genesis-currencies.md](bugs/checks/load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [load-passes-cut-script.md](bugs/checks/load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
+| [load-passes-dead-nodes.md](bugs/checks/load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
+| [load-passes-on-less-than-asked.md](bugs/checks/load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
+| [load-passes-unlinked-last-block.md](bugs/checks/load-passes-unlinked-last-block.md) | `load` passed a node that showed only a made-up block past the run's end |
+| [merged-records-pass-stuck-node.md](bugs/checks/merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
+| [named-node-on-rival-history-passes.md](bugs/checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
+| [rehearse-counts-non-members.md](bugs/checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
+| [rehearse-genesis-runs-protocol-1.md](bugs/checks/rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
+| [rehearse-ignores-error-text.md](bugs/checks/rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
+| [rehearse-misses-mint-after-sample.md](bugs/checks/rehearse-misses-mint-after-sample.md) | `rehearse` passed a module that it had just seen try to create money |
+| [rehearse-on-archive-compares-new-with-new.md](bugs/checks/rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
+| [rehearse-passes-miscounting-repair.md](bugs/checks/rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
+| [rehearse-passes-wrong-additions.md](bugs/checks/rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |
+| [rehearse-recorded-empty-first-block.md](bugs/checks/rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
+| [rehearse-reports-false-damage.md](bugs/checks/rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
+| [rehearse-skips-held-calls.md](bugs/checks/rehearse-skips-held-calls.md) | `rehearse` compared no held call |
+| [soak-ends-early.md](bugs/checks/soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
+| [status-passes-gutted-archive.md](bugs/checks/status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
+| [ten-thousand-seeds.md](bugs/checks/ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
+| [tests-miss-the-notice.md](bugs/checks/tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
+| [tools-memory.md](bugs/checks/tools-memory.md) | The tools' memory grows with an account, or with a run |
+| [verify-forgets-unfinished-correction.md](bugs/checks/verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
+| [verify-never-asks-the-holder.md](bugs/checks/verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
+| [verify-passes-on-stale-node.md](bugs/checks/verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
+| [verify-shares-the-conversion.md](bugs/checks/verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
+| [verify-skips-pruned-correction.md](bugs/checks/verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
+| [verify-time-left.md](bugs/checks/verify-time-left.md) | `verify` gave a misleading time left |
+
+### Clients
+
+| File | Bug |
+|---|---|
+| [again-after-any-number.md](bugs/clients/again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
+| [array-429-after-taken.md](bugs/clients/array-429-after-taken.md) | An array got 429 after its payment was taken |
+| [catching-up-node-false-success.md](bugs/clients/catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
+| [closed-stderr-hides-nonce.md](bugs/clients/closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
+| [feed-skips-after-accepted-loss.md](bugs/clients/feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
+| [feed-skips-on-successor.md](bugs/clients/feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
+| [feed-two-losses.md](bugs/clients/feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
+| [forked-client-crosses-answers.md](bugs/clients/forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
+| [forked-client-misses-own-write.md](bugs/clients/forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
+| [governance-believes-one-node.md](bugs/clients/governance-believes-one-node.md) | Governance commands believed one node |
+| [kept-block-called-undone.md](bugs/clients/kept-block-called-undone.md) | The manual had members pay a kept block's payments twice |
+| [known22-python-a-third-suffices.md](bugs/clients/known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
+| [known22-tx-send-believes-expired.md](bugs/clients/known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
+| [lagging-node-false-exit-3.md](bugs/clients/lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
+| [lagging-node-false-success.md](bugs/clients/lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
+| [no-failover-after-proxy-4xx.md](bugs/clients/no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
+| [offline-signers-lack-the-tag.md](bugs/clients/offline-signers-lack-the-tag.md) | After an accepted loss, what `tx sign` signed could not run |
+| [own-nonce-on-successor.md](bugs/clients/own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
+| [pending-on-a-node-that-never-took-it.md](bugs/clients/pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
+| [python-feed-stuck-on-a-failed-call.md](bugs/clients/python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
+| [python-lowers-height-twice.md](bugs/clients/python-lowers-height-twice.md) | A late refusal of the feed made the Python client miss its own payment |
+| [python-never-confirms-expired.md](bugs/clients/python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
+| [python-one-liar-fakes-rejected.md](bugs/clients/python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
+| [python-reads-another-chain.md](bugs/clients/python-reads-another-chain.md) | The Python client used a node of another chain |
+| [python-search-stuck-on-dead-url.md](bugs/clients/python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [python-stuck-after-accepted-loss.md](bugs/clients/python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
+| [python-takes-other-chains-refusal.md](bugs/clients/python-takes-other-chains-refusal.md) | The Python client took another chain's refusal |
+| [refused-call-runs.md](bugs/clients/refused-call-runs.md) | An operators' call ran, and was recorded as refused |
+| [repeat-runs-twice.md](bugs/clients/repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
+| [repeat-with-another-key.md](bugs/clients/repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
+| [rewritten-proof-called-false.md](bugs/clients/rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
+| [saved-proof-lacks-handovers.md](bugs/clients/saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
+| [search-believes-old-home.md](bugs/clients/search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
+| [since-accepts-former-quorum.md](bugs/clients/since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
+| [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
+| [tx-send-repeat-exits-1.md](bugs/clients/tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
+| [unprinted-nonce-pays-twice.md](bugs/clients/unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
+
+### Clocks
+
+| File | Bug |
+|---|---|
+| [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
+| [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
+
+### Corrections
+
+| File | Bug |
+|---|---|
+| [correction-behind-a-lift.md](bugs/corrections/correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
+| [correction-from-given-up-branch.md](bugs/corrections/correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
+| [correction-writes-unchecked.md](bugs/corrections/correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
+| [field-set-to-its-wrong-value.md](bugs/corrections/field-set-to-its-wrong-value.md) | A correction overwrote a field that a call had set to its wrong value |
+| [first-module-unchecked.md](bugs/corrections/first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
+| [from-snapshot-drops-correction.md](bugs/corrections/from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
+| [hold-misses-batch.md](bugs/corrections/hold-misses-batch.md) | A hold on transfers missed batches under older modules |
+| [known14-correction-twice.md](bugs/corrections/known14-correction-twice.md) | A correction could run twice |
+| [known16-unchecked-module-mints.md](bugs/corrections/known16-unchecked-module-mints.md) | A module without `stepwise-buckets` created money |
+| [known28-repair-waits-in-pause.md](bugs/corrections/known28-repair-waits-in-pause.md) | A repair did not reach a large parked account in a paused fold |
+| [leading-zeros-run-out-of-gas.md](bugs/corrections/leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
+| [released-phantom-hold.md](bugs/corrections/released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
+| [repaired-call-not-woken.md](bugs/corrections/repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |
+| [replaced-correction.md](bugs/corrections/replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
+| [reused-hold-id.md](bugs/corrections/reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
+| [rewritten-after-prepare.md](bugs/corrections/rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
+| [successor-takes-other-fix-with-correction.md](bugs/corrections/successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
+
+### Followers
+
+| File | Bug |
+|---|---|
+| [apply-to-follower-exits-0.md](bugs/followers/apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
+| [false-handover-crashes-follower.md](bugs/followers/false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
+| [follower-ahead.md](bugs/followers/follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
+| [follower-pair-freezes.md](bugs/followers/follower-pair-freezes.md) | Two followers that listed each other froze |
+| [follower-serves-far-behind.md](bugs/followers/follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
+| [former-quorum-feeds-lagging-node.md](bugs/followers/former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
+| [former-quorum-halts-follower.md](bugs/followers/former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
+| [one-upstream-erases-follower.md](bugs/followers/one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
+| [slow-disk-serves-far-behind.md](bugs/followers/slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
+
+### Governance
+
+| File | Bug |
+|---|---|
+| [approvals-count-after-loss.md](bugs/governance/approvals-count-after-loss.md) | After an accepted loss, approvals from the lost blocks counted again |
+| [busy-operator-blocks-submit.md](bugs/governance/busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
+| [cancellation-void-when-drafted.md](bugs/governance/cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
+| [cancelled-change-reported-decided.md](bugs/governance/cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
+| [dead-newcomer-counts-as-ready.md](bugs/governance/dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
+| [known15-cancel-wrong-change.md](bugs/governance/known15-cancel-wrong-change.md) | A cancellation withdrew the wrong change |
+| [known15-old-removal.md](bugs/governance/known15-old-removal.md) | An old removal undid a newer addition |
+| [known34-identity-of-zeros.md](bugs/governance/known34-identity-of-zeros.md) | The wide signature library takes (0, 0, 0) for the identity |
+| [late-relative-height-revives.md](bugs/governance/late-relative-height-revives.md) | A late repeat of `--height +N` signed a second motion, which revived a cancelled upgrade |
+| [locked-change-blocks-cancel.md](bugs/governance/locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
+| [lying-leader-stops-old-release.md](bugs/governance/lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
+| [mixed-cancel-never-adds-up.md](bugs/governance/mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
+| [open-motions-halt.md](bugs/governance/open-motions-halt.md) | Open motions outgrew the system record |
+| [protocol-approval-after-rollback.md](bugs/governance/protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
+| [relative-height-never-joins.md](bugs/governance/relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
+| [remove-members-typo.md](bugs/governance/remove-members-typo.md) | Removing a key that was no member exited with 0 |
+| [roster-needed-miscounts.md](bugs/governance/roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
+| [short-notice-in-migration.md](bugs/governance/short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
+| [stale-cancel.md](bugs/governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
+| [stale-removal-blocks-removal.md](bugs/governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
+| [void-motion-says-try-again.md](bugs/governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
+
+### Import
+
+| File | Bug |
+|---|---|
+| [import-guesses-amounts.md](bugs/import/import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
+| [import-padded-split-number.md](bugs/import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
+| [known23-killed-export-imports.md](bugs/import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+
+### Membership
+
+| File | Bug |
+|---|---|
+| [handover-without-block-stops.md](bugs/membership/handover-without-block-stops.md) | A handover without its block stopped the chain |
+| [known37-honest-peer-ignored.md](bugs/membership/known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
+| [last-block-without-seal.md](bugs/membership/last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
+| [leavers-hold-last-block.md](bugs/membership/leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
+| [move-with-slow-clock.md](bugs/membership/move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
+| [moved-at-handover.md](bugs/membership/moved-at-handover.md) | A moved home never signed if the chain stopped on an epoch's last block |
+| [moved-newcomer-unknown-to-latecomer.md](bugs/membership/moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
+| [moved-validators-cannot-meet.md](bugs/membership/moved-validators-cannot-meet.md) | Validators that had moved could not meet after a restart |
+| [new-home-shut-out.md](bugs/membership/new-home-shut-out.md) | A machine's memory of a given-up term kept its new home from voting |
+| [newcomer-stands-by.md](bugs/membership/newcomer-stands-by.md) | A remade newcomer took old blocks for new ones, and became an original |
+| [old-newcomers.md](bugs/membership/old-newcomers.md) | A change of protocol ignored the newcomers of a change of roster, and the chain stopped |
+| [removed-founders-block-sync.md](bugs/membership/removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
+| [smaller-roster-strands-validator.md](bugs/membership/smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
+| [stored-moves-override-peers.md](bugs/membership/stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
+
+### Operations
+
+| File | Bug |
+|---|---|
+| [damaged-home-stops-deploy.md](bugs/operations/damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
+| [deploy-starts-backups.md](bugs/operations/deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
+| [devnet-recover-accepts-loss.md](bugs/operations/devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
+| [devnet-recover-races.md](bugs/operations/devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
+| [devnet-recover-waits-with-no-home.md](bugs/operations/devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
+| [down-signals-other-namespace.md](bugs/operations/down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
+| [false-not-ready.md](bugs/operations/false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
+| [interrupted-at-once.md](bugs/operations/interrupted-at-once.md) | A command that was interrupted at once left its output folder |
+| [known33-handshakes-from-many-addresses.md](bugs/operations/known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
+| [lacks-protocol-aborts-in-migration.md](bugs/operations/lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
+| [lacks-protocol-says-catching-up.md](bugs/operations/lacks-protocol-says-catching-up.md) | A node that lacked the next protocol said that it was catching up |
+| [lagging-validator-runs-out-of-files.md](bugs/operations/lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
+| [leads-on-nodes.md](bugs/operations/leads-on-nodes.md) | Leads on nodes that led to no change |
+| [leave-and-leave-behind.md](bugs/operations/leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
+| [long-polls-take-every-connection.md](bugs/operations/long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
+| [may-stop-counts-stuck-validator.md](bugs/operations/may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
+| [may-stop-counts-syncing-validator.md](bugs/operations/may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-halted-reserves-nothing.md](bugs/operations/may-stop-halted-reserves-nothing.md) | A halted validator's yes from `node may-stop` reserved nothing |
+| [may-stop-ignores-roster-change.md](bugs/operations/may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
+| [may-stop-in-roll-trusts-0.5.md](bugs/operations/may-stop-in-roll-trusts-0.5.md) | In a roll from 0.5.0, `node may-stop` passes on the old node's false yes (open) |
+| [may-stop-misses-broken-link.md](bugs/operations/may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
+| [may-stop-never-after-removal.md](bugs/operations/may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
+| [may-stop-never-on-0.4.md](bugs/operations/may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
+| [may-stop-reserves-nothing.md](bugs/operations/may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
+| [program-needs-the-builders-processor.md](bugs/operations/program-needs-the-builders-processor.md) | The program needed its builder's processor |
+| [proxy-refuses-recovery.md](bugs/operations/proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
+| [proxy-spools-bodies.md](bugs/operations/proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
+| [ready-answers-for-another-follower.md](bugs/operations/ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
+| [ready-ignores-memory-limit.md](bugs/operations/ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
+| [ready-strict-after-restart.md](bugs/operations/ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
+| [ready-without-a-record.md](bugs/operations/ready-without-a-record.md) | A newcomer was ready with a record that it had not earned, or with none |
+| [replace-interrupted-orphans-node.md](bugs/operations/replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
+| [restore-as-root-bricks-service.md](bugs/operations/restore-as-root-bricks-service.md) | A restore as root left a node that could not start |
+| [trial-panics-on-unknown-protocol.md](bugs/operations/trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
+
+### Pool
+
+| File | Bug |
+|---|---|
+| [batch-loads-before-weighing.md](bugs/pool/batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
+| [batch-on-large-accounts-expires.md](bugs/pool/batch-on-large-accounts-expires.md) | A call demanded its large accounts one at a time |
+| [burst-on-parked-item-shuts-out-others.md](bugs/pool/burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
+| [calls-on-failing-item-shut-out-others.md](bugs/pool/calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
+| [early-resend-expires-others.md](bugs/pool/early-resend-expires-others.md) | A resend that ran early made other accepted payments expire (open in part) |
+| [fold-runs-waiting-calls-out-of-order.md](bugs/pool/fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
+| [follower-array-out-of-order.md](bugs/pool/follower-array-out-of-order.md) | A follower ran a large array out of order |
+| [known27-demands-delay-payment.md](bugs/pool/known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
+| [known37-relay-starts-over.md](bugs/pool/known37-relay-starts-over.md) | A follower's relay started over at any 429 |
+| [lasting-overload-expires-accepted.md](bugs/pool/lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
+| [near-expiry-flood-keeps-others-out.md](bugs/pool/near-expiry-flood-keeps-others-out.md) | After an outage, one member's flood kept a few other members out |
+| [one-member-flood.md](bugs/pool/one-member-flood.md) | One member's flood shut out the other busy members |
+| [outage-in-fold.md](bugs/pool/outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
+| [outage-line.md](bugs/pool/outage-line.md) | After an outage, a node could not see what it kept out |
+| [several-flooders.md](bugs/pool/several-flooders.md) | Several floods kept the other members' payments out (open in part) |
+| [sudden-overload-expires-accepted.md](bugs/pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
+| [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
+
+### Recovery
+
+| File | Bug |
+|---|---|
+| [accept-loss-cannot-pass-lost-blocks.md](bugs/recovery/accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
+| [apply-of-old-recovery-exits-0.md](bugs/recovery/apply-of-old-recovery-exits-0.md) | `recover apply` with an earlier recovery's file exited with 0 |
+| [draft-ignores-certificate.md](bugs/recovery/draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
+| [draft-offers-needless-loss.md](bugs/recovery/draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
+| [expired-runs-after-accepted-loss.md](bugs/recovery/expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
+| [from-snapshot-drops-voted-block.md](bugs/recovery/from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
+| [from-snapshot-ignores-fixed-module.md](bugs/recovery/from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
+| [given-up-epoch.md](bugs/recovery/given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
+| [half-led-home-never-halts.md](bugs/recovery/half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
+| [kept-block-not-spread.md](bugs/recovery/kept-block-not-spread.md) | A recovery spread without its kept block |
+| [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
+| [known25-protocol-3-unpinned.md](bugs/recovery/known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
+| [known26-testimony-memory.md](bugs/recovery/known26-testimony-memory.md) | A testimony took many times its blocks in memory |
+| [loss-across-a-term.md](bugs/recovery/loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
+| [recovery-past-roster-change.md](bugs/recovery/recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
+| [refused-recovery-halts-all.md](bugs/recovery/refused-recovery-halts-all.md) | A refused recovery halted every validator |
+| [relay-after-accepted-loss.md](bugs/recovery/relay-after-accepted-loss.md) | A follower relayed an expired payment after an accepted loss |
+| [remade-never-level.md](bugs/recovery/remade-never-level.md) | Homes at different blocks before a lost change of roster never get level (open) |
+| [restore-wipes-rival-history.md](bugs/recovery/restore-wipes-rival-history.md) | A restore destroyed the only copy of final blocks |
+| [restore-without-state-forgets-height.md](bugs/recovery/restore-without-state-forgets-height.md) | A home without its state forgot how far it had come |
+| [restored-peers-make-holder-erase.md](bugs/recovery/restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
+| [rival-draft-strands-validator.md](bugs/recovery/rival-draft-strands-validator.md) | A validator that took a rival draft never came back |
+| [same-recovery-twice.md](bugs/recovery/same-recovery-twice.md) | Two recoveries from the same backups signed alike |
+| [second-recovery-drops-kept-block.md](bugs/recovery/second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
+| [serves-below-kept-block.md](bugs/recovery/serves-below-kept-block.md) | After an accepted loss, nodes served before the kept block had run again |
+| [slow-clocks-unvoid.md](bugs/recovery/slow-clocks-unvoid.md) | With two slow clocks of four, a lost payment was not void |
+| [stale-recovery-strands-its-taker.md](bugs/recovery/stale-recovery-strands-its-taker.md) | A validator that alone took a recovery stayed out for good |
+| [successor-beside-restored-home.md](bugs/recovery/successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
+| [successor-drops-decisions.md](bugs/recovery/successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
+| [successor-from-given-up-branch.md](bugs/recovery/successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
+| [void-comes-back.md](bugs/recovery/void-comes-back.md) | A later outage made new payments void |
+
+### Restarts
+
+| File | Bug |
+|---|---|
+| [aged-0.5-homes.md](bugs/restarts/aged-0.5-homes.md) | Original homes of 0.5.0 counted as old images |
+| [backup-started-by-0.5.md](bugs/restarts/backup-started-by-0.5.md) | Backups that 0.5.0 had started testified as intact |
+| [backups-from-before-growth-fork.md](bugs/restarts/backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
+| [cure-counts-founders-clocks.md](bugs/restarts/cure-counts-founders-clocks.md) | In a smaller roster, one slow clock made a validator discard its vote record |
+| [doubted-for-good.md](bugs/restarts/doubted-for-good.md) | A moved home stayed a copy if the change of roster lapsed |
+| [founded-twice.md](bugs/restarts/founded-twice.md) | Founders that are all made again found the chain anew |
+| [founder-joined-again.md](bugs/restarts/founder-joined-again.md) | A founder that joined again passed as an original |
+| [hot-backup-passes-as-original.md](bugs/restarts/hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
+| [join-twice-never-starts.md](bugs/restarts/join-twice-never-starts.md) | Joining twice kept a new chain from starting |
+| [joined-again-from-safe.md](bugs/restarts/joined-again-from-safe.md) | A newcomer that joined again from its untouched keys forked the chain |
+| [known10-disk-images-revert.md](bugs/restarts/known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
+| [known11-cut-record-passes-as-intact.md](bugs/restarts/known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
+| [known11-two-flipped-bits-fork.md](bugs/restarts/known11-two-flipped-bits-fork.md) | A flipped bit in each of two vote records reverted a payment |
+| [known30-missed-founding.md](bugs/restarts/known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
+| [left-behind-homes.md](bugs/restarts/left-behind-homes.md) | Homes that were left behind reverted a payment |
+| [no-birth-time-backup-forks.md](bugs/restarts/no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
+| [old-blocks-discard-records.md](bugs/restarts/old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
+| [old-home-poisons-memory.md](bugs/restarts/old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
+| [old-recovery-releases-backups.md](bugs/restarts/old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
+| [remade-home-releases-backups.md](bugs/restarts/remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
+| [restart-makes-backup-intact.md](bugs/restarts/restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
+| [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
+| [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
+| [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
+
+### Storage
+
+| File | Bug |
+|---|---|
+| [archive-copies-damage.md](bugs/storage/archive-copies-damage.md) | A follower archived a damaged state in silence |
+| [archive-damage-halts-follower.md](bugs/storage/archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
+| [archive-serves-lost-branch.md](bugs/storage/archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
+| [archive-unusable-after-next-upgrade.md](bugs/storage/archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
+| [bad-sector-halts-for-good.md](bugs/storage/bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
+| [cut-in-short-cut-erases-history.md](bugs/storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
+| [failed-writes-end-the-process.md](bugs/storage/failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
+| [founding-on-damaged-genesis.md](bugs/storage/founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
+| [gap-fills-disk.md](bugs/storage/gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
+| [known13-kill-in-short-cut.md](bugs/storage/known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
+| [known29-damaged-blocks-on-all.md](bugs/storage/known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
+| [old-history-damage-wipes-node.md](bugs/storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
+| [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
+| [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |
+| [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
+| [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
+| [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |

@@ -33,7 +33,7 @@ def dead_paths(_, text):
     """A path starts at the repository's root, or at a crate as in ARCHITECTURE.md."""
     for path in re.findall(r"`([\w-]+/[a-z0-9_./-]*)[` ]", text):
         is_ours = re.match(r"(crates|docs|runtimes|scripts|packaging|clients|\w+/(src|tests))/", path)
-        if is_ours and not ((ROOT / path).exists() or (ROOT / "crates" / path).exists()):
+        if is_ours and not ((ROOT / path).exists() or any(ROOT.glob(f"crates/*/{path}"))):
             yield path
 
 

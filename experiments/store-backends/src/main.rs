@@ -6,7 +6,7 @@
 
 mod backend;
 mod page;
-#[path = "../../../crates/state/examples/blocks/workload.rs"]
+#[path = "../../../crates/ledger/state/examples/blocks/workload.rs"]
 mod workload;
 
 use std::{

@@ -1,4 +1,4 @@
-//! What v2.1 and v3 add. `crates/vm/tests/fold.rs` compares v3 with v2 on random calls.
+//! What v2.1 and v3 add. `crates/ledger/vm/tests/fold.rs` compares v3 with v2 on random calls.
 
 use marrow_v2::MarrowV2;
 use marrow_v2_1::MarrowV2_1;

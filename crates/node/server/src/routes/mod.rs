@@ -1,0 +1,132 @@
+//! Every route, and the lane in which it runs.
+
+mod blocks;
+mod feed;
+mod governance;
+mod health;
+mod ledger;
+mod recovery;
+
+pub use recovery::LastTestimony;
+
+use crate::{
+    App,
+    hosts::{self, Hosts},
+    lanes::{self, Lane, Limits},
+    openapi,
+    refusal::Refusal,
+};
+use axum::{
+    Router,
+    extract::{DefaultBodyLimit, MatchedPath, Request, State},
+    http::header,
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use std::{num::NonZeroU32, sync::Arc};
+use stepwise_types::{
+    api::{CHAIN_HEADER, Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
+    limits::MAX_CALL_BYTES,
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+type Shared = State<Arc<App>>;
+type Routes = OpenApiRouter<Arc<App>>;
+
+const SUBMITTING: Limits =
+    Limits { requests: 8192, body_bytes: MAX_BODY_BYTES, memory_bytes: 64 << 20, reserved: false };
+const QUERYING: Limits = Limits { body_bytes: MAX_CALL_BYTES, ..SUBMITTING };
+/// These mostly wait, at no cost but their connection.
+const FOLLOWING: Limits =
+    Limits { requests: 16_384, body_bytes: 0, memory_bytes: 128 << 20, reserved: false };
+const PROVING: Limits = Limits { requests: 64, ..QUERYING };
+const FEEDING: Limits = Limits { requests: 1024, ..FOLLOWING };
+const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_REQUEST_BYTES, ..FOLLOWING };
+const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
+const RECOVERING: Limits =
+    Limits { requests: 4, body_bytes: MAX_RECOVERY_BYTES, memory_bytes: MAX_RECOVERY_BYTES, reserved: true };
+const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
+
+pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {
+    let (router, document) = routes(requests_per_second).split_for_parts();
+    let document = Bytes::from(openapi::finish(document));
+    router
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .fallback(async |request| refuse(request, Cause::NotFound))
+        .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::from_fn_with_state(Arc::new(hosts), hosts::check))
+        .layer(middleware::from_fn_with_state(app.clone(), count))
+        .layer(middleware::map_response_with_state(app.node.chain_id().to_string(), name_chain))
+        .with_state(app)
+}
+
+fn routes(requests_per_second: NonZeroU32) -> Routes {
+    let lane = |limits, routes: Vec<_>| {
+        let routes = routes.into_iter().fold(Routes::new(), Routes::routes);
+        routes
+            .route_layer(middleware::from_fn_with_state(Lane::new(limits, requests_per_second), lanes::admit))
+    };
+    let following = vec![routes!(ledger::transaction), routes!(blocks::block), routes!(blocks::results)];
+    let watching = vec![
+        routes!(health::status),
+        routes!(health::node),
+        routes!(health::metrics),
+        routes!(health::genesis),
+        routes!(blocks::recent),
+        routes!(governance::upgrade),
+        routes!(governance::decision),
+        routes!(governance::parked),
+    ];
+    Routes::with_openapi(openapi::start())
+        .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
+        .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check)]))
+        .merge(lane(PROVING, vec![routes!(ledger::proof)]))
+        .merge(lane(FOLLOWING, following))
+        .merge(lane(FEEDING, vec![routes!(feed::feed)]))
+        .merge(lane(COPYING, vec![routes!(blocks::sync)]))
+        .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
+        .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
+        .merge(lane(WATCHING, watching))
+        // These take no memory and never wait, so nothing may refuse them.
+        .routes(routes!(health::live))
+        .routes(routes!(health::ready))
+        .routes(routes!(health::dashboard))
+}
+
+fn refuse(request: Request, cause: Cause) -> Refusal {
+    let detail =
+        format!("no route takes {} {}; /openapi.json lists them", request.method(), request.uri().path());
+    lanes::discard(request.into_body().into_data_stream());
+    Problem::new(cause, detail).into()
+}
+
+/// A URL can come to serve another chain between two requests.
+async fn name_chain(State(chain_id): State<String>, response: Response) -> impl IntoResponse {
+    ([(CHAIN_HEADER, chain_id)], response)
+}
+
+async fn count(State(app): Shared, request: Request, next: Next) -> Response {
+    let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
+    let response = next.run(request).await;
+    app.metrics.count_answer(route, response.status().as_u16());
+    response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_openapi_document_in_the_repository_is_current() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/openapi.json");
+        let document = openapi::finish(routes(NonZeroU32::MIN).into_openapi()) + "\n";
+        if std::env::var_os("UPDATE_OPENAPI").is_some() {
+            std::fs::write(path, &document).unwrap();
+        }
+        let is_current = std::fs::read_to_string(path).unwrap() == document;
+        assert!(is_current, "run `UPDATE_OPENAPI=1 cargo test --release -p stepwise-server openapi`");
+    }
+}

@@ -1,0 +1,187 @@
+//! A new project: a copy of the running version's layout and rules, ready to be changed.
+//!
+//! The SDK and Marrow's crates are copied into it, so it builds the same for as long as it is kept.
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use include_dir::{Dir, include_dir};
+use std::{fs, path::PathBuf};
+
+static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
+const WORKSPACE: &str = include_str!("../../../../runtimes/Cargo.toml");
+const LOCK: &str = include_str!("../../../../runtimes/Cargo.lock");
+
+/// Each needs only those before it.
+static CRATES: [(&str, Dir); 7] = [
+    ("abi", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/abi")),
+    ("sdk", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/sdk")),
+    ("marrow-common", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-common")),
+    ("marrow-v1", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v1")),
+    ("marrow-v2", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v2")),
+    ("marrow-v2-1", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v2-1")),
+    ("marrow-v3", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v3")),
+];
+
+/// What to make.
+#[derive(clap::Args)]
+pub struct Project {
+    /// A new or empty folder
+    pub dir: PathBuf,
+    /// The runtime's name [default: the folder's]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// The runtime that the chain runs now. A new chain runs marrow-v1
+    #[arg(long, value_name = "RUNTIME", default_value = "marrow-v1")]
+    pub from: Running,
+    /// How stored data changes
+    #[arg(long, value_name = "WHAT", default_value = "records")]
+    pub convert: Conversion,
+}
+
+/// A version of Marrow to start from.
+#[derive(Clone, Copy, ValueEnum)]
+#[allow(missing_docs, reason = "each is the runtime of its name")]
+pub enum Running {
+    MarrowV1,
+    MarrowV2,
+    #[value(name = "marrow-v2.1")]
+    MarrowV2_1,
+    MarrowV3,
+}
+
+/// How a project converts stored data.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Conversion {
+    /// One record at a time, each under its old key. No payment waits
+    Records,
+    /// One account at a time, to re-key, split, drop or total its entries
+    Accounts,
+    /// Only the rules change
+    Nothing,
+}
+
+impl Project {
+    /// Writes the project, and gives its name.
+    pub fn create(&self) -> anyhow::Result<String> {
+        let name = self.checked_name()?;
+        let failed = || format!("cannot write to {}", self.dir.display());
+        fs::create_dir_all(&self.dir).with_context(failed)?;
+        let mut present = fs::read_dir(&self.dir).with_context(failed)?;
+        let is_empty = present.all(|entry| entry.is_ok_and(|entry| entry.file_name() == ".git"));
+        ensure!(is_empty, "{} is not empty; name a new or empty folder", self.dir.display());
+        for (path, text) in self.files(&name) {
+            let path = self.dir.join(path);
+            fs::create_dir_all(path.parent().expect("it is in the folder")).with_context(failed)?;
+            fs::write(path, text).with_context(failed)?;
+        }
+        Ok(name)
+    }
+
+    fn checked_name(&self) -> anyhow::Result<String> {
+        let dir = std::path::absolute(&self.dir)?;
+        let folder = dir.file_name().unwrap_or_default().to_string_lossy();
+        let name = self.name.as_deref().unwrap_or(&folder);
+        let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
+            && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'));
+        ensure!(
+            is_plain && name.len() <= 32,
+            "{name:?} cannot name a runtime: give --name up to 32 small letters, digits, `-` and `_`, starting with a letter"
+        );
+        let is_taken = LOCK.replace('_', "-").contains(&format!("name = \"{}\"", name.replace('_', "-")));
+        ensure!(
+            !is_taken,
+            "{name:?} is the name of one of Stepwise's own crates or their dependencies; give another --name"
+        );
+        Ok(name.to_owned())
+    }
+
+    fn files(&self, name: &str) -> Vec<(String, String)> {
+        let (last_crate, rules, old_layout) = match self.from {
+            Running::MarrowV1 => (3, "MarrowV1", 1),
+            Running::MarrowV2 => (4, "MarrowV2", 2),
+            Running::MarrowV2_1 => (5, "MarrowV2_1", 2),
+            Running::MarrowV3 => (6, "MarrowV3", 3),
+        };
+        let (from, convert) = (value_name(self.from), value_name(self.convert));
+        let words = [
+            ("{name}", name.to_owned()),
+            ("{crate}", name.replace('-', "_")),
+            ("{from}", from.clone()),
+            ("{old rules}", format!("{}::{rules}", CRATES[last_crate].0.replace('-', "_"))),
+            ("{old layout}", old_layout.to_string()),
+        ];
+        let fill = |file: &str| {
+            let text = select(text_of(&TEMPLATE, file), &[from.trim_start_matches("marrow-"), &convert]);
+            words.iter().fold(text, |text, (word, value)| text.replace(word, value))
+        };
+        let mut files = vec![
+            ("Cargo.toml".to_owned(), fill("Cargo.toml.in") + &workspace()),
+            ("Cargo.lock".to_owned(), LOCK.to_owned()),
+            (".gitignore".to_owned(), "/target/\n".to_owned()),
+            ("rustfmt.toml".to_owned(), include_str!("../../../../rustfmt.toml").to_owned()),
+            ("GUIDE.md".to_owned(), include_str!("../../../../docs/authoring.md").to_owned()),
+            ("src/lib.rs".to_owned(), fill("lib.rs.in")),
+            ("src/layout.rs".to_owned(), self.layout(old_layout)),
+            ("tests/upgrade.rs".to_owned(), fill("tests.rs.in")),
+        ];
+        if self.convert != Conversion::Nothing {
+            files.push(("src/convert.rs".to_owned(), fill("convert.rs.in")));
+        }
+        for (folder, source) in &CRATES[..=last_crate] {
+            copy(source, &format!("vendor/{folder}"), &mut files);
+        }
+        files
+    }
+
+    /// The running version's own `layout.rs`, under a new first line, type name and version.
+    fn layout(&self, old: u16) -> String {
+        let (_, source) = CRATES.iter().find(|(name, _)| *name == format!("marrow-v{old}")).expect("listed");
+        let (_, text) = text_of(source, "src/layout.rs").split_once('\n').expect("it has many lines");
+        let new = old + u16::from(self.convert != Conversion::Nothing);
+        format!(
+            "//! What is stored, and its rows. Records are Borsh, so the order of fields matters.\n{text}"
+        )
+        .replace(&format!("LayoutV{old}"), "Records")
+        .replace(
+            &format!("/// Layout {old}."),
+            "/// The layout. Any change to a stored type needs a higher `VERSION` than the chain's.",
+        )
+        .replace(&format!("VERSION: u16 = {old};"), &format!("VERSION: u16 = {new};"))
+    }
+}
+
+/// The workspace of Stepwise's own runtimes, so that a project has the same compiler and profile.
+fn workspace() -> String {
+    let start = WORKSPACE.find("[workspace.package]").expect("it has this table");
+    WORKSPACE[start..].replace("path = \"", "path = \"vendor/")
+}
+
+fn copy(source: &Dir, folder: &str, files: &mut Vec<(String, String)>) {
+    for file in source.files() {
+        let path = file.path().to_string_lossy();
+        files.push((format!("{folder}/{path}"), text_of(source, &path).to_owned()));
+    }
+    source.dirs().filter(|dir| dir.path().starts_with("src")).for_each(|dir| copy(dir, folder, files));
+}
+
+fn text_of<'a>(dir: &'a Dir, path: &str) -> &'a str {
+    dir.get_file(path).and_then(|file| file.contents_utf8()).expect("the file is embedded text")
+}
+
+fn value_name(value: impl ValueEnum) -> String {
+    value.to_possible_value().expect("none is skipped").get_name().to_owned()
+}
+
+/// Keeps the lines between `#if A B` and `#end` only if A or B is among `choices`.
+fn select(template: &str, choices: &[&str]) -> String {
+    let (mut text, mut is_kept) = (String::new(), true);
+    for line in template.lines() {
+        match line.strip_prefix("#if ") {
+            Some(tags) => is_kept = tags.split(' ').any(|tag| choices.contains(&tag)),
+            None if line == "#end" => is_kept = true,
+            None if is_kept => text.extend([line, "\n"]),
+            None => {}
+        }
+    }
+    text
+}

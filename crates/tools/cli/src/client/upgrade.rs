@@ -1,0 +1,300 @@
+//! `upgrade`: governance from the command line.
+
+use super::{
+    hold::{Calls, Hold},
+    motion::{self, Approve, Draft},
+    roster::Roster,
+};
+use crate::{
+    arguments::{CeilingOptions, Connection},
+    files::{read_code, read_json},
+    output::{Exit, Output, text},
+};
+use anyhow::{Context, bail, ensure};
+use std::path::PathBuf;
+use stepwise_client::governance::{self, Wish, nothing_pending};
+use stepwise_lab::network::check_follows;
+use stepwise_types::{
+    Height, Protocol, PublicKey,
+    api::Governance,
+    governance::{Action, Approval, ChangeKind, ProtocolChange, Upgrade},
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Draft a motion to run new code from a height
+    Propose(Propose),
+    /// Draft a motion to change the node's own rules from a height
+    #[command(after_help = known_protocols())]
+    Protocol(ChangeProtocol),
+    /// Draft a motion to add or remove validators and operators from a height
+    Roster(Roster),
+    /// Say what a proposal file would do. No node is contacted
+    Show {
+        /// The proposal file
+        proposal: PathBuf,
+    },
+    /// Sign a proposal as an operator, and submit the approval or write it to a file
+    Approve(Approve),
+    /// Submit approvals that were signed offline
+    Submit {
+        /// Files written by `upgrade approve --out`, all for one motion
+        #[arg(required = true)]
+        approvals: Vec<PathBuf>,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Put the authorized module on chain
+    Upload {
+        /// The module
+        #[arg(long, value_name = "FILE")]
+        code: PathBuf,
+        #[command(flatten)]
+        connection: Connection,
+    },
+    /// Say who is ready for the pending upgrade and why not. Exits 0 only with a quorum
+    Ready(Ready),
+    /// Show open motions, the pending upgrade and the latest decisions
+    Status(Connection),
+    /// List the items whose conversion failed
+    Parked(Connection),
+    /// Draft a motion to withdraw the latest pending upgrade or change
+    Cancel {
+        /// Withdraw the pending change of this kind: upgrade, protocol or roster
+        #[arg(long, value_name = "KIND", value_parser = |kind: &str| serde_json::from_value::<ChangeKind>(kind.into()))]
+        change: Option<ChangeKind>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to stop the sweep. Payments go on
+    Pause(Draft),
+    /// Draft a motion to let the sweep go on
+    Resume(Draft),
+    /// Draft a motion to keep members' calls out of blocks, from the next block on
+    Hold(Hold),
+    /// Draft a motion to let held calls run again
+    Lift(Calls),
+    /// Draft a motion to replace the open migration's ceiling
+    #[command(group = clap::ArgGroup::new("ceiling").required(true).multiple(true).args(["items_per_block", "steps_per_block", "unlimited"]))]
+    Pace {
+        #[command(flatten)]
+        ceiling: CeilingOptions,
+        /// Leave the pace to the block's budget alone
+        #[arg(long, conflicts_with_all = ["items_per_block", "steps_per_block"])]
+        unlimited: bool,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to change the limit on a block's weight
+    BlockWeight {
+        /// The limit. A unit is about a nanosecond of one core
+        weight: u64,
+        #[command(flatten)]
+        draft: Draft,
+    },
+    /// Draft a motion to let keys sign transactions
+    AddMembers(Members),
+    /// Draft a motion to stop keys from signing transactions
+    RemoveMembers(Members),
+    /// Draft a motion to run a call with the operators' authority
+    Call {
+        /// The call as JSON
+        call: String,
+        /// Run it once more, although the decision with this number has run the same call
+        #[arg(long, value_name = "DECISION")]
+        again_after: Option<u64>,
+        #[command(flatten)]
+        draft: Draft,
+    },
+}
+
+pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
+    let (draft, action) = match command {
+        Command::Cancel { change, draft } => return draft.wish(output, |_| Ok(Wish::Cancel(change))).await,
+        Command::Pause(draft) => (draft, Action::Pause),
+        Command::Resume(draft) => (draft, Action::Resume),
+        Command::Hold(hold) => return hold.run(output).await,
+        Command::Lift(Calls { kind, draft }) => (draft, Action::Lift(kind)),
+        Command::Protocol(change) => return change.run(output).await,
+        Command::Roster(roster) => return roster.run(output).await,
+        Command::Pace { ceiling, draft, .. } => (draft, Action::Pace(ceiling.get())),
+        Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
+        Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
+        Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
+        Command::Call { call, again_after, draft } => {
+            serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
+            match again_after {
+                Some(number) => {
+                    return draft.wish(output, |_| Ok(Wish::Again(Action::Call(call.clone()), number))).await;
+                }
+                None => (draft, Action::Call(call)),
+            }
+        }
+        Command::Propose(propose) => return propose.run(output).await,
+        Command::Approve(approve) => return approve.run(output).await,
+        Command::Ready(ready) => return ready.run(output).await,
+        Command::Show { proposal } => {
+            let proposal = motion::Proposal::read(&proposal)?;
+            return output.print(&proposal, proposal.text());
+        }
+        Command::Submit { approvals, connection } => {
+            let files = approvals.iter().map(|path| read_json::<Vec<Approval>>(path, "an approval file"));
+            return motion::submit(&files.collect::<Result<Vec<_>, _>>()?.concat(), &connection, output)
+                .await;
+        }
+        Command::Upload { code, connection } => {
+            let pending = governance::upload(&connection.for_writing()?, &read_code(&code)?).await?;
+            output.announce(&pending, format!("the module is on chain\n{}", text::pending(&pending)));
+            return Ok(());
+        }
+        Command::Status(connection) => {
+            let chain = governance::view(&connection.for_reading()?).await?;
+            return output.print(&chain, text::governance(&chain));
+        }
+        Command::Parked(connection) => {
+            let parked = governance::parked(&connection.for_reading()?).await?;
+            return output.print(&parked, text::parked(&parked));
+        }
+    };
+    draft.run(output, |_| Ok(action.clone())).await
+}
+
+#[derive(clap::Args)]
+pub struct Members {
+    /// Public keys, as 64 hex digits each
+    #[arg(required = true, value_name = "MEMBER")]
+    members: Vec<PublicKey>,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(clap::Args)]
+pub struct ChangeProtocol {
+    /// The first block under the new rules: a height, or +N for N blocks from now
+    #[arg(long, value_parser = parse_height)]
+    height: Target,
+    /// The version. By default the newest that this binary has
+    #[arg(long, value_name = "N")]
+    version: Option<u32>,
+    /// Go ahead although some validators have not said that they have the version. They stop until they do
+    #[arg(long)]
+    leave_behind: bool,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+fn known_protocols() -> String {
+    format!(
+        "This binary has {}",
+        Vec::from_iter(Protocol::known().iter().map(Protocol::to_string)).join(", ")
+    )
+}
+
+impl ChangeProtocol {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let version = self.version.unwrap_or(Protocol::newest().version);
+        let protocol =
+            Protocol::numbered(version).with_context(|| format!("this binary has no protocol {version}"))?;
+        let choose = |chain: &Governance| {
+            ensure!(
+                version > chain.rules.protocol,
+                "the chain is at protocol {} already",
+                chain.rules.protocol
+            );
+            ensure!(
+                version <= chain.rules.newest_protocol,
+                "the node lacks protocol {version}: install this release there, or ask a validator that has it"
+            );
+            let leave_behind = self.leave_behind;
+            Ok(self
+                .height
+                .wish(chain, |height| Action::Protocol(ProtocolChange { protocol, height, leave_behind })))
+        };
+        self.draft.wish(output, choose).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Propose {
+    /// The module. Its hash and layout go into the motion
+    #[arg(long, value_name = "FILE")]
+    code: PathBuf,
+    /// The first block that runs it: a height, or +N for N blocks from now
+    #[arg(long, value_parser = parse_height)]
+    height: Target,
+    #[command(flatten)]
+    ceiling: CeilingOptions,
+    /// Have validators report ready even if the module fails their trial on real items
+    #[arg(long)]
+    unsafe_skip_trial: bool,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+#[derive(Clone, Copy)]
+pub enum Target {
+    At(Height),
+    Ahead(u64),
+}
+
+impl Target {
+    /// The wish for the `action` at this height.
+    pub fn wish(self, chain: &Governance, action: impl FnOnce(Height) -> Action) -> Wish {
+        match self {
+            Self::At(height) => Wish::Exactly(action(height)),
+            Self::Ahead(blocks) => Wish::Ahead(action(chain.height.saturating_add(blocks)), blocks),
+        }
+    }
+}
+
+pub fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
+    text.parse().map(if text.starts_with('+') { Target::Ahead } else { Target::At })
+}
+
+impl Propose {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let (code_hash, manifest) = motion::inspect_module(&self.code)?;
+        let choose = |chain: &Governance| {
+            check_follows(chain, &manifest)?;
+            let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
+            let terms = |height| Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+            Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
+        };
+        self.draft.wish(output, choose).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Ready {
+    /// Demand this many ready validators, for a margin above the quorum
+    #[arg(long, value_name = "N")]
+    at_least: Option<usize>,
+    /// Wait until a quorum is ready, up to --timeout
+    #[arg(long, conflicts_with = "at_least")]
+    wait: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Ready {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let mut nodes = self.connection.for_writing()?;
+        if self.wait
+            && let Some(pending) = governance::view(&self.connection.for_reading()?).await?.pending
+            && governance::await_ready(&nodes, pending.terms.code_hash).await.is_err()
+        {
+            // Whatever ended the wait, the reports on chain say more than its error would.
+            nodes = self.connection.for_writing()?;
+        }
+        let chain = governance::present(&nodes).await?;
+        let Some(pending) = &chain.pending else {
+            bail!(Exit::CheckFailed(text::plain(&nothing_pending(&chain))))
+        };
+        output.print(pending, format!("{}\n{}", text::pending(pending), text::validators(pending)))?;
+        let needed = pending.needed.max(self.at_least.unwrap_or(0));
+        if pending.ready < needed {
+            bail!(Exit::CheckFailed(format!("{} validators are ready, and {needed} must be", pending.ready)));
+        }
+        Ok(())
+    }
+}

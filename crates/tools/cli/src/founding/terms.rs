@@ -1,0 +1,100 @@
+//! The options and steps that `node init`, `deploy init` and `ceremony` share.
+
+use crate::files::read_list;
+use anyhow::{Context, ensure};
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+use stepwise_home::{self as home, Config, Home, Site};
+use stepwise_lab::network::open_genesis;
+use stepwise_types::{Params, PublicKey};
+
+#[derive(clap::Args)]
+pub struct Founding {
+    /// The genesis folder with the first accounts
+    #[arg(long, value_name = "DIR")]
+    genesis: PathBuf,
+    /// The operators' public keys, one a line, as `keys new` writes them
+    #[arg(long, value_name = "FILE")]
+    operators: PathBuf,
+    /// Where each node's HTTP API listens. A host's second node takes the next port, and so on
+    #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
+    api: SocketAddr,
+    #[command(flatten)]
+    pub terms: Terms,
+}
+
+/// What sets a network's [`Params`].
+#[derive(clap::Args)]
+pub struct Terms {
+    /// The least time between two blocks. The budget is a third of it
+    #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
+    block_time: Duration,
+    /// The cores of the smallest validator, which set the limit on a block's weight
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=1024))]
+    pub cores: u64,
+    /// The least number of blocks from an upgrade's authorization to its enactment
+    #[arg(long, default_value_t = 600, value_parser = clap::value_parser!(u64).range(5..))]
+    notice_blocks: u64,
+}
+
+impl Terms {
+    pub fn params(&self) -> anyhow::Result<Params> {
+        let block_times = Duration::from_millis(100)..=Duration::from_secs(600);
+        ensure!(block_times.contains(&self.block_time), "the block time must be from 100ms to 10min");
+        // A repair is urgent, so its notice is short.
+        let repair_notice_blocks = (self.notice_blocks / 2 + 1).min(20);
+        Ok(Params {
+            notice_blocks: self.notice_blocks,
+            repair_notice_blocks,
+            lead_blocks: (repair_notice_blocks / 2).max(2),
+            ..Params::for_devnet(self.block_time, self.cores)
+        })
+    }
+}
+
+impl Founding {
+    /// Writes a home for each site.
+    pub fn found(&self, sites: &[Site], template: &Config) -> anyhow::Result<Vec<Home>> {
+        let params = self.terms.params()?;
+        let snapshot = open_genesis(&self.genesis)?;
+        Ok(home::found(
+            snapshot.genesis(),
+            params.adopting(snapshot.genesis()),
+            read_operators(&self.operators)?,
+            sites,
+            template,
+        )?)
+    }
+
+    /// A site for each `HOST:PORT`. `home` names a validator's folder from its number and its host.
+    pub fn sites(
+        &self,
+        addresses: &[String],
+        home: impl Fn(usize, &str) -> PathBuf,
+    ) -> anyhow::Result<Vec<Site>> {
+        let mut sites: Vec<Site> = Vec::new();
+        for (index, address) in addresses.iter().enumerate() {
+            let (host, listen) = home::split_address(address).map_err(anyhow::Error::msg)?;
+            ensure!(sites.iter().all(|site| site.address != *address), "{address} is listed twice");
+            let prefix = format!("{host}:");
+            let neighbours = sites.iter().filter(|site| site.address.starts_with(&prefix)).count();
+            let api_port =
+                u16::try_from(usize::from(self.api.port()) + neighbours).context("--api is too high")?;
+            // Hosts on different loopback addresses can then share a machine.
+            let both_loopback = listen.ip().is_loopback() && self.api.ip().is_loopback();
+            let api = (if both_loopback { listen.ip() } else { self.api.ip() }, api_port).into();
+            sites.push(Site { home: home(index, host), api, listen, address: address.clone() });
+        }
+        Ok(sites)
+    }
+}
+
+fn read_operators(path: &Path) -> anyhow::Result<Vec<PublicKey>> {
+    let parse = |(line, number): (String, usize)| {
+        line.parse().with_context(|| format!("{}:{number}", path.display()))
+    };
+    read_list(path)?.into_iter().map(parse).collect()
+}

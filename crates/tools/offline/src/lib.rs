@@ -1,0 +1,74 @@
+//! Tools that work on folders of state: genesis, export, the one-shot migration, rehearsal and audit.
+//!
+//! Each streams in bounded memory, uses rayon's threads and shows progress on stderr. None links ledger
+//! logic: stored bytes are made and read by a runtime's `import`, `export` and `holdings`.
+
+mod correct;
+mod error;
+mod export;
+#[cfg(test)]
+mod fixture;
+mod folder;
+mod genesis;
+mod ledger;
+mod meter;
+mod migrate;
+mod rehearse;
+mod remote;
+pub mod report;
+pub mod traffic;
+mod verify;
+
+pub use correct::{
+    CorrectionOptions, Prepared, WrongRecords, prepare_correction,
+    unfinished::{Uncorrected, Unheld},
+};
+pub use error::Error;
+pub use export::{Format, export, export_to_file, sheet::rows_as_csv};
+pub use folder::discard_on_signals;
+pub use genesis::{
+    Cents, Founded, Frozen,
+    dropped::Dropped,
+    generate::{Profile, Recipe, generate},
+    import::{ImportOptions, import, read_rows},
+    successor::{Successor, SuccessorOptions, from_snapshot},
+};
+pub use ledger::lookup::look_up;
+pub use meter::Meter;
+pub use migrate::{
+    Migrated, migrate,
+    one_shot::{Converted, Heavy},
+    overruled::{Overruled, overruled},
+    totals::{AssetChange, Money, Total, Totals},
+};
+pub use rehearse::{
+    BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
+    RehearseOptions, Speed, Wait, Writes, calibrate, rehearse,
+};
+pub use verify::{
+    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,
+    verify_to_tip,
+};
+
+use report::{Finding, Findings};
+use std::sync::LazyLock;
+use stepwise_engine::Runtimes;
+
+/// Marrow's first runtime, which genesis folders are made for.
+pub const MARROW_V1: &[u8] = include_bytes!("../../../../runtimes/dist/marrow-v1.wasm");
+
+/// Marrow's multi-currency runtime.
+pub const MARROW_V2: &[u8] = include_bytes!("../../../../runtimes/dist/marrow-v2.wasm");
+
+/// The modules compiled in this process, so that one tool after another compiles each once.
+fn runtimes() -> Runtimes {
+    static RUNTIMES: LazyLock<Runtimes> = LazyLock::new(Runtimes::default);
+    RUNTIMES.clone()
+}
+
+/// Compiles a module that a user gave, which unlike one on chain may be anything.
+fn compile(code: &[u8]) -> Result<stepwise_vm::Runtime, Error> {
+    stepwise_vm::check(code)
+        .map_err(|refusal| Error::Refused(format!("the module is refused: {refusal}")))?;
+    Ok(runtimes().compile(code)?)
+}

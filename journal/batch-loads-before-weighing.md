@@ -1,14 +1,0 @@
-# A leader loaded all that its candidates name before it weighed any
-
-**Found by** a model that wrote none of the code.
-
-**How it showed.** Under a module whose calls name 60 entries of 16 KiB, 500 calls grew validators by up to 452 MiB, though a block's weight pays for 158.
-
-**Cause.** A batch's entries were all read first, and weight is charged only as each call runs.
-
-**Fix.** Entries are read 1,024 at a time, until those alone would fill the block. A later call that still gets its turn reads its own, on one thread. Headers had the same fault outside a fold, and may have 64 KiB each:
-they are read 8,192 at a time, and the batch ends once they weigh about 256 MiB. No result depends on either, so every protocol gets this. The same calls then grew validators by at most 64 MiB.
-
-**Test.** `a_leader_does_not_read_the_entries_of_all_its_candidates`, in `crates/engine/tests/engine/loading.rs`. The bound on headers has no test.
-
-**Cost.** A large batch is read in a few more rounds. Not measured. With the largest headers, one round still reads 512 MiB.
