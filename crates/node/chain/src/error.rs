@@ -51,6 +51,12 @@ impl Error {
 /// The result of this crate's calls.
 pub type Result<T> = std::result::Result<T, Error>;
 
+impl From<stepwise_trust::Error> for Error {
+    fn from(refusal: stepwise_trust::Error) -> Self {
+        Self::Refused(refusal.0)
+    }
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         match error.kind() {

@@ -18,12 +18,11 @@ mod sync;
 
 pub use data::{Data, Options};
 pub use disks::{Disks, Storage};
-pub use epochs::{Epochs, Handover, Tenure};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
 pub use snapshot::{Archived, Snapshot, Writer};
+pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};
 pub use sync::{
     Difference, Differences, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Peers, Proposal,
-    ProposalPart, Request, Response, Sealed, Server, Source, SourceError, Tip, Transfer, UNLINKED,
-    fetch_genesis,
+    ProposalPart, Request, Response, Server, Source, SourceError, Tip, Transfer, UNLINKED, fetch_genesis,
 };

@@ -31,12 +31,7 @@ pub use app::{Ancestors, App};
 pub use comeback::{Birthmarks, Discard, Inquiry, Provenance, Wait};
 pub use network::{Link, Links, Network, Vet};
 pub use protocol::{
-    Basis, Committee, Cut, Ending, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
-    RecoveryFile, SignedRecovery, Term, Testimony,
+    Basis, Committee, Cut, Ending, Error, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
+    RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
 pub use voter::{Seat, StartingPoint, Status, Voter, Votes};
-
-/// Why a key, a genesis document, an address or a seal was refused.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Error(String);

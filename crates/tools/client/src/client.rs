@@ -5,7 +5,7 @@ use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{borrow::Borrow, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
-use stepwise_consensus::{RecoveryFile, Testimony};
+use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{

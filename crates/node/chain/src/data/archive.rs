@@ -12,9 +12,9 @@ use std::{
     fs,
     path::{Path, PathBuf},
 };
-use stepwise_consensus::Term;
 use stepwise_engine::State;
 use stepwise_state::{OsDisk, Store};
+use stepwise_trust::Term;
 use stepwise_types::Height;
 
 /// The archives of one node.

@@ -133,7 +133,7 @@ impl Data {
     /// The known terms, and those of the snapshot that have begun.
     fn epochs_with(&self, snapshot: &Snapshot) -> Result<Epochs> {
         let known = self.epochs();
-        known.extended(known.settled(snapshot.handovers(), snapshot.finality())?)
+        Ok(known.extended(known.settled(snapshot.handovers(), snapshot.finality())?)?)
     }
 
     fn install(&self, snapshot: &Snapshot, founding: bool) -> Result<State> {

@@ -97,7 +97,7 @@ impl Data {
         let archive = options.archive.map(|dir| Archive::open(&dir)).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
-            epochs: RwLock::new(Epochs::load(&*disks.history, genesis)?),
+            epochs: RwLock::new(crate::epochs::load(&*disks.history, genesis)?),
             disks,
             genesis: genesis.clone(),
             runtimes,
@@ -140,7 +140,7 @@ impl Data {
             }
         }
         let seal = self.0.history.seal(height)?;
-        let epochs = self.epochs().through(&state, seal.as_ref());
+        let epochs = crate::epochs::through(&self.epochs(), &state, seal.as_ref());
         self.keep_epochs(epochs.map_err(Error::into_damage)?)?;
         current.advance(state, seal);
         Ok(current)
@@ -197,7 +197,7 @@ impl Data {
         }
         // The handover is stored before the block, so that no crash leaves the node in an epoch that it cannot
         // prove.
-        self.keep_epochs(self.epochs().through(&applied.state, seal)?)?;
+        self.keep_epochs(crate::epochs::through(&self.epochs(), &applied.state, seal)?)?;
         self.0.history.append(block, &applied.receipts, seal)?;
         self.step(&mut archive, applied.state.clone(), seal.cloned(), announce)
     }

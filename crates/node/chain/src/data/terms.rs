@@ -3,7 +3,7 @@
 
 use super::Data;
 use crate::{Epochs, Error, Handover, Result, Sealed, disks::write_record, epochs::FILE};
-use stepwise_consensus::{Recovery, Term};
+use stepwise_trust::{Recovery, Term};
 use stepwise_types::{Hash, Header, Height};
 
 impl Data {
@@ -96,7 +96,7 @@ impl Data {
     }
 
     fn replace_epochs(&self, epochs: Epochs) -> Result<()> {
-        epochs.save(&*self.0.disks.history)?;
+        crate::epochs::save(&epochs, &*self.0.disks.history)?;
         let (term, from) = (epochs.term(), epochs.latest().committee.first_height());
         tracing::info!(epoch = term.epoch, recoveries = term.recoveries, from, "learnt of a new term");
         *self.0.epochs.write() = epochs;

@@ -98,10 +98,11 @@ impl Snapshot {
         }
         let (mut finality, mut handovers) = (None, Vec::new());
         if !state.genesis_document().validators.is_empty() {
-            let epochs = Epochs::load(&*disks.history, state.genesis_document());
+            let epochs = crate::epochs::load(&*disks.history, state.genesis_document());
             let seal = history.seal(state.height())?;
-            let epochs =
-                epochs.and_then(|it| it.through(&state, seal.as_ref())).map_err(Error::into_damage)?;
+            let epochs = epochs
+                .and_then(|it| crate::epochs::through(&it, &state, seal.as_ref()))
+                .map_err(Error::into_damage)?;
             finality = first_seal(&history, state.header(), &epochs)?;
             handovers.extend(epochs.handovers().cloned());
         }

@@ -105,7 +105,7 @@ impl Writer {
 
     /// Finishes a copy whose committed state is `state`.
     pub(crate) fn finish_copy(self, state: &State, history: &History, epochs: &Epochs) -> Result<()> {
-        epochs.save(&*self.folder.disks.history)?;
+        crate::epochs::save(epochs, &*self.folder.disks.history)?;
         self.folder.history.copy_window(history, state.height())?;
         self.folder.finish(state)
     }

@@ -7,7 +7,7 @@
 use super::{Peers, Request, Response, Sealed, peers::Peer};
 use crate::{Epochs, Error, Result};
 use futures::future::join_all;
-use stepwise_consensus::Term;
+use stepwise_trust::Term;
 use stepwise_types::Header;
 
 /// A peer's branch, which began with a recovery that the node's own lacks.

@@ -80,7 +80,7 @@ impl Peers {
         let store = self.blocking(begin).await?;
         self.download(&lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
         let finish = move |peers: &Self| {
-            peers.epochs().save(&*folder.disks.history)?;
+            crate::epochs::save(&peers.epochs(), &*folder.disks.history)?;
             let (tree, header) = committed_state(&store)?;
             let state = folder.history.open_state(runtimes.clone(), tree, header)?;
             folder.finish(&state)?;

@@ -8,7 +8,7 @@ use crate::{Epochs, Error, Handover, Result};
 use borsh::BorshDeserialize;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
-use stepwise_consensus::{Basis, Term};
+use stepwise_trust::{Basis, Term};
 use stepwise_types::{Block, Height, api::MAX_RECOVERY_BYTES};
 
 /// The most peers that are asked for handovers at once. One honest one is enough.

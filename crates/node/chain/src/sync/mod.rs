@@ -28,8 +28,7 @@ pub use differences::{Difference, Differences};
 pub use handovers::Proposal;
 pub use import::Transfer;
 pub use peers::{Peers, Source, SourceError, fetch_genesis};
-pub use protocol::{
-    MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, ProposalPart, Request, Response, Sealed,
-};
+pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, ProposalPart, Request, Response};
 pub use server::Server;
+use stepwise_trust::Sealed;
 pub use twins::UNLINKED;

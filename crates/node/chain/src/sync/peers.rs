@@ -9,8 +9,8 @@ use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use stepwise_consensus::Committee;
 use stepwise_host::Host;
+use stepwise_trust::Committee;
 use stepwise_types::{Genesis, Height, PublicKey};
 
 /// The most peers that are asked one question because the others are slow.

@@ -3,6 +3,7 @@
 use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
+use stepwise_trust::Sealed;
 use stepwise_types::{
     Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
@@ -22,15 +23,6 @@ pub(super) const MAX_SEALS: usize = 64;
 
 /// The most headers in a run. A longer gap between two seals takes a state sync.
 pub(super) const MAX_HEADERS: u64 = 16_384;
-
-/// A header and the proof that it is final.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Sealed {
-    /// The header.
-    pub header: Header,
-    /// The validators' seal on it.
-    pub seal: Seal,
-}
 
 /// A large part of a block, which travels in pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -6,8 +6,8 @@ use super::{
 };
 use crate::{Data, Handover, History, Result, history::window_of};
 use std::time::SystemTime;
-use stepwise_consensus::Term;
 use stepwise_state::{ChunkId, Marks};
+use stepwise_trust::Term;
 use stepwise_types::{Height, encode};
 
 /// Answers [`Request`]s.

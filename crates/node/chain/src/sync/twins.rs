@@ -9,7 +9,7 @@ use super::{
     peers::{Attempt, Miss, Peer},
 };
 use crate::{Data, Error, Handover, Result};
-use stepwise_consensus::Recovery;
+use stepwise_trust::Recovery;
 use stepwise_types::{Header, Height, PublicKey};
 
 const GIVEN_UP: &str = "it is on a branch that a recovery gave up";

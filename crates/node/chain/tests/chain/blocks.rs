@@ -13,8 +13,8 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed, Source, SourceError};
-use stepwise_consensus::{Committee, Keys};
 use stepwise_host::Host;
+use stepwise_trust::{Committee, Keys};
 use stepwise_types::{Genesis, Height, receipts_hash};
 
 /// Fetches the blocks after `height`, checks each against the chain, and gives the last height.

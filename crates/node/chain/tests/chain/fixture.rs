@@ -10,10 +10,10 @@ use std::{
 use stepwise_chain::{
     Data, Disks, Error, Options, Peers, Request, Response, Server, Snapshot, Source, SourceError,
 };
-use stepwise_consensus::{Committee, Keys};
 use stepwise_engine::{Runtimes, State, item};
 use stepwise_host::Host;
 use stepwise_state::{MemDisk, Range, Store, Tree};
+use stepwise_trust::{Committee, Keys};
 use stepwise_types::{
     Block, Genesis, Hash, Header, Height, Nonce, Params, Phase, Seal, SecretKey, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},

@@ -1,26 +1,20 @@
 //! What all validators must agree on: who they are, what they sign, and how long they wait.
 
-mod committee;
-mod envelope;
 mod gate;
-mod keys;
-mod recovery;
-mod scheme;
 mod timeouts;
 
-pub use committee::{Committee, Term};
-pub(crate) use committee::{chain_namespace, to_peer, to_public, to_seal};
-pub use envelope::{
-    Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Origin, Variant, Vote, kind,
-};
 pub use gate::{Gate, Permit};
-pub use keys::Keys;
-pub use recovery::{
-    Basis, Cut, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile, SignedRecovery,
-    Testimony,
-};
-pub use scheme::{Peer, Scheme};
-pub use timeouts::Timeouts;
+pub use stepwise_trust::{simplex::*, *};
+pub use timeouts::{Timeouts, longest_view};
+
+impl Guard for Gate {
+    fn pass(&self, kind: VoteKind, view: u64) -> bool {
+        match kind {
+            VoteKind::Finalize => self.pass_finalize(view),
+            _ => self.pass(view, kind == VoteKind::Nullify),
+        }
+    }
+}
 
 #[cfg(test)]
 pub mod tests {

@@ -29,11 +29,9 @@ pub struct Timeouts {
     pub muster: Duration,
 }
 
-impl Committee {
-    /// The time within which a validator gives up a view that brings no block, unless many have failed in a row.
-    pub fn longest_view(&self) -> Duration {
-        Timeouts::new(self).view()
-    }
+/// The time within which a validator gives up a view that brings no block, unless many have failed in a row.
+pub fn longest_view(committee: &Committee) -> Duration {
+    Timeouts::new(committee).view()
 }
 
 impl Timeouts {

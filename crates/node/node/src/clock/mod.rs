@@ -36,7 +36,7 @@ impl Clock {
 
     /// Counts only the clocks of these validators from now on.
     pub fn set_committee(&self, committee: &Committee) {
-        *self.longest_view.lock() = Some(committee.longest_view());
+        *self.longest_view.lock() = Some(stepwise_consensus::longest_view(committee));
         self.clocks.lock().set_validators(committee.members());
     }
 }

@@ -76,7 +76,7 @@ async fn an_honest_migration_passes_from_any_snapshot_before_it() {
             .map(|total| total.after.parse::<u128>().unwrap())
             .sum();
         assert_eq!(money, 200 * 1_000_000 + 199 * 100 + 300 * 5 + 424_242 + 77);
-        let committee = stepwise_consensus::Committee::new(&audit.genesis).unwrap();
+        let committee = stepwise_trust::Committee::new(&audit.genesis).unwrap();
         assert_eq!(migration.headers.len(), 2);
         assert!(committee.verify(&migration.headers[1], migration.seal.as_ref().unwrap()));
     }

@@ -9,19 +9,11 @@ mod void;
 
 pub use handover::Handover;
 
-use crate::{
-    Error, Result, Sealed,
-    disks::{read_record, write_record},
-};
+use crate::{Committee, Cut, Error, Recovery, Result, Sealed, Term};
 use borsh::BorshDeserialize;
 use std::sync::Arc;
-use stepwise_consensus::{Committee, Cut, Recovery, Term};
 use stepwise_engine::State;
-use stepwise_state::Disk;
 use stepwise_types::{Epoch, Genesis, Hash, Header, Height, Seal, encode};
-
-/// The file in a history's folder that lists the handovers.
-pub(crate) const FILE: &str = "handovers";
 
 /// One term, and the evidence for it.
 pub struct Tenure {
@@ -41,7 +33,7 @@ impl Tenure {
 
     /// Whether it began a branch whose last kept block is this one, and the seal is an earlier term's. Such a seal
     /// cannot end the epoch: the next one signs under the branch, so its handover must show that a quorum took that.
-    pub(crate) fn must_seal_again(&self, Sealed { header, seal }: &Sealed) -> bool {
+    pub fn must_seal_again(&self, Sealed { header, seal }: &Sealed) -> bool {
         self.recovery().is_some_and(|it| it.begins_branch() && it.end() == header.height)
             && header.height >= self.committee.first_height()
             && !self.committee.verify(header, seal)
@@ -77,13 +69,13 @@ impl Epochs {
     }
 
     /// The same, for a caller that has checked the first validators' keys.
-    pub(crate) fn starting(genesis: &Genesis, committee: Committee) -> Self {
+    pub fn starting(genesis: &Genesis, committee: Committee) -> Self {
         let first = Tenure { committee, epoch: Epoch::first(genesis).into(), handover: None };
         Self { tenures: [first.into()].into() }
     }
 
     /// The same chain, with no change known.
-    pub(crate) fn first(&self) -> Self {
+    pub fn first(&self) -> Self {
         Self { tenures: self.tenures[..1].into() }
     }
 
@@ -135,7 +127,7 @@ impl Epochs {
     }
 
     /// That loss, if an epoch has begun between it and `height`. Its seals do not tell it from one that was given up.
-    pub(crate) fn branchless_loss_below(&self, height: Height) -> Option<&Recovery> {
+    pub fn branchless_loss_below(&self, height: Height) -> Option<&Recovery> {
         let loss = self.branchless_loss()?;
         let tenure = self.up_to(height).last()?;
         (tenure.epoch.number > loss.epoch && height > loss.end()).then_some(loss)
@@ -176,7 +168,7 @@ impl Epochs {
     }
 
     /// The hash of the block that a handover names in place of `header`.
-    pub(crate) fn contradiction(&self, header: &Header) -> Option<Hash> {
+    pub fn contradiction(&self, header: &Header) -> Option<Hash> {
         let last = self.after(header.height).handover.as_ref().map(Handover::last);
         let last = last.filter(|last| last.height == header.height).map(Header::hash);
         let kept = self.up_to(header.height).last().and_then(|tenure| tenure.kept_at(header.height));
@@ -226,11 +218,7 @@ impl Epochs {
 
     /// `handovers` without the recoveries at their end whose terms have not sealed the block `shown`. The operators'
     /// signatures do not show that any validator took those, or that the chain did not go on without them.
-    pub(crate) fn settled<'a>(
-        &self,
-        handovers: &'a [Handover],
-        shown: Option<&Sealed>,
-    ) -> Result<&'a [Handover]> {
+    pub fn settled<'a>(&self, handovers: &'a [Handover], shown: Option<&Sealed>) -> Result<&'a [Handover]> {
         if !handovers.iter().any(|it| it.recovery().is_some() && it.term() > self.term()) {
             return Ok(handovers);
         }
@@ -241,13 +229,13 @@ impl Epochs {
     }
 
     /// These terms without the recoveries at their end that came after the term which sealed `last`.
-    pub(crate) fn without_proposals(&self, last: Option<&Sealed>) -> Self {
+    pub fn without_proposals(&self, last: Option<&Sealed>) -> Self {
         let has_begun = self.tenures.iter().rev().find(|tenure| tenure.has_begun(last));
         self.until(has_begun.map_or(self.term(), |tenure| tenure.committee.term()))
     }
 
     /// These terms without the recoveries at their end that came after `term`.
-    pub(crate) fn until(&self, term: Term) -> Self {
+    pub fn until(&self, term: Term) -> Self {
         let stays = |it: &Arc<Tenure>| it.committee.term() <= term || it.committee.term().recoveries == 0;
         let last = self.tenures.iter().rposition(stays).expect("the first term is no recovery");
         Self { tenures: self.tenures[..=last].into() }
@@ -279,15 +267,11 @@ impl Epochs {
         Ok(Tenure { committee: committee.map_err(refused)?, epoch, handover: Some(handover.clone()) })
     }
 
-    /// These epochs, with the one that follows `state` if that is an epoch's last. It refuses a state whose
+    /// These epochs, with the `handover` after `state` if that is an epoch's last. It refuses a state whose
     /// epoch is another than the handovers give for its height.
-    pub fn through(&self, state: &State, seal: Option<&Seal>) -> Result<Self> {
+    pub fn through(&self, state: &State, handover: Option<&Handover>) -> Result<Self> {
         let (height, number) = (state.height(), state.epoch().number);
-        let epochs = match seal.filter(|_| number > self.term().epoch && state.epoch().first_height > height)
-        {
-            Some(seal) => self.extended([&Handover::after(state, seal)?])?,
-            None => self.clone(),
-        };
+        let epochs = self.extended(handover)?;
         match epochs.after(height).epoch.number {
             known if known == number => Ok(epochs),
             known => Err(refused(format!(
@@ -295,23 +279,8 @@ impl Epochs {
             ))),
         }
     }
-
-    /// Reads and checks what [`Epochs::save`] wrote.
-    pub(crate) fn load(disk: &dyn Disk, genesis: &Genesis) -> Result<Self> {
-        let handovers: Vec<Handover> = read_record(disk, FILE)?.unwrap_or_default();
-        Self::new(genesis)?.extended(&handovers)
-    }
-
-    /// Stores the handovers durably. A chain that has had none gets no file.
-    pub(crate) fn save(&self, disk: &dyn Disk) -> Result<()> {
-        let handovers = Vec::from_iter(self.handovers());
-        if !handovers.is_empty() {
-            write_record(disk, FILE, &handovers)?;
-        }
-        Ok(())
-    }
 }
 
 fn refused(reason: impl ToString) -> Error {
-    Error::Refused(reason.to_string())
+    Error(reason.to_string())
 }

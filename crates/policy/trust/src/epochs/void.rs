@@ -5,7 +5,7 @@
 //! Slow clocks can keep the new stamps from showing that. So the time in the recovery counts as well.
 
 use super::Epochs;
-use stepwise_consensus::Recovery;
+use crate::Recovery;
 use stepwise_types::{Height, NonceTag, Void, faults, limits::EXPIRY_WINDOW};
 
 /// A leader may give its block an old stamp. This many more than there are faulty leaders allows for clocks that differ.

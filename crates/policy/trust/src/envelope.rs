@@ -1,6 +1,6 @@
 //! A block as consensus carries it, and the library's types made concrete.
 
-use super::{Peer, Scheme};
+use crate::scheme::{Peer, Scheme};
 use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, ReadExt, Write};
 use commonware_coding::ReedSolomon;
@@ -22,15 +22,21 @@ use stepwise_types::{
     Block, Body, Hash, Header, encode, encode_large, encoded_body_hash, limits::MAX_BLOCK_BYTES,
 };
 
+/// The erasure code in which blocks travel.
 pub type Code = ReedSolomon<Sha256>;
 /// What votes sign: the envelope's digest, the root of its shards, and the hash of its context.
 pub type Commitment = coding::Commitment<Envelope, Code, Sha256>;
 /// The view, its leader and the parent's commitment.
 pub type Origin = simplex::Context<Commitment, Peer>;
+/// How the library broadcasts blocks.
 pub type Variant = Coding<Envelope, Code, Sha256, Peer>;
+/// The library's store of blocks.
 pub type Marshal = marshal::core::Mailbox<Scheme, Variant>;
+/// One validator's vote.
 pub type Vote = simplex::Vote<Scheme, Commitment>;
+/// A quorum's votes.
 pub type Certificate = simplex::Certificate<Scheme, Commitment>;
+/// A quorum's votes to finalize.
 pub type Finalization = simplex::Finalization<Scheme, Commitment>;
 
 /// The library sees each term as a chain of its own, with one endless epoch. It accepts an epoch's last
@@ -43,7 +49,9 @@ const OVERHEAD_BYTES: usize = 256;
 /// A block and where in consensus it was proposed. Its body always matches its header.
 #[derive(Clone, Debug)]
 pub struct Envelope {
+    /// Where it was proposed.
     pub origin: Origin,
+    /// The block.
     pub block: Arc<Block>,
     encoded: Bytes,
     /// The height of the block that the term follows, which the library counts as 0.
@@ -112,6 +120,7 @@ impl Envelope {
         header.parent == parent.hash() && header.height == parent.height + 1
     }
 
+    /// Itself, with its digest.
     pub fn digested(self) -> Digested<Self> {
         let digest = self.digest();
         Digested::precomputed(self, digest)

@@ -1,6 +1,6 @@
 //! A validator's private keys.
 
-use crate::Error;
+use crate::{Error, VoteKey, possession_namespace};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::bls12381::primitives::{group::Private, ops, variant::MinSig};
 use rand::{RngExt, SeedableRng};
@@ -15,12 +15,17 @@ const TEXT_MARKER: &str = "stepwise-validator-v1";
 pub struct Keys {
     /// Authenticates its connections and its readiness reports.
     pub identity: SecretKey,
-    pub(crate) vote: Private,
+    vote: Private,
 }
 
-/// A proof of possession names its validator, so that nobody else can list it as their own.
-pub(crate) fn possession_namespace(identity: &PublicKey) -> Vec<u8> {
-    [b"stepwise-possession-v1".as_slice(), &identity.0].concat()
+impl VoteKey for Keys {
+    fn holder(&self) -> PublicKey {
+        self.identity.public()
+    }
+
+    fn secret(&self) -> &Private {
+        &self.vote
+    }
 }
 
 impl Keys {

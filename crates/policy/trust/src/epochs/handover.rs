@@ -1,11 +1,10 @@
 //! The evidence that one term of consensus has ended, and of who decides the next.
 
-use crate::{Error, Result, Sealed};
+use crate::{Error, Result, Sealed, SignedRecovery, Term};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_consensus::{SignedRecovery, Term};
-use stepwise_engine::{State, epoch_key};
+use stepwise_engine::epoch_key;
 use stepwise_state::{Proof, Range, ledger_root};
-use stepwise_types::{Epoch, Hash, Header, Seal};
+use stepwise_types::{Epoch, Hash, Header};
 
 /// Begins a term. Variants are only ever appended.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,20 +25,6 @@ pub enum Handover {
 }
 
 impl Handover {
-    /// The handover after an epoch's last block.
-    pub(super) fn after(last: &State, seal: &Seal) -> Result<Self> {
-        let number = last.epoch().number;
-        let (read, proof) = last.tree().prove(|view| view.get(Range::System, &epoch_key(number)))?;
-        read?;
-        let ledger = [Range::Headers, Range::Entries].map(|range| last.tree().root(range));
-        Ok(Self::Epoch {
-            number,
-            last: Sealed { header: last.header().clone(), seal: seal.clone() },
-            proof,
-            ledger,
-        })
-    }
-
     /// The term that it claims to begin.
     pub fn term(&self) -> Term {
         match self {
@@ -77,14 +62,14 @@ impl Handover {
 /// The epoch with this number, if `proof` shows that it begins right after `last`.
 pub(super) fn proven_epoch(number: u64, last: &Header, proof: &Proof, ledger: &[Hash; 2]) -> Result<Epoch> {
     if ledger_root(&ledger[0], &ledger[1]) != last.ledger_root {
-        return Err(Error::Refused(format!("a handover's roots are not those of block {}", last.height)));
+        return Err(Error(format!("a handover's roots are not those of block {}", last.height)));
     }
     let tree = proof.clone().open([ledger[0], ledger[1], last.system_root]);
     let record = tree.and_then(|tree| tree.get(Range::System, &epoch_key(number))).ok().flatten();
     let epoch = record.and_then(|bytes| borsh::from_slice::<Epoch>(&bytes).ok());
     let follows =
         |epoch: &Epoch| epoch.number == number && epoch.first_height.checked_sub(1) == Some(last.height);
-    epoch.filter(follows).ok_or_else(|| {
-        Error::Refused(format!("nothing shows that epoch {number} follows block {}", last.height))
-    })
+    epoch
+        .filter(follows)
+        .ok_or_else(|| Error(format!("nothing shows that epoch {number} follows block {}", last.height)))
 }

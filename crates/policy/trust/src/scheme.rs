@@ -1,6 +1,5 @@
 //! BLS multi-signatures behind a gate. Every vote is signed here, so the gate covers them all.
 
-use super::Gate;
 use commonware_codec::Read;
 use commonware_consensus::{
     Viewable,
@@ -14,19 +13,38 @@ use commonware_cryptography::{
 use commonware_parallel::Strategy;
 use commonware_utils::{iter::NonEmpty, ordered::Set};
 use rand::CryptoRng;
-use std::sync::Arc;
+use std::{fmt::Debug, sync::Arc};
 
+/// A validator's identity, as the library names it.
 pub type Peer = commonware_cryptography::ed25519::PublicKey;
 pub type Multisig = bls12381_multisig::Scheme<Peer, MinSig>;
 
+/// What a vote says of its view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoteKind {
+    /// The leader's block is acceptable.
+    Notarize,
+    /// The view is given up.
+    Nullify,
+    /// The block is to be final.
+    Finalize,
+}
+
+/// Decides which votes a [`Scheme`] signs.
+pub trait Guard: Debug + Send + Sync {
+    /// Whether this vote may be signed. If so, it counts as signed.
+    fn pass(&self, kind: VoteKind, view: u64) -> bool;
+}
+
+/// Signs and checks one term's votes.
 #[derive(Clone, Debug)]
 pub struct Scheme {
     inner: Arc<Multisig>,
-    gate: Option<Arc<Gate>>,
+    gate: Option<Arc<dyn Guard>>,
 }
 
 impl Scheme {
-    pub fn new(inner: Multisig, gate: Option<Arc<Gate>>) -> Self {
+    pub(crate) fn new(inner: Multisig, gate: Option<Arc<dyn Guard>>) -> Self {
         Self { inner: Arc::new(inner), gate }
     }
 }
@@ -80,12 +98,12 @@ impl certificate::Scheme for Scheme {
     type Signature = <Multisig as certificate::Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        let view = subject.view().get();
-        let passes = |gate: &Arc<Gate>| match subject {
-            Subject::Finalize { .. } => gate.pass_finalize(view),
-            _ => gate.pass(view, matches!(subject, Subject::Nullify { .. })),
+        let kind = match subject {
+            Subject::Notarize { .. } => VoteKind::Notarize,
+            Subject::Nullify { .. } => VoteKind::Nullify,
+            Subject::Finalize { .. } => VoteKind::Finalize,
         };
-        if !self.gate.as_ref().is_none_or(passes) {
+        if !self.gate.as_ref().is_none_or(|gate| gate.pass(kind, subject.view().get())) {
             return None;
         }
         self.inner.sign::<D>(subject).map(cast)

@@ -1,10 +1,11 @@
 //! The validators of one term, and the seals that they make.
 
-use super::{
-    Certificate, Finalization, Gate, Keys, Peer, Recovery, Scheme, Vote, envelope,
-    keys::possession_namespace, scheme::Multisig,
+use crate::{
+    Error, Guard, Recovery,
+    envelope::{self, Certificate, Finalization, Vote},
+    scheme::{Multisig, Peer, Scheme},
 };
-use crate::Error;
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{
@@ -14,7 +15,7 @@ use commonware_consensus::{
 };
 use commonware_cryptography::{
     bls12381::primitives::{
-        group::{G1, G2},
+        group::{G1, G2, Private},
         ops,
         variant::MinSig,
     },
@@ -53,6 +54,23 @@ impl Term {
     }
 }
 
+/// A header and the proof that it is final.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sealed {
+    /// The header.
+    pub header: Header,
+    /// The validators' seal on it.
+    pub seal: Seal,
+}
+
+/// A validator's key for votes.
+pub trait VoteKey {
+    /// The validator's identity.
+    fn holder(&self) -> PublicKey;
+    /// The key.
+    fn secret(&self) -> &Private;
+}
+
 /// The validators of one term. Nothing that they sign in it counts in another. Cloning is cheap.
 #[derive(Clone)]
 pub struct Committee(Arc<Members>);
@@ -74,15 +92,23 @@ struct Members {
     verifier: Scheme,
 }
 
-pub(crate) fn to_public(peer: &Peer) -> PublicKey {
+/// A key of the library's as the ledger names it.
+pub fn to_public(peer: &Peer) -> PublicKey {
     PublicKey(<[u8; 32]>::try_from(&peer[..]).expect("an Ed25519 key has 32 bytes"))
 }
 
-pub(crate) fn to_peer(identity: &PublicKey) -> Option<Peer> {
+/// An identity as the library names it, if it is a usable key.
+pub fn to_peer(identity: &PublicKey) -> Option<Peer> {
     Peer::decode(Bytes::copy_from_slice(&identity.0)).ok()
 }
 
-pub(crate) fn chain_namespace(chain_id: &Hash) -> Vec<u8> {
+/// A proof of possession names its validator, so that nobody else can list it as their own.
+pub fn possession_namespace(identity: &PublicKey) -> Vec<u8> {
+    [b"stepwise-possession-v1".as_slice(), &identity.0].concat()
+}
+
+/// What the votes and connections of one chain sign first.
+pub fn chain_namespace(chain_id: &Hash) -> Vec<u8> {
     [b"stepwise-consensus-v1".as_slice(), &chain_id.0].concat()
 }
 
@@ -206,12 +232,12 @@ impl Committee {
     }
 
     /// The hash of the latest recovery that [began a branch](Recovery::begins_branch), up to this term.
-    pub(crate) fn branch(&self) -> Option<Hash> {
+    pub fn branch(&self) -> Option<Hash> {
         self.0.branch
     }
 
     /// What tells this term's messages from those of another with its number. The terms that 0.5.0 knows have nothing.
-    pub(crate) fn distinction(&self) -> Option<Hash> {
+    pub fn distinction(&self) -> Option<Hash> {
         if self.0.has_occasion { Some(self.id()) } else { self.0.branch }
     }
 
@@ -221,7 +247,7 @@ impl Committee {
     }
 
     /// The height of the block that the term follows.
-    pub(crate) fn base(&self) -> Height {
+    pub fn base(&self) -> Height {
         self.0.first_height.saturating_sub(1)
     }
 
@@ -230,14 +256,14 @@ impl Committee {
         self.index(identity).is_some()
     }
 
-    /// Views restart in each term. Outside this crate they carry their term too, and so only rise.
+    /// Views restart in each term. Outside consensus they carry their term too, and so only rise.
     pub fn chain_view(&self, view: u64) -> u64 {
         self.term().number() << VIEW_BITS | view
     }
 
     /// The view in this term that [`Self::chain_view`] numbers so, or zero for one of an earlier term. `None` means
     /// a later term.
-    pub(crate) fn own_view(&self, chain_view: u64) -> Option<u64> {
+    pub fn own_view(&self, chain_view: u64) -> Option<u64> {
         Some(chain_view.saturating_sub(self.chain_view(0))).filter(|view| view >> VIEW_BITS == 0)
     }
 
@@ -251,7 +277,8 @@ impl Committee {
         self.members()[self.leader_index(view)]
     }
 
-    pub(crate) fn leader_index(&self, view: u64) -> usize {
+    /// That leader's place among the members.
+    pub fn leader_index(&self, view: u64) -> usize {
         (view % (1 << VIEW_BITS) % self.members().len() as u64) as usize
     }
 
@@ -276,7 +303,7 @@ impl Committee {
     }
 
     /// Seals a header without running consensus, for tests that hold a quorum's keys.
-    pub fn seal(&self, signers: &[Keys], header: &Header) -> Result<Seal, Error> {
+    pub fn seal(&self, signers: &[impl VoteKey], header: &Header) -> Result<Seal, Error> {
         let round = Round::new(Epoch::zero(), View::new(header.height.max(1)));
         let proposal = Proposal::new(round, View::zero(), envelope::bare_commitment(header));
         let mut votes = Vec::new();
@@ -291,7 +318,7 @@ impl Committee {
     }
 
     /// The certificate in a seal, if it is valid and names `header`.
-    pub(crate) fn open(&self, header: &Header, seal: &Seal) -> Option<Finalization> {
+    pub fn open(&self, header: &Header, seal: &Seal) -> Option<Finalization> {
         let bytes = Bytes::copy_from_slice(seal.0.strip_prefix(&[SEAL_VERSION])?);
         let finalization =
             Finalization::decode_cfg(bytes, &self.0.verifier.certificate_codec_config()).ok()?;
@@ -303,16 +330,19 @@ impl Committee {
         .then_some(finalization)
     }
 
-    pub(crate) fn read_certificate(&self, bytes: Vec<u8>) -> Option<Certificate> {
+    /// Decodes a certificate, without checking it.
+    pub fn read_certificate(&self, bytes: Vec<u8>) -> Option<Certificate> {
         Certificate::decode_cfg(Bytes::from(bytes), &self.0.verifier.certificate_codec_config()).ok()
     }
 
-    pub(crate) fn certifies(&self, certificate: &Certificate) -> bool {
+    /// Whether a quorum of this term signed it.
+    pub fn certifies(&self, certificate: &Certificate) -> bool {
         certificate.epoch() == Epoch::zero()
             && certificate.verify(&mut unused_randomness(), &self.0.verifier, &Sequential)
     }
 
-    pub(crate) fn is_signed(&self, vote: &Vote) -> bool {
+    /// Whether a member signed it in this term.
+    pub fn is_signed(&self, vote: &Vote) -> bool {
         let (random, scheme) = (&mut unused_randomness(), &self.0.verifier);
         vote.epoch() == Epoch::zero()
             && match vote {
@@ -323,33 +353,37 @@ impl Committee {
     }
 
     /// The scheme that signs with `keys`, as far as `gate` allows.
-    pub(crate) fn signer(&self, keys: &Keys, gate: Option<Arc<Gate>>) -> Result<Scheme, Error> {
-        let identity = keys.identity.public();
+    pub fn signer(&self, keys: &impl VoteKey, gate: Option<Arc<dyn Guard>>) -> Result<Scheme, Error> {
+        let identity = keys.holder();
         let listed = self.index(&identity).map(|index| self.0.keys.values()[index]);
-        Multisig::signer(&self.0.namespace, self.0.keys.clone(), keys.vote.clone())
-            .filter(|_| listed == Some(ops::compute_public::<MinSig>(&keys.vote)))
+        Multisig::signer(&self.0.namespace, self.0.keys.clone(), keys.secret().clone())
+            .filter(|_| listed == Some(ops::compute_public::<MinSig>(keys.secret())))
             .map(|multisig| Scheme::new(multisig, gate))
             .ok_or_else(|| Error(format!("the keys of {identity} are not a validator's in this epoch")))
     }
 
-    pub(crate) fn index(&self, identity: &PublicKey) -> Option<usize> {
+    /// A validator's place among the members.
+    pub fn index(&self, identity: &PublicKey) -> Option<usize> {
         self.members().binary_search(identity).ok()
     }
 
     /// The members, as the library names them.
-    pub(crate) fn peers(&self) -> &commonware_utils::ordered::Set<Peer> {
+    pub fn peers(&self) -> &commonware_utils::ordered::Set<Peer> {
         self.0.keys.keys()
     }
 
-    pub(crate) fn chain_id(&self) -> Hash {
+    /// The chain.
+    pub fn chain_id(&self) -> Hash {
         self.0.chain_id
     }
 
-    pub(crate) fn params(&self) -> &Params {
+    /// The parameters in its genesis document.
+    pub fn params(&self) -> &Params {
         &self.0.params
     }
 }
 
-pub(crate) fn to_seal(finalization: &Finalization) -> Seal {
+/// A finality certificate as blocks store it.
+pub fn to_seal(finalization: &Finalization) -> Seal {
     Seal([&[SEAL_VERSION], &finalization.encode()[..]].concat())
 }

@@ -1,0 +1,44 @@
+//! Which history is the chain's. No clock, disk or socket.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `committee`, `scheme`, `envelope` | The validators of one term, and what their votes and seals sign |
+//! | `epochs` | Who may seal each height, from the genesis document and the handovers since |
+//! | `recovery` | Where a stopped chain goes on, and whether that may lose payments |
+
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
+mod committee;
+mod envelope;
+mod epochs;
+mod keys;
+mod recovery;
+mod scheme;
+
+pub use committee::{Committee, Sealed, Term, VoteKey, possession_namespace};
+pub use epochs::{Epochs, Handover, Tenure};
+pub use keys::Keys;
+pub use recovery::{
+    Basis, Cut, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile, SignedRecovery,
+    Testimony,
+};
+pub use scheme::{Guard, VoteKind};
+
+/// The consensus library's types, made concrete. Only the crates that run that library need them.
+pub mod simplex {
+    pub use crate::{
+        committee::{chain_namespace, to_peer, to_public, to_seal},
+        envelope::{
+            Certificate, Code, Commitment, EPOCH_BLOCKS, Envelope, Finalization, Marshal, Origin, Variant,
+            Vote, kind,
+        },
+        scheme::{Peer, Scheme},
+    };
+}
+
+/// Why a key, a seal, a handover or a recovery was refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Error(pub String);
+
+type Result<T, E = Error> = std::result::Result<T, E>;
