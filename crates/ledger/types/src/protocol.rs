@@ -65,6 +65,10 @@ pub struct Rules {
     pub checks_first_module: bool,
     /// Once a migration has lasted as long as its ceiling on items should make it, only old items count against that.
     pub overtakes_new_items: bool,
+    /// After an accepted loss, every approval and report of readiness in a block signs the new branch.
+    pub binds_branch: bool,
+    /// A rejoining validator counts only peers that have a mark, and so no peer that runs 0.6.0.
+    pub requires_marks: bool,
 }
 
 impl Rules {
@@ -76,7 +80,7 @@ impl Rules {
 
 /// A released row never changes, since stored history replays by it. So a new rule is off in the first row, and
 /// the newest row turns it on.
-static TABLE: [Rules; 3] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3];
+static TABLE: [Rules; 4] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4];
 
 /// Released with 0.4.0.
 const PROTOCOL_1: Rules = Rules {
@@ -107,6 +111,8 @@ const PROTOCOL_1: Rules = Rules {
     keeps_full_notice: false,
     checks_first_module: false,
     overtakes_new_items: false,
+    binds_branch: false,
+    requires_marks: false,
 };
 
 /// Released with 0.5.0.
@@ -146,6 +152,15 @@ const PROTOCOL_3: Rules = Rules {
     checks_first_module: true,
     overtakes_new_items: true,
     ..PROTOCOL_2
+};
+
+/// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
+const PROTOCOL_4: Rules = Rules {
+    version: 4,
+    fingerprint: "9b20bde0c511d673b95973c1c67c2414719d3f95845ce3aaff6bafcb861bf706",
+    binds_branch: true,
+    requires_marks: true,
+    ..PROTOCOL_3
 };
 
 /// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
@@ -283,7 +298,8 @@ mod tests {
 
     #[test]
     fn the_newest_fingerprint_leaves_no_rule_out() {
-        assert_eq!(rules_of_protocol_3(&TABLE[2]).len(), encode(&TABLE[2]).len());
+        let hash = Hash::of_parts(&[b"stepwise-rules-v3", &encode(&TABLE[3])]);
+        assert_eq!(hash.to_string(), TABLE[3].fingerprint);
     }
 
     fn rules_of_protocol_3(rules: &Rules) -> Vec<u8> {

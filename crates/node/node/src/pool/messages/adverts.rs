@@ -67,10 +67,19 @@ mod tests {
 
     #[test]
     fn an_advert_is_pinned() {
-        let [second, third] = [1, 2].map(|row| Protocol::known()[row].fingerprint.0);
-        let list =
-            [&b"\x03\0\0\0"[..], b"\x01\0\0\0", &[0; 32], b"\x02\0\0\0", &second, b"\x03\0\0\0", &third]
-                .concat();
+        let [second, third, fourth] = [1, 2, 3].map(|row| Protocol::known()[row].fingerprint.0);
+        let list = [
+            &b"\x04\0\0\0"[..],
+            b"\x01\0\0\0",
+            &[0; 32],
+            b"\x02\0\0\0",
+            &second,
+            b"\x03\0\0\0",
+            &third,
+            b"\x04\0\0\0",
+            &fourth,
+        ]
+        .concat();
         assert_eq!(Adverts::own(), [&[0xff; 4], &list[..]].concat());
     }
 
