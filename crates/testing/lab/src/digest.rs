@@ -6,13 +6,10 @@ use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::{self, Display},
-    time::Duration,
 };
+use stepwise_admin::blocks::held_blocks;
 use stepwise_client::Client;
-use stepwise_types::{
-    Hash, Height, PublicKey,
-    api::{BlockSummary, Cause},
-};
+use stepwise_types::{Hash, Height, PublicKey};
 
 const FORMAT: u32 = 1;
 
@@ -71,21 +68,6 @@ impl Digest {
     fn code_at(&self, height: Height) -> Option<Hash> {
         self.code.iter().rev().find(|(since, _)| *since <= height).map(|(_, hash)| *hash)
     }
-}
-
-/// The blocks at `heights`, which count down, until the first that the node has pruned.
-pub async fn held_blocks(
-    client: &Client,
-    heights: impl Iterator<Item = Height>,
-) -> Result<Vec<BlockSummary>> {
-    let mut blocks = Vec::new();
-    for height in heights {
-        match client.block(height, Duration::ZERO).await {
-            Err(error) if error.is(Cause::Pruned) => break,
-            block => blocks.push(block?),
-        }
-    }
-    Ok(blocks)
 }
 
 /// What a set of digests shows.

@@ -222,7 +222,9 @@ impl<'a> Cluster<'a> {
         } else if kind == Kind::Pause {
             processes.set_paused(victims[0], false)
         } else {
-            victims.iter().try_for_each(|&node| processes.restart(self.scene.devnet, node, &self.rig.program))
+            victims
+                .iter()
+                .try_for_each(|&node| processes.restart(&self.scene.devnet.nodes, node, &self.rig.program))
         }
     }
 }

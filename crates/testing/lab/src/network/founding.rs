@@ -2,19 +2,17 @@
 
 use super::{Devnet, FORMAT, KEYS, OPERATORS, Validator, home, ports};
 use anyhow::{Context, Result, ensure};
-use rayon::prelude::*;
 use std::{
     collections::BTreeSet,
     fs,
     path::{Path, PathBuf},
     time::Duration,
 };
-use stepwise_chain::Snapshot;
+use stepwise_admin::seeding::{open_genesis, seed};
 use stepwise_client::keys;
-use stepwise_engine::Runtimes;
 use stepwise_home::{self as homes, Config, Site};
 use stepwise_offline::{DEFAULT_BLOCK_TIME, Profile, Recipe};
-use stepwise_types::{Genesis, Params, SecretKey};
+use stepwise_types::{Genesis, Params, Protocol, SecretKey};
 
 /// The fewest validators that survive a fault.
 const DEFAULT_VALIDATORS: usize = 4;
@@ -43,9 +41,16 @@ pub struct Plan {
     /// Each validator's cores, which set its threads and the limit on a block's weight [default: an equal share]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
+    /// The protocol version to found the chain with, to practise a change of protocol [default: the newest]
+    #[arg(long, value_name = "N", value_parser = known_protocol)]
+    pub protocol: Option<Protocol>,
     /// The accounts to generate if there is no genesis folder.
     #[arg(skip)]
     pub recipe: Option<Recipe>,
+}
+
+fn known_protocol(version: &str) -> Result<Protocol> {
+    Protocol::numbered(version.parse()?).context("this binary has no such protocol")
 }
 
 impl Devnet {
@@ -71,6 +76,7 @@ impl Devnet {
             plan.cores.is_none_or(|cores| founded_with(cores) == devnet.params.block_weight),
             refuse("other cores")
         );
+        ensure!(plan.protocol.is_none_or(|it| it == devnet.params.protocol), refuse("another protocol"));
         if let Some(genesis) = &plan.genesis {
             let founded_on = homes::Home::open(&devnet.nodes[0].home)?.genesis().ledger_root;
             ensure!(open_genesis(genesis)?.genesis().ledger_root == founded_on, refuse("another genesis"));
@@ -145,6 +151,7 @@ fn found(
     let share = (std::thread::available_parallelism()?.get() / validators).max(1);
     let threads = plan.cores.map_or(share, usize::from);
     let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
+    let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     let operators = operators.iter().map(SecretKey::public).collect();
     let homes = homes::found(&accounts, params, operators, &sites, &Config { threads, ..Config::default() })?;
@@ -165,34 +172,6 @@ fn found(
     };
     devnet.save()?;
     Ok(devnet)
-}
-
-/// Gives each home its own copy of a snapshot's state, and shows the progress.
-pub fn seed(homes: &[&homes::Home], snapshot: &Snapshot) -> Result<()> {
-    // A later snapshot is checked as it is restored. Damage in the first state would be on every node, with no cure.
-    if !homes.is_empty() && snapshot.state().height() == 0 {
-        check_genesis(snapshot)?;
-    }
-    let folders = homes.iter().map(|home| home.dir().to_owned()).collect();
-    let _meter = stepwise_offline::Meter::copying(snapshot.store().disk_bytes(), folders);
-    Ok(homes.par_iter().try_for_each(|home| home.seed(snapshot))?)
-}
-
-/// Reads every page, since the ledger root that operators compare is only the folder's claim.
-pub fn check_genesis(snapshot: &Snapshot) -> Result<()> {
-    snapshot.check(&|_| {}).context("the genesis folder cannot be used")
-}
-
-/// Opens a folder that a network can be founded on.
-pub fn open_genesis(dir: &Path) -> Result<Snapshot> {
-    let snapshot = Snapshot::open(dir, Runtimes::default())?;
-    let height = snapshot.state().height();
-    ensure!(
-        height == 0,
-        "{} is a snapshot at height {height}: `stepwise genesis from-snapshot` makes a genesis folder of it",
-        dir.display()
-    );
-    Ok(snapshot)
 }
 
 /// An imported genesis has no private keys, so a devnet on it gets one member of its own.

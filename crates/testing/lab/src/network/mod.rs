@@ -1,17 +1,14 @@
 //! A local network: one process for each validator, each with its own copy of the state.
 
 mod founding;
-mod machine;
 mod operators;
 mod ports;
-mod processes;
 mod recovery;
 mod replacement;
+mod running;
 
-pub use founding::{Plan, check_genesis, open_genesis, seed};
-pub use machine::{Machine, local_url};
-pub use operators::check_follows;
-pub use processes::{Lifetime, Processes};
+pub use founding::Plan;
+pub use stepwise_admin::processes::{Lifetime, Processes, Validator};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -23,7 +20,7 @@ use std::{
 };
 use stepwise_client::{Client, Nodes, keys};
 use stepwise_home::Home;
-use stepwise_types::{Hash, Params, PublicKey, SecretKey};
+use stepwise_types::{Hash, Params, SecretKey};
 
 const MANIFEST: &str = "devnet.json";
 const OPERATORS: &str = "operators";
@@ -54,26 +51,6 @@ pub struct Devnet {
     /// Keeps other users' devnets off a new one's ports until its nodes listen.
     #[serde(skip)]
     _claims: Vec<ports::Claim>,
-}
-
-/// One validator of a devnet.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Validator {
-    /// What `stepwise node --home` takes.
-    pub home: PathBuf,
-    /// The URL of its API.
-    pub api: String,
-    /// Its process when the devnet was last brought up.
-    pub pid: Option<u32>,
-    /// The key by which the chain knows it.
-    #[serde(default)]
-    pub identity: Option<PublicKey>,
-}
-
-impl Validator {
-    fn new(home: &Home) -> Self {
-        Self { home: home.dir().into(), api: local_url(home), pid: None, identity: home.identity() }
-    }
 }
 
 impl Devnet {

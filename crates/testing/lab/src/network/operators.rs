@@ -3,14 +3,12 @@
 use super::Devnet;
 use anyhow::{Context, Result};
 use std::time::Duration;
-use stepwise_author::Chain;
+use stepwise_admin::upgrade::check_follows;
 use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
-    api::Governance,
     governance::{Action, Ceiling, Decision, Upgrade},
 };
-use stepwise_vm::Manifest;
 
 /// How far ahead an upgrade is proposed.
 const NOTICE_BLOCKS: u64 = 10;
@@ -55,17 +53,4 @@ impl Devnet {
         governance::upload(nodes, code).await.context("the code was not stored")?;
         Ok(upgrade)
     }
-}
-
-/// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
-pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
-    anyhow::ensure!(
-        manifest.buckets.is_some() || !chain.rules.in_force().checks_totals,
-        stepwise_vm::UNCHECKED
-    );
-    // An open migration may have finished by the time that the approvals are in.
-    Chain { layout: chain.layout, is_migrating: false, repaired: None }
-        .effect(manifest)
-        .map(drop)
-        .map_err(anyhow::Error::msg)
 }

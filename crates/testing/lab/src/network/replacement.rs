@@ -1,8 +1,9 @@
 //! Replaces one validator of a running devnet by a motion.
 
-use super::{Devnet, Lifetime, Processes, Validator, ports, processes::stop};
+use super::{Devnet, Lifetime, Processes, Validator, ports};
 use anyhow::{Context, Result, bail, ensure};
 use std::{mem, path::Path, slice, time::Duration};
+use stepwise_admin::processes::stop;
 use stepwise_client::{Nodes, governance};
 use stepwise_consensus::Keys;
 use stepwise_home::{Config, Home};

@@ -12,8 +12,8 @@ use crate::{
 };
 use anyhow::{Context, bail, ensure};
 use std::path::PathBuf;
+use stepwise_admin::upgrade::check_follows;
 use stepwise_client::governance::{self, Wish, nothing_pending};
-use stepwise_lab::network::check_follows;
 use stepwise_types::{
     Height, Protocol, PublicKey,
     api::Governance,

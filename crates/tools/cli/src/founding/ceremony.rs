@@ -12,10 +12,10 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
 };
+use stepwise_admin::seeding::{check_genesis, open_genesis, seed};
 use stepwise_client::keys;
 use stepwise_consensus::{Keys, Provenance};
 use stepwise_home::{self as home, Card, Charter, Config, Home};
-use stepwise_lab::network::{check_genesis, open_genesis, seed};
 use stepwise_types::{Genesis, Hash};
 
 pub const CARD: &str = "card.json";

@@ -9,9 +9,9 @@ use std::{
     net::Ipv6Addr,
     path::{Path, PathBuf},
 };
+use stepwise_admin::machine::Machine;
 use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_home::Config;
-use stepwise_lab::network::Machine;
 use stepwise_offline::{Profile, Recipe};
 
 /// Several times the largest network that has been run.

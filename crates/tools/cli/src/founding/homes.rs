@@ -126,7 +126,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         }
         Command::Seed { home, genesis } => {
             let home = Home::open(&home)?;
-            stepwise_lab::network::seed(&[&home], &Snapshot::open(&genesis, Runtimes::default())?)?;
+            stepwise_admin::seeding::seed(&[&home], &Snapshot::open(&genesis, Runtimes::default())?)?;
             vec![home]
         }
     };

@@ -7,8 +7,8 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use stepwise_admin::seeding::open_genesis;
 use stepwise_home::{self as home, Config, Home, Site};
-use stepwise_lab::network::open_genesis;
 use stepwise_types::{Params, PublicKey};
 
 #[derive(clap::Args)]

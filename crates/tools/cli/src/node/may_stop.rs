@@ -5,9 +5,9 @@ use crate::output::{Exit, Output, status};
 use anyhow::ensure;
 use serde_json::json;
 use std::path::PathBuf;
+use stepwise_admin::processes::local_url;
 use stepwise_client::Client;
 use stepwise_home::{Home, running_pid};
-use stepwise_lab::network::local_url;
 use stepwise_types::{
     Height, PublicKey, RosterChange,
     api::{Cause, Condition, LEAVE_SECONDS, LeaveRequest, NodeStatus, Scheduled},

@@ -7,9 +7,9 @@ use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
 use serde_json::json;
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
+use stepwise_admin::{blocks::held_blocks, processes::local_url};
 use stepwise_client::{Client, governance::nothing_pending};
 use stepwise_home::Home;
-use stepwise_lab::{digest::held_blocks, network::local_url};
 use stepwise_node::MIN_FREE_BYTES;
 use stepwise_offline::CalibrateOptions;
 use stepwise_types::{

@@ -1,12 +1,14 @@
 //! One machine's share of a network that spans many: a folder of homes.
 
-use super::{Lifetime, Processes, Validator, processes};
+use crate::{
+    processes::{self, Lifetime, Processes, Validator},
+    seeding,
+};
 use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
 use std::{
     collections::BTreeMap,
     fs,
-    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -41,7 +43,7 @@ impl Machine {
     /// Gives each stopped validator that has no state its own copy of a genesis folder's.
     pub fn seed(&self, genesis: &Path) -> Result<()> {
         let snapshot = Snapshot::open(genesis, Runtimes::default())?;
-        super::seed(&self.unseeded()?, &snapshot)
+        seeding::seed(&self.unseeded()?, &snapshot)
     }
 
     /// The same from accounts that are generated here, and removed afterwards.
@@ -95,14 +97,5 @@ impl Machine {
     /// Stops every running validator, and says how many there were.
     pub fn stop(&self) -> Result<usize> {
         processes::stop(&self.nodes)
-    }
-}
-
-/// Where this machine reaches a node's API. One that listens everywhere is asked on loopback.
-pub fn local_url(home: &Home) -> String {
-    match home.config().api {
-        api if !api.ip().is_unspecified() => format!("http://{api}"),
-        SocketAddr::V4(api) => format!("http://{}:{}", Ipv4Addr::LOCALHOST, api.port()),
-        SocketAddr::V6(api) => format!("http://[{}]:{}", Ipv6Addr::LOCALHOST, api.port()),
     }
 }

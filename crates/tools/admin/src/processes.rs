@@ -1,10 +1,11 @@
-//! Starts and stops a devnet's nodes.
+//! Starts and stops nodes on this machine.
 
-use super::{Devnet, Validator, ports};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File},
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
@@ -12,7 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::Client;
-use stepwise_home::running_pid;
+use stepwise_home::{Home, running_pid};
+use stepwise_types::PublicKey;
 
 const POLL: Duration = Duration::from_millis(50);
 
@@ -25,7 +27,7 @@ const START_PATIENCE: Duration = Duration::from_secs(180);
 /// How long started nodes live.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lifetime {
-    /// Until `devnet down`.
+    /// Until they are stopped.
     Detached,
     /// Until their [`Processes`] are dropped, or this process ends in any way.
     Attached,
@@ -37,7 +39,7 @@ pub struct Processes(Vec<(usize, Child)>);
 
 impl Processes {
     /// Runs `program node` for each of `nodes` that is not running.
-    pub(super) fn start(nodes: &mut [Validator], program: &Path, lifetime: Lifetime) -> Result<Self> {
+    pub fn start(nodes: &mut [Validator], program: &Path, lifetime: Lifetime) -> Result<Self> {
         let mut started = Self::default();
         for (index, node) in nodes.iter_mut().enumerate() {
             node.pid = running_pid(&node.home)?;
@@ -51,7 +53,7 @@ impl Processes {
     }
 
     /// Waits until `check` passes for each of `nodes`, which may take them `extra` time after their start.
-    pub(super) async fn await_each(
+    pub async fn await_each(
         &mut self,
         nodes: &[Validator],
         extra: Duration,
@@ -87,7 +89,7 @@ impl Processes {
     }
 
     /// Leaves the nodes running.
-    pub(super) fn release(&mut self) {
+    pub fn release(&mut self) {
         self.0.clear();
     }
 
@@ -97,8 +99,8 @@ impl Processes {
     }
 
     /// Starts a killed node again, attached.
-    pub fn restart(&mut self, devnet: &Devnet, index: usize, program: &Path) -> Result<()> {
-        self.0.push((index, devnet.nodes[index].spawn(program, Lifetime::Attached)?));
+    pub fn restart(&mut self, nodes: &[Validator], index: usize, program: &Path) -> Result<()> {
+        self.0.push((index, nodes[index].spawn(program, Lifetime::Attached)?));
         Ok(())
     }
 
@@ -116,7 +118,26 @@ impl Drop for Processes {
     }
 }
 
+/// A validator whose home is on this machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Validator {
+    /// What `stepwise node --home` takes.
+    pub home: PathBuf,
+    /// The URL of its API.
+    pub api: String,
+    /// Its process when it was last brought up.
+    pub pid: Option<u32>,
+    /// The key by which the chain knows it.
+    #[serde(default)]
+    pub identity: Option<PublicKey>,
+}
+
 impl Validator {
+    /// The validator of a home.
+    pub fn new(home: &Home) -> Self {
+        Self { home: home.dir().into(), api: local_url(home), pid: None, identity: home.identity() }
+    }
+
     /// The file that takes the node's output.
     pub fn log(&self) -> PathBuf {
         self.home.join("node.log")
@@ -148,42 +169,8 @@ impl Validator {
     }
 }
 
-impl Devnet {
-    /// Runs `program node` for each validator that is not running, and returns when all are ready.
-    pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
-        self.back_up_keys()?;
-        ports::renew(&self.dir)?;
-        let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
-        self.save()?;
-        if self.rival.is_some() {
-            started.release();
-            self.settle_seat(program).await?;
-        }
-        let is_ready = async |_, client: &Client| {
-            client.ready().await?;
-            ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
-            Ok(())
-        };
-        started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await?;
-        if lifetime == Lifetime::Detached {
-            started.release();
-        }
-        Ok(started)
-    }
-
-    /// The processes of the running nodes.
-    pub fn running(&self) -> Result<Vec<u32>> {
-        running(&self.nodes)
-    }
-
-    /// Stops every running node, and says how many there were.
-    pub fn stop(&self) -> Result<usize> {
-        stop(&Vec::from_iter(self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node)).cloned()))
-    }
-}
-
 /// The processes that hold the homes' locks, whoever started them.
-fn running(nodes: &[Validator]) -> Result<Vec<u32>> {
+pub fn running(nodes: &[Validator]) -> Result<Vec<u32>> {
     Ok(nodes.iter().filter_map(|node| running_pid(&node.home).transpose()).collect::<Result<_, _>>()?)
 }
 
@@ -196,7 +183,8 @@ fn reachable(node: &Validator) -> Option<Pid> {
     files.any(|file| identity(file.path()) == Some(lock)).then(|| Pid::from_raw(pid.try_into().ok()?))?
 }
 
-pub(super) fn stop(nodes: &[Validator]) -> Result<usize> {
+/// Stops the running ones of `nodes`, and says how many there were.
+pub fn stop(nodes: &[Validator]) -> Result<usize> {
     let count = running(nodes)?.len();
     // A paused process acts on a request to end only once it is woken.
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
@@ -217,4 +205,13 @@ pub(super) fn stop(nodes: &[Validator]) -> Result<usize> {
         "cannot stop the nodes of {:?}. If one runs in a container, on another machine or as another user, stop it there",
         Vec::from_iter(left.map(|node| &node.home))
     )
+}
+
+/// Where this machine reaches a node's API. One that listens everywhere is asked on loopback.
+pub fn local_url(home: &Home) -> String {
+    match home.config().api {
+        api if !api.ip().is_unspecified() => format!("http://{api}"),
+        SocketAddr::V4(api) => format!("http://{}:{}", Ipv4Addr::LOCALHOST, api.port()),
+        SocketAddr::V6(api) => format!("http://[{}]:{}", Ipv6Addr::LOCALHOST, api.port()),
+    }
 }

@@ -1,0 +1,7 @@
+//! What operators' commands decide and do. The `cli` crate only parses their options and prints their results.
+
+pub mod blocks;
+pub mod machine;
+pub mod processes;
+pub mod seeding;
+pub mod upgrade;
