@@ -1,0 +1,64 @@
+//! What a witness holds for one key on one chain.
+
+use crate::Joins;
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_types::{Hash, Height};
+
+/// A bound on everything that a key has signed. It lives in memory only, so no disk image holds an old one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    /// Changes with every write, so that a process which was resumed from a snapshot fails its next one.
+    pub token: [u8; 16],
+    /// What the key has signed.
+    pub past: Past,
+    /// The join number under which the mark was made.
+    pub number: u32,
+    /// Whether an operator has said that the home is the validator's latest. The node clears it when it has read it.
+    pub is_vouched: bool,
+    /// The join numbers that the validator has acknowledged.
+    pub joins: Joins,
+}
+
+/// What a mark says of its key's votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Past {
+    /// It says nothing.
+    Unknown,
+    /// The key has cast none, in any term.
+    Unused,
+    /// The key has cast none in a later term than this.
+    In(Place),
+}
+
+/// How far a key has voted in one term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Place {
+    /// The term's id, which no term of another branch shares.
+    pub term: Hash,
+    /// The latest recovery that accepted a loss, up to that term.
+    pub branch: Option<Hash>,
+    /// The term's epoch.
+    pub epoch: u64,
+    /// The recoveries in that epoch, up to the term.
+    pub recoveries: u8,
+    /// The highest view of any vote under this mark.
+    pub voted: u64,
+    /// The highest view of a vote to finalize under this mark.
+    pub finalized: u64,
+    /// Under earlier marks, the key may have cast any vote up to this view.
+    pub floor: u64,
+    /// No block above this height was final when the mark was made. So earlier marks may have voted in an epoch that
+    /// follows a block up to here, and in no other.
+    pub horizon: Height,
+}
+
+impl Mark {
+    /// The mark of a key that has just been made. There must never be two of them for one key.
+    pub fn first() -> Self {
+        Self::new(Past::Unused, 0)
+    }
+
+    pub(crate) fn new(past: Past, number: u32) -> Self {
+        Self { token: [0; 16], past, number, is_vouched: false, joins: Joins::default() }
+    }
+}

@@ -1,0 +1,92 @@
+//! The keeper of a mark, and what operators do with one.
+
+use crate::{Mark, Past};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// Why a witness did not do as it was asked.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WitnessError {
+    /// It gave no answer, for this reason. A swap may still have happened.
+    #[error("{0}")]
+    Unreachable(String),
+    /// It holds another mark than the caller expected.
+    #[error("the witness holds another mark for this key")]
+    Conflict,
+}
+
+/// Holds one validator's mark on one chain, in memory that no reboot and no disk image preserves.
+pub trait Witness: Send + Sync {
+    /// The mark. `None` means that nothing is known of the key's votes.
+    fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>>;
+
+    /// Atomically stores `new` if the witness is empty or holds `expected`. It also succeeds if it holds `new`, so
+    /// that a call may be repeated.
+    fn swap<'a>(
+        &'a self,
+        expected: Option<&'a Mark>,
+        new: Option<&'a Mark>,
+    ) -> BoxFuture<'a, Result<(), WitnessError>>;
+}
+
+/// Gives an empty witness the first mark. The caller has just made the key, or has erased the only such mark.
+pub async fn place_first(witness: &dyn Witness) -> Result<(), WitnessError> {
+    witness.swap(None, Some(&Mark::first())).await
+}
+
+/// Says that the validator's home is its latest, and that no other witness holds its mark. Its node then makes a mark
+/// from the vote record, at once if it runs. It does not if the home has never voted, or lacks a vote that is known.
+pub async fn vouch(witness: &dyn Witness) -> Result<(), WitnessError> {
+    let held = witness.read().await?;
+    let vouched = Mark { is_vouched: true, ..held.clone().unwrap_or(Mark::new(Past::Unknown, 0)) };
+    witness.swap(held.as_ref(), Some(&vouched)).await
+}
+
+/// Erases the mark of a stopped validator, and gives it.
+pub async fn release(witness: &dyn Witness) -> Result<Option<Mark>, WitnessError> {
+    let held = witness.read().await?;
+    witness.swap(held.as_ref(), None).await.map(|()| held)
+}
+
+/// A witness inside this process, for simulations. It starts empty, and its clones are the same witness.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryWitness(Arc<Mutex<Option<Mark>>>);
+
+impl MemoryWitness {
+    /// The witness of a key that has just been made.
+    pub fn with_first_mark() -> Self {
+        Self(Arc::new(Mutex::new(Some(Mark::first()))))
+    }
+
+    /// What it holds.
+    pub fn get(&self) -> Option<Mark> {
+        self.0.lock().clone()
+    }
+
+    /// Replaces what it holds: with nothing as a reboot does, or with an old mark as a resumed snapshot does.
+    pub fn set(&self, mark: Option<Mark>) {
+        *self.0.lock() = mark;
+    }
+}
+
+impl Witness for MemoryWitness {
+    fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>> {
+        Box::pin(async { Ok(self.get()) })
+    }
+
+    fn swap<'a>(
+        &'a self,
+        expected: Option<&'a Mark>,
+        new: Option<&'a Mark>,
+    ) -> BoxFuture<'a, Result<(), WitnessError>> {
+        Box::pin(async move {
+            let mut held = self.0.lock();
+            if ![None, expected, new].contains(&held.as_ref()) {
+                return Err(WitnessError::Conflict);
+            }
+            *held = new.cloned();
+            Ok(())
+        })
+    }
+}
