@@ -11,13 +11,11 @@
 mod committee;
 mod envelope;
 mod epochs;
-mod keys;
 mod recovery;
 mod scheme;
 
 pub use committee::{Committee, Sealed, Term, VoteKey, possession_namespace};
 pub use epochs::{Epochs, Handover, Tenure};
-pub use keys::Keys;
 pub use recovery::{
     Basis, Cut, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile, SignedRecovery,
     Testimony,

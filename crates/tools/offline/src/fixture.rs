@@ -15,8 +15,8 @@ use stepwise_chain::{
     Data, Disks, Options, Request, Response, Retention, Server, Snapshot, Source, SourceError,
 };
 use stepwise_engine::{Applied, Proposal, State, item::account_key};
+use stepwise_signer::Keys;
 use stepwise_state::{Range, Tree};
-use stepwise_trust::Keys;
 use stepwise_types::{
     Genesis, Hash, Height, Newcomer, Nonce, Params, Phase, Protocol, RosterChange, SecretKey, Transaction,
     governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},

@@ -14,7 +14,8 @@ use std::{
 };
 use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed, Source, SourceError};
 use stepwise_host::Host;
-use stepwise_trust::{Committee, Keys};
+use stepwise_signer::Keys;
+use stepwise_trust::Committee;
 use stepwise_types::{Genesis, Height, receipts_hash};
 
 /// Fetches the blocks after `height`, checks each against the chain, and gives the last height.

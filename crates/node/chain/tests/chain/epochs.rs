@@ -14,8 +14,9 @@ use stepwise_chain::{
 };
 use stepwise_engine::Proposal;
 use stepwise_host::Host;
+use stepwise_signer::Keys;
 use stepwise_state::Disk;
-use stepwise_trust::{Committee, Keys, Occasion, Recovery, SignedRecovery};
+use stepwise_trust::{Committee, Occasion, Recovery, SignedRecovery};
 use stepwise_types::{
     Genesis, Header, Height, Newcomer, Params, Protocol, RosterChange, Seal, encode,
     governance::{Action, Message, Motion, Readiness},

@@ -12,8 +12,9 @@ use stepwise_chain::{
 };
 use stepwise_engine::{Runtimes, State, item};
 use stepwise_host::Host;
+use stepwise_signer::Keys;
 use stepwise_state::{MemDisk, Range, Store, Tree};
-use stepwise_trust::{Committee, Keys};
+use stepwise_trust::Committee;
 use stepwise_types::{
     Block, Genesis, Hash, Header, Height, Nonce, Params, Phase, Seal, SecretKey, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},

@@ -116,6 +116,11 @@ impl Origin {
 }
 
 impl Network {
+    /// Names the validator's witness. Consensus does not consult it yet.
+    pub fn with_witness(self, _: Arc<dyn stepwise_signer::Witness>) -> Self {
+        self
+    }
+
     /// Says what the validator's home knows about itself. A host's storage counts as original otherwise.
     pub fn with_provenance(self, provenance: Provenance) -> Self {
         *self.origin.provenance.lock() = provenance;

@@ -4,6 +4,7 @@ mod gate;
 mod timeouts;
 
 pub use gate::{Gate, Permit};
+pub use stepwise_signer::Keys;
 pub use stepwise_trust::{simplex::*, *};
 pub use timeouts::{Timeouts, longest_view};
 

@@ -9,7 +9,7 @@ mod socket;
 mod storage;
 mod view_clock;
 
-pub use storage::{BUFFER_BYTES, page_cache};
+pub use storage::{BUFFER_BYTES, Barrier, page_cache};
 pub use view_clock::ViewClock;
 
 use crate::{Traffic, sim};
@@ -53,6 +53,7 @@ struct Settings {
     max_strangers: usize,
     view_clock: Option<Arc<ViewClock>>,
     in_voter: bool,
+    barrier: Option<Barrier>,
     stopping: Arc<AtomicBool>,
     traffic: Arc<Traffic>,
 }
@@ -89,6 +90,7 @@ impl Context {
             max_strangers: usize::MAX,
             view_clock: None,
             in_voter: false,
+            barrier: None,
             stopping: Arc::default(),
             traffic: Arc::default(),
         };
@@ -110,6 +112,12 @@ impl Context {
     /// Runs the view deadlines of a simplex engine below this context on `clock`.
     pub fn with_view_clock(mut self, clock: Arc<ViewClock>) -> Self {
         self.settings.view_clock = Some(clock);
+        self
+    }
+
+    /// Makes every sync of a file that is opened below this context wait for `barrier` before it returns.
+    pub fn with_barrier(mut self, barrier: Barrier) -> Self {
+        self.settings.barrier = Some(barrier);
         self
     }
 

@@ -9,7 +9,8 @@ use commonware_runtime::{
     tokio as real,
 };
 use commonware_utils::NZUsize;
-use std::{fs, io, num::NonZeroUsize, ops::RangeInclusive};
+use futures::future::BoxFuture;
+use std::{fs, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
 
 /// The size of a journal's write and replay buffers.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
@@ -19,7 +20,23 @@ pub fn page_cache() -> CacheRef {
     CacheRef::new(page_size(4096), NZUsize!(64))
 }
 
-pub enum Blob {
+/// Gives what a sync has to wait for, once its data is on the disk.
+pub type Barrier = Arc<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
+
+pub struct Blob {
+    file: File,
+    barrier: Option<Barrier>,
+}
+
+impl Blob {
+    async fn pass_barrier(&self) {
+        if let Some(barrier) = &self.barrier {
+            barrier().await;
+        }
+    }
+}
+
+enum File {
     Real(Box<<real::Context as Storage>::Blob>),
     Simulated(disk::Blob),
 }
@@ -45,15 +62,16 @@ impl Storage for Context {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
+        let barrier = self.settings.barrier.clone();
         match &self.backend {
             Backend::Real(context, _) => {
                 let (blob, size, version) = context.open_versioned(partition, name, versions).await?;
-                Ok((Blob::Real(Box::new(blob)), size, version))
+                Ok((Blob { file: File::Real(Box::new(blob)), barrier }, size, version))
             }
             Backend::Simulated(context, boot) => {
                 let blob = boot.disk().open(context.child("blob"), partition, name);
                 let size = blob.size();
-                Ok((Blob::Simulated(blob), size, *versions.end()))
+                Ok((Blob { file: File::Simulated(blob), barrier }, size, *versions.end()))
             }
         }
     }
@@ -81,16 +99,16 @@ impl runtime::Blob for Blob {
         buffers: impl Into<IoBufsMut> + Send,
         options: ReadOptions,
     ) -> Result<IoBufsMut, Error> {
-        match self {
-            Self::Real(blob) => blob.read_at_buf(offset, length, buffers, options).await,
-            Self::Simulated(blob) => blob.read(offset, length, buffers.into()),
+        match &self.file {
+            File::Real(blob) => blob.read_at_buf(offset, length, buffers, options).await,
+            File::Simulated(blob) => blob.read(offset, length, buffers.into()),
         }
     }
 
     async fn read_at(&self, offset: u64, length: usize, options: ReadOptions) -> Result<IoBufsMut, Error> {
-        match self {
-            Self::Real(blob) => blob.read_at(offset, length, options).await,
-            Self::Simulated(blob) => blob.read(offset, length, IoBufMut::with_capacity(length).into()),
+        match &self.file {
+            File::Real(blob) => blob.read_at(offset, length, options).await,
+            File::Simulated(blob) => blob.read(offset, length, IoBufMut::with_capacity(length).into()),
         }
     }
 
@@ -100,32 +118,37 @@ impl runtime::Blob for Blob {
         data: impl Into<IoBufs> + Send,
         options: WriteOptions,
     ) -> Result<(), Error> {
-        match self {
-            Self::Real(blob) => blob.write_at(offset, data, options).await,
-            Self::Simulated(blob) => {
-                blob.write(offset, data.into().coalesce(), options.contains(WriteOptions::SYNC)).await
-            }
+        let is_synced = options.contains(WriteOptions::SYNC);
+        match &self.file {
+            File::Real(blob) => blob.write_at(offset, data, options).await?,
+            File::Simulated(blob) => blob.write(offset, data.into().coalesce(), is_synced).await?,
         }
+        if is_synced {
+            self.pass_barrier().await;
+        }
+        Ok(())
     }
 
     async fn resize(&self, length: u64) -> Result<(), Error> {
-        match self {
-            Self::Real(blob) => blob.resize(length).await,
-            Self::Simulated(blob) => blob.resize(length),
+        match &self.file {
+            File::Real(blob) => blob.resize(length).await,
+            File::Simulated(blob) => blob.resize(length),
         }
     }
 
     async fn sync(&self) -> Result<(), Error> {
-        match self {
-            Self::Real(blob) => blob.sync().await,
-            Self::Simulated(blob) => blob.sync().await,
+        match &self.file {
+            File::Real(blob) => blob.sync().await?,
+            File::Simulated(blob) => blob.sync().await?,
         }
+        self.pass_barrier().await;
+        Ok(())
     }
 
     async fn start_sync(&self) -> Handle<()> {
-        match self {
-            Self::Real(blob) => blob.start_sync().await,
-            Self::Simulated(blob) => Handle::ready(blob.sync().await),
+        match &self.file {
+            File::Real(blob) if self.barrier.is_none() => blob.start_sync().await,
+            _ => Handle::ready(self.sync().await),
         }
     }
 }

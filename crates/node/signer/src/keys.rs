@@ -1,11 +1,11 @@
 //! A validator's private keys.
 
-use crate::{Error, VoteKey, possession_namespace};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::bls12381::primitives::{group::Private, ops, variant::MinSig};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::{fmt, str::FromStr};
+use stepwise_trust::{Error, VoteKey, possession_namespace};
 use stepwise_types::{Hash, PublicKey, SecretKey, Validator};
 
 const TEXT_MARKER: &str = "stepwise-validator-v1";
