@@ -3,6 +3,7 @@
 use super::{
     budget::Budget,
     decisions::{Decisions, authorized},
+    migrations::report_migrations,
 };
 use crate::{
     record::{Micros, Shown, Start},
@@ -10,6 +11,7 @@ use crate::{
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter,
     ops::RangeInclusive,
 };
 use stepwise_types::{Hash, Header, Height, Phase, Progress, governance::Upgrade};
@@ -175,8 +177,11 @@ impl Blocks {
 
     /// Checks each block after the opening against its parent, and fills in the migration's figures.
     pub fn check_chain(&self, start: &Start, end: Height, report: &mut Report) {
+        let shown =
+            (start.opening.height + 1..=end).map_while(|height| Some(&self.heights.get(&height)?.header));
+        let headers = iter::once(&start.opening).chain(shown).filter(|header| header.height >= start.height);
+        report_migrations(&Vec::from_iter(headers), report);
         let mut parent = &start.opening;
-        let mut enacted_after_ms = None;
         for height in start.opening.height + 1..=end {
             let Some(Seen { header, .. }) = self.heights.get(&height) else {
                 return report.fail(Check::Coverage, format!("no node showed block {height}"));
@@ -188,20 +193,6 @@ impl Blocks {
             if let Err(why) = check_counters(parent, header) {
                 report.fail(Check::Migration, format!("{why} at block {height}: {:?}", header.migration));
             }
-            let enacts = header.code_hash != parent.code_hash;
-            if height > start.height && report.finish_height.is_none() {
-                if enacts && report.enactment_height.is_none() {
-                    report.enactment_height = Some(height);
-                    enacted_after_ms = Some(parent.time_ms);
-                }
-                if header.migration.phase == Phase::Finished && header.migration != parent.migration {
-                    report.finish_height = Some(height);
-                    report.ledger_root = Some(header.ledger_root);
-                    report.migration_seconds =
-                        enacted_after_ms.map(|since| header.time_ms.saturating_sub(since) as f64 / 1000.0);
-                }
-            }
-            report.items = header.migration;
             parent = header;
         }
         let of_run = self.heights.range(start.height + 1..).take_while(|(height, _)| **height <= end);

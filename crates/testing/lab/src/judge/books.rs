@@ -2,7 +2,7 @@
 
 use super::{
     calls::Op,
-    rows::{Account, Hold, Issuance, Item, Name, Purse, Row},
+    rows::{Account, Currency, Hold, Issuance, Item, Name, Purse, Row},
 };
 use std::collections::{HashMap, HashSet};
 use stepwise_types::PublicKey;
@@ -66,7 +66,7 @@ impl Books {
     /// Takes an operators' call that succeeded. One from before the opening is in the rows already.
     pub fn decree(&mut self, op: &Op, after_opening: bool) {
         match *op {
-            Op::AddCurrency { currency, issuer } => {
+            Op::AddCurrency { currency: Currency::Other(currency), issuer } => {
                 _ = self.currencies.entry(currency).or_insert((issuer, 0))
             }
             _ if after_opening => self.lost_track.extend(op.items().map(|item| item.account)),

@@ -31,7 +31,7 @@ pub enum Op {
         currency: Currency,
     },
     AddCurrency {
-        currency: Name,
+        currency: Currency,
         issuer: PublicKey,
     },
     Issue {
@@ -137,10 +137,12 @@ impl Op {
                 Self::ReleaseHold { item, currency: names.currency(currency) }
             }
             CallText::AddCurrency { currency, issuer, .. } => {
-                Self::AddCurrency { currency: names.add(&currency), issuer }
+                Self::AddCurrency { currency: names.currency(Some(currency)), issuer }
             }
             CallText::Issue { currency, to, amount } => {
-                Self::Issue { currency: names.add(&currency), to: names.account(&to)?, amount: amount.0 }
+                // Nodes refuse an issue of the original currency as malformed.
+                let currency = names.currency(Some(currency)).other()?;
+                Self::Issue { currency, to: names.account(&to)?, amount: amount.0 }
             }
         })
     }
@@ -178,10 +180,9 @@ impl Op {
             Self::Open { .. } => Some(Currency::Unnamed),
             Self::Transfer { currency, .. }
             | Self::PlaceHold { currency, .. }
+            | Self::AddCurrency { currency, .. }
             | Self::ReleaseHold { currency, .. } => Some(currency),
-            Self::AddCurrency { currency, .. } | Self::Issue { currency, .. } => {
-                Some(Currency::Other(currency))
-            }
+            Self::Issue { currency, .. } => Some(Currency::Other(currency)),
             Self::Batch { .. } | Self::Unknown { .. } => None,
         }
     }
@@ -221,7 +222,8 @@ impl Op {
             }
             Self::PlaceHold { item, amount, .. } => format!("a hold of {amount} on {}", text(item.account)),
             Self::ReleaseHold { item, .. } => format!("a release on {}", text(item.account)),
-            Self::AddCurrency { currency, .. } => format!("adding {}", text(currency)),
+            Self::AddCurrency { currency: Currency::Other(code), .. } => format!("adding {}", text(code)),
+            Self::AddCurrency { .. } => "adding the original currency".to_owned(),
             Self::Issue { to, amount, .. } => format!("issuing {amount} to {}", text(to)),
             Self::Batch { ref transfers, .. } => {
                 format!("a batch that starts with {}", transfers[0].describe(names))

@@ -46,10 +46,10 @@ impl Latency {
     ) {
         let Ok(index) = report.blocks.binary_search_by_key(&height, |point| point.height) else { return };
         let point = &mut report.blocks[index];
+        let finishes = report.migrations.iter().any(|it| it.finish_height == Some(height));
         let period = match report.finish_height {
+            _ if finishes || point.items.phase.is_open() => Period::During,
             Some(finish) if height > finish => Period::After,
-            Some(finish) if height == finish => Period::During,
-            _ if point.items.phase.is_open() => Period::During,
             _ => Period::Before,
         };
         let mut samples = Vec::new();

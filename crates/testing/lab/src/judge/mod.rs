@@ -11,6 +11,7 @@ mod calls;
 mod decisions;
 mod horizon;
 mod latency;
+mod migrations;
 mod parked;
 mod reads;
 mod replay;

@@ -16,14 +16,16 @@ const LISTED_PROBLEMS: usize = 10;
 pub struct Report {
     /// Whether every check held.
     pub passed: bool,
-    /// The first block of the run with new code.
+    /// That of the first of `migrations`. If there is none, the first block of the run with new code.
     pub enactment_height: Option<Height>,
-    /// The first block after which no old item was stored.
+    /// That of the first migration.
     pub finish_height: Option<Height>,
-    /// From the stamp of the block before the enactment to that of the finish.
+    /// Those of the first migration.
     pub migration_seconds: Option<f64>,
-    /// The migration's counters at the last block.
+    /// Those of the first migration. If there is none, the counters at the last block.
     pub items: Progress,
+    /// Each migration that was open in a block of the run, in order.
+    pub migrations: Vec<Migration>,
     /// Wall time for a block, with its wait for staging, over every node and block.
     pub block_ms: Option<Spread>,
     /// The most that a node may spend on a block.
@@ -64,6 +66,21 @@ pub struct Report {
     pub notes: Vec<String>,
     /// One point for each block, for plotting.
     pub blocks: Vec<BlockPoint>,
+}
+
+/// What a run saw of one migration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct Migration {
+    /// Its first block, unless that came before the run.
+    pub enactment_height: Option<Height>,
+    /// The first block after which no old item was stored.
+    pub finish_height: Option<Height>,
+    /// From the timestamp of the block before the enactment to that of the finish.
+    pub migration_seconds: Option<f64>,
+    /// Its counters at the finish, or else at the run's last block.
+    pub items: Progress,
+    /// The ledger root at the finish height.
+    pub ledger_root: Option<Hash>,
 }
 
 /// What a run let pass, by kind. A block counts once for each node.

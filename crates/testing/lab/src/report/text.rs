@@ -1,6 +1,6 @@
 //! The report as a person reads it.
 
-use super::{Excused, Problem, Reads, Report, Spread, Writes};
+use super::{Excused, Migration, Problem, Reads, Report, Spread, Writes};
 use indicatif::{HumanBytes, HumanCount};
 use std::fmt::{self, Display};
 use stepwise_offline::report::counters;
@@ -36,16 +36,12 @@ impl Report {
 
     fn migration_lines(&self) -> Vec<(&'static str, String)> {
         let mut lines = Vec::new();
-        if let Some(start) = self.enactment_height {
-            let end = match (self.finish_height, self.migration_seconds) {
-                (Some(end), Some(seconds)) => {
-                    format!("finished at {end}: {} blocks, {seconds:.1} s", end - start + 1)
-                }
-                _ => format!("migration phase: {}", self.items.phase),
-            };
-            lines.push(("Upgrade", format!("enacted at height {start}, {end}")));
+        for migration in &self.migrations {
+            lines.extend([("Upgrade", migration.to_string()), ("Items", counters(&migration.items))]);
         }
-        lines.extend((self.items.total > 0).then(|| ("Items", counters(&self.items))));
+        if let (Some(height), []) = (self.enactment_height, &self.migrations[..]) {
+            lines.push(("Upgrade", format!("enacted at height {height}, with no migration")));
+        }
         let agreement = match self.roots_agree {
             Some(true) => "one root at each height",
             Some(false) => "DO NOT AGREE",
@@ -108,6 +104,22 @@ impl Report {
             ));
         }
         lines
+    }
+}
+
+impl Display for Migration {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.enactment_height {
+            Some(start) => write!(f, "enacted at height {start}, ")?,
+            None => write!(f, "enacted before the run, ")?,
+        }
+        match (self.finish_height, self.enactment_height.zip(self.migration_seconds)) {
+            (Some(end), Some((start, seconds))) => {
+                write!(f, "finished at {end}: {} blocks, {seconds:.1} s", end - start + 1)
+            }
+            (Some(end), None) => write!(f, "finished at {end}"),
+            (None, _) => write!(f, "migration phase: {}", self.items.phase),
+        }
     }
 }
 

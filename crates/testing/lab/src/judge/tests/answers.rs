@@ -156,3 +156,19 @@ fn leading_zeros_are_ignored_in_a_request_and_wrong_in_an_answer() {
     let padded = json!({"account": "a", "owner": key().public(), "balance": "040"});
     caught(with(read_a(2, padded)), Check::Answers, "answered");
 }
+
+#[test]
+fn a_call_that_tries_to_add_or_issue_the_original_currency_is_judged_like_any_other() {
+    let add = json!({"add_currency": {"currency": "MRW", "decimals": 2, "issuer": key().public()}});
+    let added = |error| after(|run| run.blocks[4].results.push((signed(add.clone()), error)));
+    let refused = added(Some("only the operators can add a currency"));
+    assert!(refused.passed && refused.writes.unchecked == 0, "{refused}");
+    caught(added(None), Check::Answers, "only the operators");
+
+    let transaction = signed(json!({"issue": {"currency": "MRW", "to": "a", "amount": "1"}}));
+    let (ids, answer) = (vec![transaction.id(&CHAIN)], Answer::Rejected("it cannot be issued".into()));
+    let sent =
+        [Event::Signed { due: 0, transaction }, Event::Submitted { at: 5 * SECOND, node: 0, ids, answer }];
+    let issued = after(|run| run.extra.extend(sent));
+    assert!(issued.passed, "{issued}");
+}

@@ -59,3 +59,29 @@ fn an_item_counted_twice_skipped_or_converted_again_breaks_the_fifth_promise() {
     };
     caught(after(restarted), Check::Migration, "went back");
 }
+
+#[test]
+fn each_migration_has_its_own_figures_and_the_top_level_has_the_first() {
+    let (v3, first) = (Hash([33; 32]), after(|_| {}).items);
+    let items = Progress { phase: Phase::Migrating, total: 9, remaining: 9, ..Progress::default() };
+    let report = after(|run| {
+        run.decisions.insert(1, (4, Action::Upgrade(upgrade(v3, 5))));
+        (run.blocks[4].code, run.blocks[4].items) = (v3, items);
+    });
+    assert!(report.passed, "{report}");
+    let figures = report.migrations.iter().map(|it| (it.enactment_height, it.finish_height, it.items));
+    assert_eq!(Vec::from_iter(figures), [(Some(3), Some(4), first), (Some(5), None, items)]);
+    assert_eq!((report.enactment_height, report.finish_height, report.items), (Some(3), Some(4), first));
+}
+
+#[test]
+fn new_code_without_a_migration_does_not_lend_its_height_to_a_later_migration() {
+    let logic = Hash([11; 32]);
+    let report = after(|run| {
+        run.decisions
+            .splice(..1, [(1, Action::Upgrade(upgrade(logic, 2))), (2, Action::Upgrade(upgrade(V2, 3)))]);
+        run.blocks[1].code = logic;
+    });
+    assert!(report.passed, "{report}");
+    assert_eq!((report.enactment_height, report.migration_seconds), (Some(3), Some(6.0)));
+}

@@ -246,6 +246,9 @@ fn openings(judge: &Judge) -> Vec<Event> {
             r#"{"hold":{"account":"a","hold":"7"}}"# => {
                 json!({"account": "a", "hold": "7", "amount": "5", "memo": ""})
             }
+            r#"{"currency":{"currency":"MRW"}}"# => {
+                json!({"currency": "MRW", "decimals": 2, "issuer": null, "supply": null})
+            }
             _ => Value::Null,
         };
         Event::Opening { request, row }
