@@ -16,7 +16,7 @@ mod history;
 mod snapshot;
 mod sync;
 
-pub use data::{Data, Options};
+pub use data::{Data, Dispute, Options};
 pub use disks::{Disks, Storage};
 pub use error::{Error, Result};
 pub use history::{History, Retention};

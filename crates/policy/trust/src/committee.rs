@@ -39,7 +39,7 @@ const SIZES: std::ops::RangeInclusive<usize> = 4..=32_768;
 const VIEW_BITS: u32 = 36;
 
 /// A stretch of the chain that one run of consensus decides. Each epoch begins one, and so does each recovery.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Term {
     /// The number of the set of validators.
     pub epoch: u64,
@@ -82,8 +82,8 @@ struct Members {
     first_height: Height,
     /// What every vote's signature covers first.
     namespace: Vec<u8>,
-    /// The latest recovery that [began a branch](Recovery::begins_branch).
-    branch: Option<Hash>,
+    /// The recoveries that [began a branch](Recovery::begins_branch), oldest first.
+    branches: Vec<Hash>,
     /// Whether a recovery of 0.6.0 or later began the term. Two of those can have one number.
     has_occasion: bool,
     /// Sorted, which is the order in which they lead.
@@ -155,7 +155,7 @@ impl Committee {
             Term::default(),
             0,
             namespace,
-            None,
+            Vec::new(),
             keys,
         ))))
     }
@@ -168,31 +168,40 @@ impl Committee {
         first_height: Height,
         validators: &[Validator],
     ) -> Result<Self, Error> {
-        let Members { chain_id, params, branch, .. } = *self.0;
+        let Members { chain_id, params, ref branches, .. } = *self.0;
         let mut namespace = [chain_namespace(&chain_id).as_slice(), &epoch.to_be_bytes()].concat();
-        namespace.extend(branch.iter().flat_map(|recovery| recovery.0));
+        namespace.extend(branches.last().into_iter().flat_map(|recovery| recovery.0));
         let term = Term { epoch, recoveries: 0 };
         let keys = admit_all(validators)?;
-        Ok(Self(Arc::new(Self::assemble(chain_id, params, term, first_height, namespace, branch, keys))))
+        Ok(Self(Arc::new(Self::assemble(
+            chain_id,
+            params,
+            term,
+            first_height,
+            namespace,
+            branches.clone(),
+            keys,
+        ))))
     }
 
     /// The same validators in the term that `recovery` begins, if it is this term's successor.
     /// Its approvals are for the caller to check.
     pub fn recovered(&self, recovery: &Recovery) -> Result<Self, Error> {
-        let Members { chain_id, params, term, first_height, branch, keys, .. } = &*self.0;
+        let Members { chain_id, params, term, first_height, branches, keys, .. } = &*self.0;
         let named = Term { epoch: recovery.epoch, recoveries: recovery.number };
         let first = recovery.last.height.saturating_add(1);
         let follows = match recovery.occasion {
             Some(_) => named > *term && recovery.follows(&self.id()),
             // 0.5.0 cannot read the recovery that began a branch, so it has drafted none on that branch.
-            None => branch.is_none() && term.recoveries.checked_add(1) == Some(named.recoveries),
+            None => branches.is_empty() && term.recoveries.checked_add(1) == Some(named.recoveries),
         };
         if recovery.chain_id != *chain_id || named.epoch != term.epoch || !follows || first < *first_height {
             return Err(Error("the recovery does not follow this chain's present term".to_owned()));
         }
         let namespace = [chain_namespace(chain_id).as_slice(), &recovery.hash().0].concat();
-        let branch = recovery.begins_branch().then(|| recovery.hash()).or(*branch);
-        let members = Self::assemble(*chain_id, *params, named, first, namespace, branch, keys.clone());
+        let branches =
+            branches.iter().copied().chain(recovery.begins_branch().then(|| recovery.hash())).collect();
+        let members = Self::assemble(*chain_id, *params, named, first, namespace, branches, keys.clone());
         Ok(Self(Arc::new(Members { has_occasion: recovery.occasion.is_some(), ..members })))
     }
 
@@ -202,7 +211,7 @@ impl Committee {
         term: Term,
         first_height: Height,
         namespace: Vec<u8>,
-        branch: Option<Hash>,
+        branches: Vec<Hash>,
         keys: BiMap<Peer, G2>,
     ) -> Members {
         let identities = keys.keys().iter().map(to_public).collect();
@@ -214,7 +223,7 @@ impl Committee {
             term,
             first_height,
             namespace,
-            branch,
+            branches,
             identities,
             keys,
             verifier,
@@ -233,12 +242,17 @@ impl Committee {
 
     /// The hash of the latest recovery that [began a branch](Recovery::begins_branch), up to this term.
     pub fn branch(&self) -> Option<Hash> {
-        self.0.branch
+        self.0.branches.last().copied()
+    }
+
+    /// Whether `branch` is this term's, or one that it has left. `None` is the chain before any loss.
+    pub fn descends_from(&self, branch: Option<Hash>) -> bool {
+        branch.is_none_or(|branch| self.0.branches.contains(&branch))
     }
 
     /// What tells this term's messages from those of another with its number. The terms that 0.5.0 knows have nothing.
     pub fn distinction(&self) -> Option<Hash> {
-        if self.0.has_occasion { Some(self.id()) } else { self.0.branch }
+        if self.0.has_occasion { Some(self.id()) } else { self.branch() }
     }
 
     /// The first height that they may seal.

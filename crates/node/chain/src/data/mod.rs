@@ -8,7 +8,10 @@ mod install;
 mod leases;
 mod mend;
 mod reached;
+mod shown;
 mod terms;
+
+pub use shown::Dispute;
 
 use crate::{
     Disks, Epochs, Error, History, Result, Retention, Sealed,
@@ -21,6 +24,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{collections::VecDeque, path::PathBuf, sync::Arc};
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::{DiskLock, Store, Tree};
+use stepwise_trust::Relation;
 use stepwise_types::{Block, Genesis, Header, Seal};
 
 /// The sealed states that stay on offer to peers. With two, peers that are a block apart share one.
@@ -61,6 +65,7 @@ struct Shared {
     signed_end: Mutex<Option<Header>>,
     /// The highest sealed block that the node held before a restore or a state sync replaced its history.
     discarded: Mutex<Option<Sealed>>,
+    dispute: Mutex<Option<Dispute>>,
     epochs: RwLock<Epochs>,
     _lock: DiskLock,
 }
@@ -106,6 +111,7 @@ impl Data {
             current: RwLock::default(),
             leases: Mutex::default(),
             signed_end: Mutex::default(),
+            dispute: Mutex::default(),
             _lock: lock,
         }));
         data.forget_fenced();
@@ -247,10 +253,8 @@ impl Data {
 
     /// Fails with [`Error::Conflict`] if the history holds another block in place of this final one.
     pub fn check_agrees(&self, finalized: &Header) -> Result<()> {
-        match self.0.history.header(finalized.height)? {
-            Some(ours) if ours != *finalized => {
-                Err(terms::conflict(&ours, Some(finalized.hash()), finalized))
-            }
+        match self.relation_to(finalized)? {
+            (Relation::Forked, Some(ours)) => Err(terms::conflict(&ours, Some(finalized.hash()), finalized)),
             _ => Ok(()),
         }
     }

@@ -7,15 +7,8 @@
 use super::{Peers, Request, Response, Sealed, peers::Peer};
 use crate::{Epochs, Error, Result};
 use futures::future::join_all;
-use stepwise_trust::Term;
+use stepwise_trust::{Relation, Side, Term};
 use stepwise_types::Header;
-
-/// A peer's branch, which began with a recovery that the node's own lacks.
-struct Rival {
-    tip: Header,
-    /// Whether the node's own began with a recovery that the peer lacks. Neither then says which was given up.
-    is_mutual: bool,
-}
 
 impl Peers {
     /// Fails with [`Error::Conflict`] if the chain has gone on in a branch that can never have `last`, the node's last
@@ -30,44 +23,43 @@ impl Peers {
         // All nodes of a stalled chain ask this, so one peer is tried first.
         let choice = usize::from(u16::from_le_bytes(self.host().random())) % peers.len().max(1);
         let Some(&first) = peers.get(choice) else { return Ok(()) };
-        let Some(Rival { tip, is_mutual }) = self.rival(first, &ours).await else { return Ok(()) };
+        let Some((side, tip)) = self.abandons(first, &ours).await else { return Ok(()) };
         let needed = match self.identity(first) {
             None => peers.len(),
-            Some(_) if is_mutual => self.epochs().latest().committee.quorum(),
+            Some(_) if side == Side::Either => self.epochs().latest().committee.quorum(),
             Some(_) => self.witnesses(),
         };
-        let rivals = join_all(peers.iter().map(|&peer| self.rival(peer, &ours))).await;
-        if rivals.iter().flatten().filter(|rival| is_mutual || !rival.is_mutual).count() < needed {
+        let answers = join_all(peers.iter().map(|&peer| self.abandons(peer, &ours))).await;
+        if answers.iter().flatten().filter(|(it, _)| [side, Side::Ours].contains(it)).count() < needed {
             tracing::warn!("a peer is on another branch: a recovery gave up either its home or this one");
             return Ok(());
         }
         Err(Error::Conflict { height: last.height, ours: last.hash(), theirs: None, evidence: tip.into() })
     }
 
-    async fn rival(&self, peer: Peer, ours: &Epochs) -> Option<Rival> {
+    /// A peer's latest block, if its history shows that ours was abandoned, or may have been.
+    async fn abandons(&self, peer: Peer, ours: &Epochs) -> Option<(Side, Header)> {
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return None };
-        let (shown, ours) = (tip.clone(), ours.clone());
-        let is_valid = self.blocking(move |peers| peers.epochs().verify(&shown.header, &shown.seal)).await;
-        if is_valid && self.is_outlived_by(peer, &tip.header).await {
-            return Some(Rival { tip: tip.header, is_mutual: false });
+        match self.relate_branches(peer, ours.clone(), (*tip).clone()).await {
+            Relation::Abandoned(side @ (Side::Ours | Side::Either)) => Some((side, tip.header)),
+            _ => None,
         }
-        if is_valid && !self.shows_unknown_loss(peer).await {
-            return None;
+    }
+
+    async fn relate_branches(&self, peer: Peer, ours: Epochs, tip: Sealed) -> Relation {
+        let shown = tip.clone();
+        if self.blocking(move |peers| peers.epochs().verify(&shown.header, &shown.seal)).await {
+            let relation = self.compare_timestamps(peer, &tip.header).await;
+            if relation == Relation::Abandoned(Side::Ours) || !self.shows_unknown_loss(peer).await {
+                return relation;
+            }
         }
-        let theirs = self.all_terms_of(peer).await?;
-        self.blocking(move |_| {
-            let leads_there = |epochs: &Epochs| epochs.verify(&tip.header, &tip.seal);
-            let can_follow = ours.extended(theirs.handovers()).is_ok_and(|extended| leads_there(&extended));
-            let (own_cuts, cuts) = (ours.cuts(), theirs.cuts());
-            let has_left = cuts.iter().any(|cut| cut.end < tip.header.height && !own_cuts.contains(cut));
-            let is_mutual = own_cuts.iter().any(|cut| !cuts.contains(cut));
-            (has_left && leads_there(&theirs) && !can_follow).then_some(Rival { tip: tip.header, is_mutual })
-        })
-        .await
+        let Some(theirs) = self.all_terms_of(peer).await else { return Relation::Unknown };
+        self.blocking(move |_| ours.compare_branches(&theirs, &tip)).await
     }
 
     /// A peer's chain of trust from the genesis document on, if it holds.
-    async fn all_terms_of(&self, peer: Peer) -> Option<Epochs> {
+    pub(super) async fn all_terms_of(&self, peer: Peer) -> Option<Epochs> {
         let mut theirs = self.epochs().first();
         loop {
             let (known @ Term { epoch, recoveries }, so_far) = (theirs.term(), theirs);

@@ -44,9 +44,7 @@ impl Peers {
                     proposals.extend((!handovers.is_empty()).then_some(Proposal { peer, handovers }));
                 }
                 Err(Miss::Final(error)) => return Err(error),
-                Err(Miss::False(_)) => drop(self.judge(peer, &learnt)),
-                // A peer of 0.4.0 does not know the question.
-                Err(_) => {}
+                Err(_) => drop(self.judge(peer, &learnt)),
             }
         }
         Ok(proposals)

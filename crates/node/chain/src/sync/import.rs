@@ -196,8 +196,8 @@ impl Peers {
         };
         let attempt = |peer| async move {
             if let Some(marks) = held.marks() {
-                // If this fails, the whole chunk is asked for. The peer need not be lying: an older release
-                // refuses the request, and a page of ours may have matched by chance.
+                // If this fails, the whole chunk is asked for. The peer need not be lying: a page of ours may
+                // have matched by chance.
                 match ask(peer, Request::Changes(height, id.clone(), marks)).await {
                     Err(Miss::Failed(_) | Miss::False(_)) => {}
                     result => return result,

@@ -6,6 +6,7 @@
 use super::{Peers, peers::Miss};
 use crate::{Error, Handover, Result};
 use std::collections::BTreeMap;
+use stepwise_trust::{Outline, Relation, compare};
 use stepwise_types::{Hash, Header, Height, Seal, limits::EXPIRY_WINDOW};
 
 /// For the last height of each ended epoch, the hashes of its headers from there backwards, as far as they are known.
@@ -61,13 +62,17 @@ impl Peers {
         }
     }
 
-    /// Whether `later` is `earlier`, or descends from it.
-    pub(super) async fn leads_to(&self, earlier: &Header, later: &Header) -> Result<bool> {
-        let Some(distance) = later.height.checked_sub(earlier.height) else { return Ok(false) };
+    /// Compares the histories that end in two blocks, by the parents of the `later` one.
+    pub(super) async fn relate(&self, earlier: &Header, later: &Header) -> Result<Relation> {
+        let Some(distance) = later.height.checked_sub(earlier.height) else { return Ok(Relation::Unknown) };
         self.trace_back(later, earlier.height).await?;
         let hashes = self.lineages().remove(&later.height).filter(|hashes| hashes[0] == later.hash());
         let traced = hashes.and_then(|hashes| hashes.get(distance as usize).copied());
-        Ok(traced.ok_or(Error::Retry("other blocks were traced meanwhile".into()))? == earlier.hash())
+        let traced = traced.ok_or(Error::Retry("other blocks were traced meanwhile".into()))?;
+        Ok(compare(
+            &Outline::ending_in(earlier),
+            &Outline::up_to(later.height).with_hash(earlier.height, traced),
+        ))
     }
 
     /// The part of a linked run that lies in the epoch which `last` ends, if it leads there.
@@ -80,13 +85,16 @@ impl Peers {
         run.retain(|(header, _)| header.height <= end);
         let (header, seal) = run.last_mut().expect("the run begins in the epoch");
         let known = self.lineages().get(&end).and_then(|it| it.get((end - header.height) as usize).copied());
-        match known {
-            Some(hash) if hash == header.hash() => {
+        let epoch = known.into_iter().fold(Outline::up_to(end), |it, hash| it.with_hash(header.height, hash));
+        match compare(&Outline::ending_in(header), &epoch) {
+            Relation::Same | Relation::Behind => {
                 *seal = seal.take().or_else(|| last_seal.clone());
                 Ok(run)
             }
-            Some(_) => Err(Miss::False("its blocks do not lead to the last of their epoch")),
-            None => Err(Miss::Failed("a later epoch's blocks were asked for meanwhile".to_owned())),
+            Relation::Unknown => {
+                Err(Miss::Failed("a later epoch's blocks were asked for meanwhile".to_owned()))
+            }
+            _ => Err(Miss::False("its blocks do not lead to the last of their epoch")),
         }
     }
 }

@@ -3,7 +3,7 @@
 use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
-use stepwise_trust::Sealed;
+use stepwise_trust::{Relation, Sealed};
 use stepwise_types::{
     Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
@@ -98,19 +98,21 @@ pub enum Request {
     Lease(Option<Height>),
     /// A chunk of the leased state at this height.
     Chunk(Height, ChunkId),
-    /// The same, without the pages that the asker holds. A peer of 0.4.0 refuses it.
+    /// The same, without the pages that the asker holds.
     Changes(Height, ChunkId, Marks),
-    /// The handovers that begin terms after this one. A peer of 0.4.0 refuses it.
+    /// The handovers that begin terms after this one.
     Handovers {
         /// The term's epoch.
         epoch: u64,
         /// Its recoveries.
         recoveries: u8,
     },
-    /// A piece, from 0, of what came with the peer's latest recovery. A peer before 0.6.0 refuses it.
+    /// A piece, from 0, of what came with the peer's latest recovery.
     Proposal(ProposalPart, u32),
-    /// Whether the peer votes, and has no leave to stop. A peer before 0.6.0 refuses it.
+    /// Whether the peer votes, and has no leave to stop.
     Stays,
+    /// How the peer's history is related to this block. It stops serving if it lacks it. A peer of 0.6.0 refuses it.
+    Show(Box<Sealed>),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -148,6 +150,8 @@ pub enum Response {
     /// Answers [`Request::Stays`] with the validators that the peer has a link to, in order, or with none if it does
     /// not stay.
     Stays(Vec<PublicKey>),
+    /// Answers [`Request::Show`] with where the peer's history stands against the block.
+    Shown(Relation),
 }
 
 impl Request {

@@ -130,6 +130,7 @@ pub fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
         kept: kept.iter().map(|header| header.hash()).collect(),
         may_lose_payments: false,
         occasion: Some(Occasion {
+            is_bound: false,
             time_ms: 0,
             runs: Default::default(),
             follows: vec![data.epochs().latest().committee.id()],

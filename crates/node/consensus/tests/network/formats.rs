@@ -107,7 +107,12 @@ fn drafted(genesis: &Genesis, term: &Committee, runs: u8, may_lose_payments: boo
         last: Header { height: 8, ..toy::first_header(genesis) },
         kept: Vec::new(),
         may_lose_payments,
-        occasion: Some(Occasion { runs: Hash([runs; 32]), follows: vec![term.id()], time_ms: 5 }),
+        occasion: Some(Occasion {
+            runs: Hash([runs; 32]),
+            follows: vec![term.id()],
+            time_ms: 5,
+            is_bound: false,
+        }),
     }
 }
 

@@ -5,11 +5,11 @@
 //! could forge it. The one exception is a validator that [gives up](Epochs::continued_by) terms on its operators' word.
 
 mod handover;
-mod void;
+mod losses;
 
 pub use handover::Handover;
 
-use crate::{Committee, Cut, Error, Recovery, Result, Sealed, Term};
+use crate::{Committee, Error, Recovery, Result, Sealed, Term};
 use borsh::BorshDeserialize;
 use std::sync::Arc;
 use stepwise_engine::State;
@@ -98,39 +98,9 @@ impl Epochs {
         &self.tenures[..self.tenures.partition_point(|tenure| tenure.committee.first_height() <= height)]
     }
 
-    /// The recoveries that may have given up blocks, oldest first. Of several such from one block, the last stands in for
-    /// the others.
-    pub fn losses(&self) -> Vec<&Recovery> {
-        let recoveries = self.tenures.iter().filter_map(|tenure| tenure.recovery());
-        let losses = Vec::from_iter(recoveries.filter(|recovery| recovery.may_lose_payments));
-        let lasting = losses.chunk_by(|earlier, later| earlier.last == later.last).filter_map(<[_]>::last);
-        lasting.copied().collect()
-    }
-
-    /// The latest of them, if it began a branch. What is signed after it bears a mark of its hash.
-    pub fn branch(&self) -> Option<&Recovery> {
-        self.losses().pop().filter(|loss| loss.begins_branch())
-    }
-
-    /// Where their branches begin.
-    pub fn cuts(&self) -> Vec<Cut> {
-        self.losses()
-            .into_iter()
-            .map(|recovery| Cut { end: recovery.end(), recovery: recovery.hash() })
-            .collect()
-    }
-
-    /// The latest loss, if 0.5.0 signed it. It began no branch, so blocks that were given up may bear valid seals.
-    pub fn branchless_loss(&self) -> Option<&Recovery> {
-        let mut recoveries = self.tenures.iter().filter_map(|tenure| tenure.recovery());
-        recoveries.rfind(|it| it.may_lose_payments).filter(|loss| !loss.begins_branch())
-    }
-
-    /// That loss, if an epoch has begun between it and `height`. Its seals do not tell it from one that was given up.
-    pub fn branchless_loss_below(&self, height: Height) -> Option<&Recovery> {
-        let loss = self.branchless_loss()?;
-        let tenure = self.up_to(height).last()?;
-        (tenure.epoch.number > loss.epoch && height > loss.end()).then_some(loss)
+    /// Every term, oldest first.
+    pub fn tenures(&self) -> impl Iterator<Item = &Tenure> {
+        self.tenures.iter().map(Arc::as_ref)
     }
 
     /// All the evidence, oldest first.
@@ -165,6 +135,12 @@ impl Epochs {
             }
         }
         false
+    }
+
+    /// Whether the latest term made this seal. No other shows anything by itself: validators that have left can seal
+    /// whatever they like, and a recovery may have given up what an earlier term sealed.
+    pub fn is_of_present_term(&self, Sealed { header, seal }: &Sealed) -> bool {
+        crate::legacy::branchless_loss(self).is_none() && self.latest().committee.verify(header, seal)
     }
 
     /// The hash of the block that a handover names in place of `header`.

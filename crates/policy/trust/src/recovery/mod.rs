@@ -41,18 +41,26 @@ pub struct Occasion {
     /// The terms that it may follow, each as [`crate::Committee::id`] names it. There are several if validators took
     /// different drafts.
     pub follows: Vec<Hash>,
-    /// The latest [`Testimony::asked_ms`] of the validators. If any one's clock is right, no lost block is younger.
+    /// The latest of the validators' clocks, if 0.6.0 drafted it, and otherwise zero.
     pub time_ms: u64,
+    /// Whether every later transaction, approval and report of readiness must name the recovery, under any protocol.
+    /// Every loss since 0.7.0 has it. Earlier releases cannot read it, so no voter on such a branch lacks the rule.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_bound: bool,
 }
 
-/// The bits of the byte after `kept`. In 0.5.0 it held only the first.
+/// The bits of the byte after `kept`. In 0.5.0 it held only the first, and in 0.6.0 the first two.
 const MAY_LOSE: u8 = 1;
 const HAS_OCCASION: u8 = 2;
+const IS_BOUND: u8 = 4;
 
 impl BorshSerialize for Recovery {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { chain_id, epoch, number, last, kept, may_lose_payments, occasion } = self;
-        let flags = u8::from(*may_lose_payments) * MAY_LOSE + u8::from(occasion.is_some()) * HAS_OCCASION;
+        let flags = u8::from(*may_lose_payments) * MAY_LOSE
+            + u8::from(occasion.is_some()) * HAS_OCCASION
+            + u8::from(self.is_bound()) * IS_BOUND;
         BorshSerialize::serialize(&(chain_id, epoch, number, last, kept, flags), writer)?;
         occasion.iter().try_for_each(|occasion| BorshSerialize::serialize(occasion, writer))
     }
@@ -62,28 +70,13 @@ impl BorshDeserialize for Recovery {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (chain_id, epoch, number, last, kept, flags): (_, _, _, _, _, u8) =
             BorshDeserialize::deserialize_reader(reader)?;
-        if flags > MAY_LOSE + HAS_OCCASION {
+        if flags > MAY_LOSE + HAS_OCCASION + IS_BOUND || flags & (HAS_OCCASION | IS_BOUND) == IS_BOUND {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery of an unknown format"));
         }
         let occasion =
             (flags & HAS_OCCASION > 0).then(|| Occasion::deserialize_reader(reader)).transpose()?;
+        let occasion = occasion.map(|it| Occasion { is_bound: flags & IS_BOUND > 0, ..it });
         Ok(Self { chain_id, epoch, number, last, kept, may_lose_payments: flags & MAY_LOSE > 0, occasion })
-    }
-}
-
-/// Where a recovery may have given up blocks, and a new branch of the chain begins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cut {
-    /// The last block that stayed.
-    pub end: Height,
-    /// The recovery's hash.
-    pub recovery: Hash,
-}
-
-impl Cut {
-    /// The last of a chain's `cuts` below `height`. Two nodes that give different ones are on different branches there.
-    pub fn last_below(cuts: &[Self], height: Height) -> Option<Self> {
-        cuts.iter().rfind(|cut| cut.end < height).copied()
     }
 }
 
@@ -101,6 +94,11 @@ impl Recovery {
     /// Whether it begins a branch, whose later epochs all sign under its hash.
     pub fn begins_branch(&self) -> bool {
         self.may_lose_payments && self.occasion.is_some()
+    }
+
+    /// See [`Occasion::is_bound`].
+    pub fn is_bound(&self) -> bool {
+        self.occasion.as_ref().is_some_and(|occasion| occasion.is_bound)
     }
 
     /// Whether it names this term as one that it may follow.

@@ -6,8 +6,8 @@
 //! That holds within one epoch. If the branch ends it, only the next roster's records can rule out later blocks.
 //! Views are those of [`crate::Committee::chain_view`], so they compare across terms.
 
-use super::{Basis, Cut, Heard, Occasion, Recovery, RecoveryFile, SignedRecovery, blocks_in_hex};
-use crate::Error;
+use super::{Basis, Heard, Occasion, Recovery, RecoveryFile, SignedRecovery, blocks_in_hex};
+use crate::{Cut, Error};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -366,6 +366,7 @@ impl<'a> Ending<'a> {
                 runs: Hash::of(&runs),
                 follows: follows.into_iter().collect(),
                 time_ms,
+                is_bound: false,
             }),
         };
         Ok(RecoveryFile {

@@ -1,4 +1,5 @@
 use super::*;
+use crate::Cut;
 
 fn block(parent: &Header, time_ms: u64) -> Arc<Block> {
     let header = Header { height: parent.height + 1, parent: parent.hash(), time_ms, ..parent.clone() };

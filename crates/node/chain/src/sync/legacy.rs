@@ -1,15 +1,12 @@
-//! Telling old homes from the chain's own nodes after a loss that 0.5.0 signed.
-//!
-//! Such a loss began no branch, so the seals of blocks that it gave up can hold: those of an epoch that was then passed
-//! again, and those after an equal recovery from the same backups. Two things still show an old home. It may lack the
-//! recovery. And stamps rise along a chain, while its last block is older than any that was sealed in its place.
+//! Telling old homes from the chain's own nodes after a loss that 0.5.0 signed. [`stepwise_trust::legacy`] has the rules,
+//! and this module gathers the facts for them. On any other chain its checks pass.
 
 use super::{
     Peers, Request, Response,
     peers::{Attempt, Miss, Peer},
 };
-use crate::{Data, Error, Handover, Result};
-use stepwise_trust::Recovery;
+use crate::{Data, Error, Result};
+use stepwise_trust::{Relation, Side, legacy};
 use stepwise_types::{Header, Height, PublicKey};
 
 const GIVEN_UP: &str = "it is on a branch that a recovery gave up";
@@ -18,36 +15,17 @@ const GIVEN_UP: &str = "it is on a branch that a recovery gave up";
 pub const UNLINKED: &str =
     "after a loss that 0.5.0 signed only the blocks can show that their state follows from its own";
 
-/// A stamp that is this far ahead of the clock shows nothing, since the next may return to the true time.
-const WRONG_STAMP_MS: u64 = 60_000;
-
-fn is_true(header: &Header, now_ms: u64) -> bool {
-    header.time_ms < now_ms + WRONG_STAMP_MS
-}
-
 impl Data {
     /// Whether seals cannot show that a later block descends from the node's own, so that only its parents can.
     pub fn may_have_twin(&self) -> bool {
-        self.epochs().branchless_loss().is_some_and(|loss| self.history().last() > Some(loss.end()))
+        legacy::branchless_loss(&self.epochs()).is_some_and(|loss| self.history().last() > Some(loss.end()))
     }
 
-    /// Checks that the stamps allow `tip` and the node's blocks to be of one chain, where nothing else can.
-    fn check_stamps(&self, tip: &Header, now_ms: u64) -> Attempt<()> {
+    /// The node's block at a height, or else its last.
+    fn counterpart(&self, height: Height) -> Result<Option<Header>> {
         let history = self.history();
         let last = history.last().unwrap_or(0);
-        let has_outlived =
-            |ours: &Header| ours != tip && ours.time_ms >= tip.time_ms && is_true(ours, now_ms);
-        match history.header(tip.height.min(last))? {
-            Some(ours) if has_outlived(&ours) && self.may_have_twin() => Err(Miss::False(GIVEN_UP)),
-            None if is_true(tip, now_ms)
-                && history.header(last)?.is_some_and(|ours| ours.time_ms < tip.time_ms) =>
-            {
-                Err(Miss::False(
-                    "its last block is lower than ours and younger, so a recovery gave up this home",
-                ))
-            }
-            _ => Ok(()),
-        }
+        history.header(height.min(last))?.map_or_else(|| history.header(last), |held| Ok(Some(held)))
     }
 }
 
@@ -65,7 +43,7 @@ impl Peers {
 
     /// Makes both checks on a peer's latest block.
     pub(super) async fn check_is_no_twin(&self, peer: Peer) -> Attempt<()> {
-        if self.epochs().branchless_loss().is_none() {
+        if legacy::branchless_loss(&self.epochs()).is_none() {
             return Ok(());
         }
         match self.ask(peer, Request::Tip).await? {
@@ -83,12 +61,12 @@ impl Peers {
     pub(super) async fn check_is_no_older(&self, peer: Peer) -> Attempt<()> {
         let Some(data) = self.data().filter(|data| data.may_have_twin()).cloned() else { return Ok(()) };
         let theirs = match self.ask(peer, Request::Tip).await? {
-            Response::Tip(tip) => tip.map_or(0, |tip| tip.header.time_ms),
+            Response::Tip(tip) => tip.map(|tip| tip.header),
             other => return Err(Miss::of(other, 0)),
         };
         let (history, now_ms) = (data.history(), self.host().now_ms());
         let ours = self.blocking(move |_| history.header(history.last().unwrap_or(0))).await?;
-        match ours.is_some_and(|ours| is_true(&ours, now_ms) && ours.time_ms > theirs) {
+        match ours.is_some_and(|ours| legacy::is_older(theirs.as_ref(), &ours, now_ms)) {
             true => Err(Miss::Behind),
             false => Ok(()),
         }
@@ -106,9 +84,9 @@ impl Peers {
         });
         let Some(ours) = ours.await? else { return Ok(()) };
         self.note_final(height);
-        match self.leads_to(&ours, offered).await {
-            Ok(true) => Ok(()),
-            Ok(false) | Err(Error::Pruned(_)) => Err(Error::Fault(format!(
+        match self.relate(&ours, offered).await {
+            Ok(relation) if relation.agrees() => Ok(()),
+            Ok(_) | Err(Error::Pruned(_)) => Err(Error::Fault(format!(
                 "its peers' headers do not lead back to its block {}, and {UNLINKED}. Restore a snapshot of the live \
                  chain: see docs/disaster-recovery.md",
                 ours.height
@@ -117,36 +95,28 @@ impl Peers {
         }
     }
 
-    /// Whether a peer with this `tip` has another history than ours, and a younger one.
-    pub(super) async fn is_outlived_by(&self, peer: Peer, tip: &Header) -> bool {
-        let Some(data) = self.data().filter(|data| data.may_have_twin()) else { return false };
-        let (history, height) = (data.history(), tip.height);
-        let read = move |_: &Self| {
-            let last = history.last()?;
-            history.header(height.min(last)).transpose().or_else(|| history.header(last).transpose())?.ok()
-        };
-        let Some(ours) = self.blocking(read).await else { return false };
-        let is_younger =
-            |theirs: &Header| theirs.time_ms > ours.time_ms && is_true(theirs, self.host().now_ms());
-        if tip.height <= ours.height {
-            return is_younger(tip);
-        }
-        match self.ask(peer, Request::Headers { from: ours.height + 1 }).await {
-            Ok(Response::Headers(run)) => {
-                run.first().is_some_and(|(next, _)| next.parent != ours.hash() && is_younger(next))
+    /// Compares our history with that of a peer whose `tip` has a valid seal.
+    pub(super) async fn compare_timestamps(&self, peer: Peer, tip: &Header) -> Relation {
+        let blocks = async {
+            let (data, height) = (self.data().filter(|data| data.may_have_twin())?.clone(), tip.height);
+            let ours = self.blocking(move |_| data.counterpart(height)).await.ok()??;
+            if height <= ours.height {
+                return Some((ours, tip.clone()));
             }
-            _ => false,
-        }
+            match self.ask(peer, Request::Headers { from: ours.height + 1 }).await {
+                Ok(Response::Headers(run)) => Some((ours, run.into_iter().next()?.0)),
+                _ => None,
+            }
+        };
+        let Some((ours, theirs)) = blocks.await else { return Relation::Unknown };
+        legacy::compare_timestamps(&ours, &theirs, self.host().now_ms())
     }
 
     /// Whether a peer claims a loss of 0.5.0 that this node lacks. Its seals may then hold on either branch.
     pub(super) async fn shows_unknown_loss(&self, peer: Peer) -> bool {
         let request = Request::Handovers { epoch: 0, recoveries: 0 };
         let Ok(Response::Handovers(theirs)) = self.ask(peer, request).await else { return false };
-        let epochs = self.epochs();
-        let is_known = |loss: &Recovery| epochs.losses().iter().any(|ours| ours.last == loss.last);
-        let mut recoveries = theirs.iter().filter_map(Handover::recovery).map(|signed| &signed.recovery);
-        recoveries.any(|it| it.may_lose_payments && !it.begins_branch() && !is_known(it))
+        legacy::shows_unknown_loss(&self.epochs(), &theirs)
     }
 
     /// Checks the stamp of a peer's latest block, or of one just before it.
@@ -155,13 +125,23 @@ impl Peers {
         let is_needed = |data: &&Data| data.may_have_twin() || tip.height < data.history().heights().start;
         let Some(data) = self.data().filter(is_needed).cloned() else { return Ok(()) };
         let (tip, now_ms) = (tip.clone(), self.host().now_ms());
-        self.blocking(move |_| data.check_stamps(&tip, now_ms)).await
+        let check = move |_: &Self| {
+            let Some(ours) = data.counterpart(tip.height)? else { return Ok(()) };
+            match legacy::compare_timestamps(&ours, &tip, now_ms) {
+                Relation::Abandoned(Side::Theirs) if data.may_have_twin() => Err(Miss::False(GIVEN_UP)),
+                Relation::Abandoned(Side::Ours) if ours.height > tip.height => Err(Miss::False(
+                    "its last block is lower than ours and younger, so a recovery gave up this home",
+                )),
+                _ => Ok(()),
+            }
+        };
+        self.blocking(check).await
     }
 
     /// Checks that a peer which shows a block at `height` has the chain's latest loss, if no seal can show that.
     pub(super) async fn check_shares_loss(&self, peer: Peer, height: Height) -> Attempt<()> {
         let epochs = self.epochs();
-        let Some(loss) = epochs.branchless_loss_below(height) else { return Ok(()) };
+        let Some(loss) = legacy::branchless_loss_below(&epochs, height).cloned() else { return Ok(()) };
         let theirs = match self
             .ask(peer, Request::Handovers { epoch: loss.epoch, recoveries: loss.number - 1 })
             .await?
@@ -169,10 +149,7 @@ impl Peers {
             Response::Handovers(theirs) => theirs,
             other => return Err(Miss::of(other, 0)),
         };
-        // It may have taken another draft from that block, which a later recovery stood in for.
-        let has_it =
-            theirs.first().and_then(Handover::recovery).is_some_and(|it| it.recovery.last == loss.last);
-        match has_it && self.blocking(move |peers| peers.epochs().extended(&theirs).is_ok()).await {
+        match self.blocking(move |peers| legacy::shares_loss(&peers.epochs(), &loss, &theirs)).await {
             true => Ok(()),
             false => Err(Miss::False(GIVEN_UP)),
         }
