@@ -1,7 +1,11 @@
 //! A node's local settings. None of them can change a state root.
 
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, net::SocketAddr, num::NonZeroU32};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener},
+    num::NonZeroU32,
+};
 use stepwise_chain::Retention;
 use stepwise_types::PublicKey;
 
@@ -38,6 +42,15 @@ pub struct Config {
 impl Config {
     /// Twice the highest load that a node is built for, sent singly through one proxy.
     pub const REQUESTS_PER_SECOND: NonZeroU32 = NonZeroU32::new(30_000).expect("it is above zero");
+
+    /// Where this machine can listen for peers. `[::]` means every address, also on a machine without IPv6.
+    pub fn listen_here(&self) -> SocketAddr {
+        let everywhere = Ipv6Addr::UNSPECIFIED;
+        match self.listen.ip() == everywhere && TcpListener::bind((everywhere, 0)).is_err() {
+            true => (Ipv4Addr::UNSPECIFIED, self.listen.port()).into(),
+            false => self.listen,
+        }
+    }
 
     /// Reads `config.toml`. A line added at its end lands in the table of peers, so the error explains that.
     pub fn parse(text: &str) -> Result<Self, String> {

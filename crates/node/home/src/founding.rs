@@ -34,8 +34,9 @@ pub fn split_address(address: &str) -> Result<(&str, SocketAddr), String> {
     };
     let listen = match address.parse::<SocketAddr>() {
         Ok(literal) if literal.ip().is_loopback() => literal,
-        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
-        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        Ok(SocketAddr::V4(_)) => (Ipv4Addr::UNSPECIFIED, port).into(),
+        // A name may have addresses of either family, and this socket takes both.
+        _ => (Ipv6Addr::UNSPECIFIED, port).into(),
     };
     Ok((host, listen))
 }
@@ -74,4 +75,21 @@ pub fn found(
         home.mark_original(0).map(|()| home)
     });
     homes.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::net::{IpAddr, TcpListener, TcpStream};
+
+    #[test]
+    fn a_validator_with_a_name_is_reached_by_each_family_that_its_machine_has() {
+        let (_, mut listen) = split_address("first.example:7701").unwrap();
+        listen.set_port(0);
+        let listener = TcpListener::bind(Config { listen, ..Config::default() }.listen_here()).unwrap();
+        let loopbacks: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        for loopback in loopbacks.into_iter().filter(|&it| TcpListener::bind((it, 0)).is_ok()) {
+            TcpStream::connect((loopback, listener.local_addr().unwrap().port())).unwrap();
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use crate::{Home, HomeError, at, check_unused, write};
 use std::{
-    fs::{self, File},
+    fs::{self, File, Permissions},
     os::unix::fs::PermissionsExt,
     path::Path,
 };
@@ -31,6 +31,15 @@ pub fn read_keys(dir: &Path) -> Result<Keys, HomeError> {
 }
 
 impl Home {
+    /// Takes away the access of all other users, which releases before 0.7.0 gave a home. Its group keeps any.
+    pub fn close_to_others(&self) -> Result<(), HomeError> {
+        let mode = fs::metadata(&self.dir).map_err(at(&self.dir))?.permissions().mode();
+        if mode & 0o007 == 0 {
+            return Ok(());
+        }
+        fs::set_permissions(&self.dir, Permissions::from_mode(mode & !0o007)).map_err(at(&self.dir))
+    }
+
     /// Fails if a copy has left the keys open to other users.
     pub fn check_keys_are_private(&self) -> Result<(), HomeError> {
         let path = self.dir.join(KEYS);

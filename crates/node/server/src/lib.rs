@@ -4,6 +4,7 @@
 //! bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
 //! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
 
+mod cgroups;
 mod connections;
 mod extract;
 mod hosts;

@@ -13,7 +13,6 @@ use stepwise_types::{
     api::{self, Condition},
     quorum,
 };
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// The open motions that the status lists, and the length of each one's text.
 const LISTED_MOTIONS: usize = 3;
@@ -169,17 +168,4 @@ fn peak_rss_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
     line.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.checked_mul(1024)
-}
-
-/// The page cache counts against a control group's limit too, but gives way.
-pub fn memory_room_bytes() -> Option<u64> {
-    let (pid, mut system) = (sysinfo::get_current_pid().ok()?, System::new());
-    let nothing = ProcessRefreshKind::nothing().without_tasks();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, nothing);
-    // A container may see its own group as the root, under the host's name for it.
-    let limits = system.process(pid)?.cgroup_limits().or_else(|| {
-        system.refresh_memory();
-        system.cgroup_limits()
-    })?;
-    Some(limits.total_memory.saturating_sub(limits.rss))
 }

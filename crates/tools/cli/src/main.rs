@@ -21,6 +21,7 @@ use clap::{
     error::{ContextKind, ContextValue},
 };
 use output::Output;
+use rustix::fs::Mode;
 use std::{
     io::{self, Write},
     panic,
@@ -66,6 +67,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Nearly every file that a command writes holds balances or keys, so none is open to other users.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     memory::keep_freed_memory();
     memory::widen_thread_stacks();
     // The main thread's stack is the shell's choice, and may be too small to call a module.

@@ -28,7 +28,7 @@ pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<
 }
 
 fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
-    if let Err(error) = home.check_keys_are_private() {
+    if let Err(error) = home.close_to_others().and(home.check_keys_are_private()) {
         tracing::warn!("{error}");
     }
     rayon::ThreadPoolBuilder::new().num_threads(home.config().threads).build_global()?;
@@ -111,7 +111,7 @@ async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
         host,
         &keys,
         home.genesis(),
-        config.listen,
+        config.listen_here(),
         &config.peers,
         config.address.as_deref(),
     )

@@ -1,0 +1,18 @@
+"""Other users of a machine cannot read the ledger from its files."""
+
+import os
+
+from harness import RUNTIMES, Devnet
+
+
+def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
+    before = os.umask(0)
+    request.addfinalizer(lambda: os.umask(before))
+    with Devnet(tmp_path, accounts=50) as network:
+        network.run("snapshot", "save", "--chain-id", network.run("status")["chain_id"], "--out=snapshot")
+        network.run("migrate", "--snapshot=snapshot", "--code", RUNTIMES / "marrow-v2.wasm", "--out=migrated")
+        network.run("devnet", "down", "--dir=net")
+        # As an earlier release left it.
+        network.homes[0].chmod(0o705)
+        network.run("devnet", "up", "--dir=net")
+    assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o077] == []
