@@ -2,7 +2,6 @@
 
 use crate::output::Output;
 use std::{io, os::fd::AsFd, path::PathBuf};
-use stepwise_chain::Snapshot;
 use stepwise_offline::{Format, ImportOptions, Recipe};
 
 #[derive(clap::Subcommand)]
@@ -52,11 +51,6 @@ pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
 
 pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) -> anyhow::Result<()> {
     let format = format.unwrap_or(if output.json { Format::JsonArray } else { Format::JsonLines });
-    let snapshot = Snapshot::open(snapshot, Default::default())?;
-    uncorrected.check(snapshot.state())?;
     let unbuffered = io::stdout().as_fd().try_clone_to_owned()?.into();
-    match stepwise_offline::export_to_file(snapshot.state(), format, unbuffered) {
-        Err(error) if !error.is_closed_pipe() => Err(error.into()),
-        _ => Ok(()),
-    }
+    Ok(stepwise_offline::export_snapshot(&snapshot, format, uncorrected, unbuffered)?)
 }

@@ -4,14 +4,15 @@ pub(crate) mod sheet;
 mod unfinished;
 
 use crate::{
-    Error,
+    Error, Uncorrected,
     ledger::{
         reader::Logic,
         scan::{Unit, items_in, ledger_items, scan_units},
     },
     meter::Meter,
 };
-use std::{fs::File, io::Write};
+use std::{fs::File, io::Write, path::Path};
+use stepwise_chain::Snapshot;
 use stepwise_engine::State;
 use unfinished::{Padded, Pieces};
 
@@ -32,12 +33,20 @@ pub enum Format {
     JsonArray,
 }
 
-/// The same as [`export`], to a file, a pipe or a terminal.
-pub fn export_to_file(state: &State, format: Format, file: File) -> Result<u64, Error> {
-    match Padded::new(file).map_err(Error::io("cannot write the rows"))? {
-        Ok(mut padded) => export(state, format, &mut padded),
-        Err(mut other) => export(state, format, &mut other),
-    }
+/// Exports a snapshot to a file, a pipe or a terminal. It is no error if the reader stops early, as `head` does.
+pub fn export_snapshot(
+    snapshot: &Path,
+    format: Format,
+    uncorrected: Uncorrected,
+    file: File,
+) -> Result<(), Error> {
+    let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
+    uncorrected.check(snapshot.state())?;
+    let exported = match Padded::new(file).map_err(Error::io("cannot write the rows"))? {
+        Ok(mut padded) => export(snapshot.state(), format, &mut padded),
+        Err(mut other) => export(snapshot.state(), format, &mut other),
+    };
+    exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }
 
 /// Writes every account and then every hold to `out`, and returns the number of rows. Only its last write ends
@@ -86,8 +95,10 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     Ok(total)
 }
 
-/// JSON allows three characters in a string that some readers take for the end of a line.
+/// JSON allows three characters in a string that some readers take for the end of a line. A backslash is spelled
+/// by its number too, since an import cannot tell a pair from a database's escape.
 fn append_line(text: &mut Vec<u8>, row: &str) {
+    let row = if row.contains('\\') { &row.replace(r"\\", r"\u005c") } else { row };
     let mut start = 0;
     if !row.is_ascii() {
         for (index, found) in

@@ -91,7 +91,7 @@ impl Write for Padded {
 mod tests {
     use super::*;
     use crate::{
-        Format, export_to_file,
+        Format, export_snapshot,
         fixture::{Ledger, exported, ledger},
     };
     use std::fs;
@@ -107,8 +107,13 @@ mod tests {
             file.flush().unwrap();
             assert_eq!(fs::read_to_string(&path).unwrap(), rows);
 
-            export_to_file(&ledger.state(), format, File::options().append(true).open(&path).unwrap())
-                .unwrap();
+            export_snapshot(
+                &ledger.path,
+                format,
+                Default::default(),
+                File::options().append(true).open(&path).unwrap(),
+            )
+            .unwrap();
             assert_eq!(fs::read_to_string(&path).unwrap(), rows.repeat(2));
         }
     }

@@ -1,5 +1,6 @@
 //! Makes v1 state from a file of rows, in any order and of any size.
 
+mod marks;
 mod owners;
 mod placed;
 pub(crate) mod row;
@@ -15,9 +16,10 @@ use crate::{
     ledger::parallel::{PART_BYTES, Packed, in_order},
     meter::{Meter, note},
 };
+use marks::{Marks, Spelling};
 use owners::Owners;
 use placed::Place;
-use row::{Kind, Row, Values, damage, shown};
+use row::{Field, Kind, Row, Values, damage, shown};
 use sorter::{Sorted, Sorter};
 use std::{fs::File, io::Read, path::Path};
 use stepwise_client::files::{Line, Lines};
@@ -42,9 +44,12 @@ pub struct ImportOptions {
     /// Write nothing unless all balances and holds add up to this. Take it from the system that wrote the file
     #[arg(long, value_name = "CENTS")]
     pub expect_total: Option<u128>,
-    /// Take ids as they stand, even if they are padded or look like a rounded number
+    /// Take ids as they stand, even if they look padded, rounded, escaped or guarded against spreadsheets
     #[arg(long)]
     pub keep_ids: bool,
+    /// Take memos as they stand, even if they look escaped or guarded against spreadsheets
+    #[arg(long)]
+    pub keep_memos: bool,
 }
 
 /// Writes a genesis folder from JSON Lines or CSV. Rows that do not fit in memory are sorted in an
@@ -101,7 +106,12 @@ pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
         rows.extend(packed.iter().map(|row| placed::unpack(row).1.to_json(&mut json).to_owned()));
         Ok(())
     };
-    read(file, file.len() as u64, &ImportOptions { keep_ids: true, ..ImportOptions::default() }, keep)?;
+    read(
+        file,
+        file.len() as u64,
+        &ImportOptions { keep_ids: true, keep_memos: true, expect_total: None },
+        keep,
+    )?;
     Ok(rows)
 }
 
@@ -129,6 +139,7 @@ struct Parsed {
     rows: Packed,
     /// The line of each account whose id may be damaged, and how.
     doubtful: Vec<(u64, String)>,
+    marks: Marks,
     warnings: Vec<String>,
     errors: Vec<Error>,
 }
@@ -168,11 +179,13 @@ fn read(
         Some(raw)
     };
     let (mut errors, mut warnings, mut doubtful, mut first_doubtful) = (Vec::new(), Vec::new(), 0, None);
+    let mut marks = Marks::default();
     let work = |raw| parse(raw, table.as_ref(), &owners, options);
     let ended = in_order(std::iter::from_fn(cut), work, |parsed| {
         count += parsed.rows.len() as u64;
         doubtful += parsed.doubtful.len();
         first_doubtful = first_doubtful.take().or(parsed.doubtful.into_iter().next());
+        marks.merge(parsed.marks);
         warnings.extend(parsed.warnings);
         errors.extend(parsed.errors);
         match errors.len() {
@@ -181,6 +194,9 @@ fn read(
             _ => Err(Error::Refused("and there are more".to_owned())),
         }
     });
+    if ended.is_ok() && errors.is_empty() {
+        errors.extend(marks.doubts(options).into_iter().map(|(line, cause)| Error::line(line, cause)));
+    }
     let mut errors = errors.into_iter().take(MAX_BAD_LINES).chain(ended.err());
     match errors.next() {
         Some(Error::Line { line, cause }) => {
@@ -221,10 +237,20 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
     let (mut parsed, mut named, mut start) = (Parsed::default(), Vec::new(), 0);
     for (line, end, ended) in raw.rows {
         let text = &raw.text[std::mem::replace(&mut start, end)..end];
+        let mut note = |field, text: &str, spelling| parsed.marks.note(line, field, text, spelling);
         let values = match table {
-            Some(table) => table.values(text, ended, options),
+            Some(table) => table.values(text, ended, options, &mut note),
             None if text.trim().is_empty() => continue,
-            None => Values::from_json(text.trim_start_matches('\u{feff}')).map(Some),
+            None => Values::from_json(text.trim_start_matches('\u{feff}')).map(|values| {
+                for field in [Field::Account, Field::Memo] {
+                    let value = values.0[field as usize].as_deref().unwrap_or_default();
+                    // An export's backslashes are the ledger's own, and it does not write them in pairs.
+                    if !value.contains('\\') || text.contains(r"\\") {
+                        note(field, value, Spelling::Json);
+                    }
+                }
+                Some(values)
+            }),
         };
         let row = values.and_then(|values| values.map(Values::check).transpose());
         let row = row.map_err(|cause| parsed.errors.push(Error::line(line, cause)));
@@ -232,7 +258,9 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
         match &row.kind {
             Kind::Account { owner, .. } => {
                 named.push((*owner, line));
-                let damage = damage(&row.account).filter(|_| !options.keep_ids);
+                let is_marked = marks::is_marked(&row.account);
+                let marked = is_marked.then_some("seems to hold another program's guard or escape");
+                let damage = damage(&row.account).or(marked).filter(|_| !options.keep_ids);
                 parsed
                     .doubtful
                     .extend(damage.map(|it| (line, format!("the id {} {it}", shown(&row.account)))));

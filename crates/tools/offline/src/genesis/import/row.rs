@@ -9,7 +9,7 @@ use stepwise_types::{PublicKey, limits::MAX_ACCOUNT_ID_BYTES};
 const NULL_WORDS: [&str; 7] = ["null", "\\N", "n/a", "#n/a", "na", "nan", "none"];
 
 /// A field that a row may have.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Field {
     Account,
     Owner,

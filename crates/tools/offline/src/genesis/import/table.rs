@@ -5,6 +5,7 @@
 
 use super::{
     ImportOptions, MAX_ROW_BYTES,
+    marks::Spelling,
     row::{Field, Values, damage, shown, unknown},
 };
 use crate::{
@@ -35,6 +36,8 @@ pub struct Table {
     columns: Vec<Column>,
     /// The header has spaces around its names, so spaces around a text cell may be layout too.
     padded: bool,
+    /// Whether its writer is known to quote. Many write tabs or `|`, and leave every text as it is.
+    quotes: bool,
 }
 
 struct Cell<'a> {
@@ -74,7 +77,8 @@ impl Table {
     fn from_header(line: &Line) -> Result<Option<Self>, Error> {
         for delimiter in DELIMITERS {
             let padded = line.text.split(delimiter).any(|name| name != name.trim());
-            let mut table = Self { delimiter, names: Vec::new(), columns: Vec::new(), padded };
+            let quotes = matches!(delimiter, ',' | ';') || line.text.contains('"');
+            let mut table = Self { delimiter, names: Vec::new(), columns: Vec::new(), padded, quotes };
             table.names = table.names_in(line);
             if table.names.iter().filter_map(|name| Field::named(name)).count() < 2 {
                 continue;
@@ -162,12 +166,13 @@ impl Table {
     }
 
     /// A row's values, or nothing for an empty row or a repeat of the header. `ended` says whether a line
-    /// ending follows.
+    /// ending follows. `note` is shown each id and memo that another program wrote.
     pub fn values<'a>(
         &self,
         row: &'a str,
         ended: bool,
         options: &ImportOptions,
+        note: &mut dyn FnMut(Field, &str, Spelling),
     ) -> Result<Option<Values<'a>>, String> {
         let cells = self.cells(row)?;
         let texts = || cells.iter().map(|cell| cell.text.trim());
@@ -199,8 +204,10 @@ impl Table {
             ));
         }
         // An export's cells are the ledger's own, and a total shows any that was misread.
-        if options.expect_total.is_none() && !self.columns.contains(&Column::Guarded) {
-            let doubt = self.split_number(&cells).or_else(|| self.swallowed_row(row, options));
+        let is_export = self.columns.contains(&Column::Guarded);
+        if options.expect_total.is_none() {
+            let swallowed = || if is_export { None } else { self.swallowed_row(row, options) };
+            let doubt = self.split_number(&cells).or_else(swallowed);
             doubt.map_or(Ok(()), |doubt| {
                 Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"))
             })?;
@@ -208,7 +215,12 @@ impl Table {
         let (mut values, mut guarded) = (Values::default(), Cow::default());
         for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
-                Column::Field(field) => values.0[field as usize] = self.value(field, cell, options)?,
+                Column::Field(field) => {
+                    if field.is_text() && !is_export {
+                        note(field, &cell.text, self.spelling(&cell));
+                    }
+                    values.0[field as usize] = self.value(field, cell, options)?;
+                }
                 Column::Guarded => guarded = cell.text,
                 Column::Blank if cell.text.trim().is_empty() => {}
                 Column::Blank => {
@@ -234,27 +246,48 @@ impl Table {
         Ok(Some(values))
     }
 
-    /// A comma in a number moves its last digits into the memo, and the empty memo past the last column.
-    fn split_number(&self, cells: &[Cell]) -> Option<String> {
-        if self.delimiter != ',' || cells.len() <= self.columns.len() {
-            return None;
+    fn spelling(&self, Cell { text, quoted }: &Cell) -> Spelling {
+        match quoted {
+            false => Spelling::Bare,
+            true if self.quotes || text.contains([self.delimiter, '"', '\r', '\n']) => Spelling::Quoted,
+            true => Spelling::MaybeQuoted,
         }
+    }
+
+    /// A comma in a number shifts the cells after it, so that the last number's digits end up in the memo.
+    fn split_number(&self, cells: &[Cell]) -> Option<String> {
         let memo = self.columns.iter().position(|column| *column == Column::Field(Field::Memo))?;
-        let pair = cells.get(memo.checked_sub(1)?..=memo)?;
         let is_number = |cell: &Cell| {
             let text = cell.text.trim();
             !cell.quoted && !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit() || it == b'.')
         };
-        pair.iter().all(is_number).then(|| {
-            let number = shown(&format!("{},{}", pair[0].text, pair[1].text));
-            format!("the row has more cells than the header, so {number} may be one number")
-        })
+        let is_thousands = |pair: &[Cell]| {
+            let (first, second) = (pair[0].text.trim_start(), pair[1].text.trim_end());
+            let group = second.split_once('.').map_or(second, |(whole, _)| whole);
+            first.len() <= 3 && !first.starts_with('0') && group.len() == 3 && !group.starts_with(' ')
+        };
+        let pairs = self.columns.iter().zip(cells.get(..=memo).filter(|_| self.delimiter == ',')?.windows(2));
+        let (_, pair) = pairs
+            .rev()
+            .take_while(|(column, pair)| {
+                matches!(column, Column::Field(field) if field.is_number()) && pair.iter().all(is_number)
+            })
+            .map(|(_, pair)| pair)
+            .enumerate()
+            // Before the last pair, `7,250` is an ordinary hold and its amount. No program writes `7,050` so.
+            .find(|(from_memo, pair)| {
+                cells.len() > self.columns.len()
+                    || is_thousands(pair) && (*from_memo == 0 || pair[1].text.starts_with('0'))
+            })?;
+        let number = shown(&format!("{},{}", pair[0].text, pair[1].text));
+        Some(format!("the memo is digits without quotes, so {number} may be one number"))
     }
 
     /// Two stray quotes make one cell of all the rows between them.
     fn swallowed_row(&self, row: &str, options: &ImportOptions) -> Option<String> {
         let is_row = |line: &str| {
-            self.values(line, true, options).is_ok_and(|values| values.is_some_and(|it| it.check().is_ok()))
+            let values = self.values(line, true, options, &mut |_, _, _| {});
+            values.is_ok_and(|values| values.is_some_and(|it| it.check().is_ok()))
         };
         let (first, later) = row.split_once(['\r', '\n'])?;
         let line = later

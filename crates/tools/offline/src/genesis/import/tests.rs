@@ -201,7 +201,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(12))]
 
     #[test]
-    fn any_text_survives_both_formats(texts in prop::collection::btree_map("[-=+@'\",;|\t\r\n\\x00 a1é\u{feff}]{1,6}", "(?s).{0,9}", 1..60)) {
+    fn any_text_survives_both_formats(texts in prop::collection::btree_map("[-=+@'\",;|\t\r\n\\x00 a1n\\\\é\u{feff}]{1,6}", "(?s).{0,9}", 1..60)) {
         let rows = texts.iter().flat_map(|(id, memo)| [
             json!({"account": id, "owner": key(1).public(), "balance": "1"}),
             json!({"account": id, "hold": "0", "amount": "1", "memo": format!("{id}{memo}")}),
@@ -263,6 +263,9 @@ fn many_bad_lines_are_named_in_one_pass() {
 fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
     for (rows, total, cause) in [
         ("a,,,7,1,000,\n", 901, "one number"),
+        ("a,,,7,1,000\n", 901, "one number"),
+        ("a,,,7,12,500\n", 912, "one number"),
+        ("a,,,1,007,55\n", 907, "one number"),
         ("a,,,7,12,50,\n", 912, "one number"),
         ("a,,,7, 1,000,\n", 901, "one number"),
         ("a,,,7,1,000.50,\n", 901, "one number"),
@@ -275,7 +278,7 @@ fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
         imported(&file, ImportOptions { expect_total: Some(total), ..ImportOptions::default() }).unwrap();
     }
     let plain =
-        format!("{HEADER}a,KEY,900,,,,\na,,,7,1000,,\na,,,8,1,rent,\na,,,9,1,\"000\",\na,,,10,1,000\n");
+        format!("{HEADER}a,KEY,900,,,,\na,,,7,1000,,\na,,,8,1,rent,\na,,,9,1,\"000\",\na,,,10,1,2026\n");
     assert_eq!(imported(&plain, ImportOptions::default()).unwrap().cents.total(), 1903);
 }
 
@@ -308,5 +311,68 @@ fn an_export_that_stops_after_any_write_is_refused() {
             assert_eq!(read_rows(&text[..end]).is_ok(), end == text.len(), "{format:?} cut at {end}");
         }
         assert!(ends.windows(2).all(|pair| pair[1] - pair[0] <= 4096), "a pipe may cut a longer write");
+    }
+}
+
+#[test]
+fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
+    let tabs = |rows: &str| format!("{HEADER}{rows}").replace(',', "\t");
+    let memo = |memo: &str| format!("{HEADER}a,KEY,1\na,,,1,1,{memo}\n");
+    let id = |id: &str| format!("account;owner;balance\nb;KEY;1\n{id};KEY;1\n");
+    let json = r#"{"account":"a","owner":"KEY","balance":1}
+        {"account":"a","hold":1,"amount":1,"memo":"one\\ntwo"}"#;
+    for (file, kept, cause) in [
+        (tabs("a,KEY,1,,,\nN\\\\ops,KEY,1,,,\n"), r"N\\ops", "backslash"),
+        (tabs("a,KEY,1,,,\na,,,1,1,one\\ntwo\n"), r"one\ntwo", "backslash"),
+        (format!("\n{json}"), r"one\ntwo", "backslash"),
+        (memo(r"\N"), r"\N", "backslash"),
+        (memo(r#""O\'Brien""#), r"O\'Brien", "backslash"),
+        (tabs("a,KEY,1,,,\na,,,1,1,\"urgent\"\n"), "urgent", "quotes"),
+        (memo("M&amp;S"), "M&amp;S", "HTML"),
+        (memo("one_x000D_"), "one_x000D_", "XML"),
+        (memo("NULL"), "NULL", "no value"),
+        (memo("'=1+1"), "'=1+1", "guard"),
+        (id("'0099"), "'0099", "guard"),
+        (id("\"'0099\""), "'0099", "guard"),
+        (id("`0099"), "`0099", "guard"),
+        (id(r#"="0099""#), r#"="0099""#, "guard"),
+        (id(r#""=""0099""""#), r#"="0099""#, "guard"),
+    ] {
+        let options = ImportOptions { expect_total: Some(2), ..ImportOptions::default() };
+        let refusal = imported(&file, options).unwrap_err().to_string();
+        assert!(refusal.starts_with("line 3") && refusal.contains(cause), "{refusal}");
+        let keep_ids = refusal.contains("--keep-ids");
+        assert!(
+            imported(&file, ImportOptions { keep_ids: !keep_ids, keep_memos: keep_ids, ..options }).is_err()
+        );
+        assert!(imported(&file, ImportOptions { keep_ids, keep_memos: !keep_ids, ..options }).is_ok());
+        assert!(read_rows(filled(&file).as_bytes()).unwrap()[1].contains(&json!(kept).to_string()), "{file}");
+    }
+    let guarded = imported(r#"{"account":"'0099","owner":"KEY","balance":1}"#, ImportOptions::default());
+    assert!(guarded.unwrap().warnings[0].contains("guard"));
+}
+
+#[test]
+fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
+    for (doubtful, proof) in [
+        (r"C:\new", r"N\ops"),
+        (r"C:\new", "\"two\nlines\""),
+        ("M&amp;S", "A&E"),
+        ("'=1", "=2"),
+        ("NULL", ""),
+    ] {
+        let rows = rows_of(filled(&format!("{HEADER}a,KEY,1\na,,,1,1,{doubtful}\na,,,2,1,{proof}\n")));
+        assert_eq!(rows[1]["memo"], doubtful);
+    }
+}
+
+#[test]
+fn an_export_is_never_in_doubt() {
+    let (root, keeping) =
+        (tempfile::tempdir().unwrap(), ImportOptions { keep_memos: true, ..Default::default() });
+    let file = filled(&format!("{HEADER}a,KEY,1\na,,,1,1,C:\\new\\\\&amp;\na,,,2,1,\"000\"\n"));
+    import_from(file.as_bytes(), 0, root.path(), &keeping, SORT_BYTES).unwrap();
+    for format in [Format::JsonLines, Format::Csv] {
+        assert_eq!(rows_of(exported(&open(root.path()), format))[1]["memo"], r"C:\new\\&amp;");
     }
 }
