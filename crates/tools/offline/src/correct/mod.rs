@@ -194,6 +194,10 @@ pub fn prepare_correction(
             trial.miscounts.by_merging.problem("accounts that the module would leave miscounted").map(|found| {
                 format!("{found}. It must allow for entries that calls have removed: see `adjust_header` in the guide")
             }),
+            (trial.effects.merged + untried_calls > 0 && !reads_marks(&right)?).then(|| {
+                "calls may have changed records to correct, and the module would overwrite a field that a call had set \
+                 to its wrong value; build it with this release's SDK".into()
+            }),
         ]
         .into_iter()
         .flatten(),
@@ -317,7 +321,8 @@ pub(crate) fn takes_corrections(runtime: &Runtime) -> Result<bool, Error> {
     Ok(runtime.instance()?.prepare(&calls::call_of(&[]))?.result.is_ok())
 }
 
-/// Whether that call knows the mark on a rewritten record. The SDK of 0.5.0 does not.
+/// Whether that call knows the mark on a rewritten record. The SDK of 0.5.0 does not, and it also guesses which
+/// fields calls have set.
 fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
     let marked = Record { written: true, ..Record::default() };
     Ok(runtime.instance()?.prepare(&calls::call_of(&[marked.text()]))?.result.is_ok())

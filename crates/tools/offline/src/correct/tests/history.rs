@@ -143,6 +143,17 @@ async fn a_module_of_0_5_0_corrects_unless_a_record_needs_the_mark() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_module_of_0_5_0_may_not_guess_whether_a_call_has_set_a_wrong_field() {
+    let mut chain = quiet_after(V2_WRONG, 2);
+    // The payee has its wrong owner still, which that SDK takes for a field that no call has set.
+    assert!(succeeds(&mut chain, json!({"transfer": {"from": "a2", "to": "a1", "amount": "2"}})));
+    let (report, path) = prepared(&chain, &older_module("marrow-v2-correction-0.5.0")).await;
+    assert!(!path.exists() && report.problems[0].contains("overwrite a field"), "{report}");
+    chain.block(Vec::new());
+    assert!(prepared(&chain, &module("marrow-v2-correction")).await.0.passed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn without_the_blocks_since_h_nothing_is_prepared_unless_asked() {
     let chain = quiet_after(V2_WRONG, 3);
     let finish = chain.state.system().migration.as_ref().unwrap().finished_at.unwrap();
