@@ -1,116 +1,40 @@
-//! A user's own traffic: JSON Lines of calls, queries and waits.
+//! A user's script, as far as the given keys can play it.
 
 use super::{Action, Step};
-use anyhow::{Context, Result, bail, ensure};
-use serde::Deserialize;
-use serde_json::{Value, value::RawValue};
-use std::{collections::HashMap, io::Read, time::Duration};
-use stepwise_client::files::Lines;
-use stepwise_engine::State;
-use stepwise_offline::{look_up, traffic::account_query};
-use stepwise_types::{PublicKey, limits::MAX_CALL_BYTES};
+use anyhow::Result;
+use std::io::Read;
+use stepwise_offline::traffic::script;
+use stepwise_types::PublicKey;
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Line {
-    call: Option<Box<RawValue>>,
-    query: Option<Box<RawValue>>,
-    wait: Option<Wait>,
-    /// Seconds from the start.
-    at: Option<f64>,
-    signer: Option<PublicKey>,
-}
+pub use script::owner_in;
 
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum Wait {
-    Final,
-}
-
-/// The owner of an account in `state`, if it exists there.
-pub fn owner_in(state: &State, account: &str) -> Option<PublicKey> {
-    let row = look_up(state, &account_query(account)).ok()??;
-    serde_json::from_str::<Value>(&row).ok()?["owner"].as_str()?.parse().ok()
-}
-
-/// Reads a whole script before anything is sent. Lines without a time follow each other at `rate` a
-/// second. A call without a signer is signed by the owner of its account, or else by the first of `keys`.
+/// Reads a whole script. A call that has neither a signer nor an owner is signed by the first of `keys`.
 pub fn read(
     text: impl Read + Send,
     keys: &[PublicKey],
     rate: u64,
     owner: impl Fn(&str) -> Option<PublicKey>,
 ) -> Result<Vec<Step>> {
-    let gap = Duration::from_secs_f64(1.0 / rate.max(1) as f64);
-    let mut reader = Reader {
-        keys,
-        owner: &owner,
-        opened: HashMap::new(),
-        gap,
-        next: Duration::ZERO,
-        last_at: Duration::ZERO,
-    };
-    let (mut lines, mut steps) = (Lines::new(text, 2 * MAX_CALL_BYTES).context("the script")?, Vec::new());
-    while let Some(line) = lines.next_line().context("the script")? {
-        steps.extend(reader.step(&line.text).with_context(|| format!("line {} of the script", line.number))?);
-    }
-    ensure!(!steps.is_empty(), "the script is empty");
-    Ok(steps)
-}
-
-struct Reader<'a> {
-    keys: &'a [PublicKey],
-    owner: &'a dyn Fn(&str) -> Option<PublicKey>,
-    opened: HashMap<String, PublicKey>,
-    gap: Duration,
-    /// When a line without a time is due.
-    next: Duration,
-    last_at: Duration,
-}
-
-impl Reader<'_> {
-    fn step(&mut self, line: &str) -> Result<Option<Step>> {
-        let line = line.trim_start_matches('\u{feff}').trim();
-        if line.is_empty() {
-            return Ok(None);
-        }
-        let line: Line = serde_json::from_str(line)?;
-        if let Some(seconds) = line.at {
-            let at = Duration::try_from_secs_f64(seconds).context("`at` is not a time")?;
-            ensure!(at >= self.last_at, "`at` goes back in time");
-            (self.next, self.last_at) = (at, at);
-        }
-        let after = self.next;
-        self.next = after.saturating_add(self.gap);
-        Ok(Some(Step { after, action: self.action(line)? }))
-    }
-
-    fn action(&mut self, line: Line) -> Result<Action> {
-        let call = match (line.call, line.query, line.wait) {
-            (Some(call), None, None) => call.get().to_owned(),
-            (None, Some(query), None) => return Ok(Action::Read(query.get().to_owned())),
-            (None, None, Some(Wait::Final)) => return Ok(Action::Settle),
-            _ => bail!("a line has exactly one of `call`, `query` and `wait`"),
+    let playable = |script::Step { line, after, action }| {
+        let refuse = |cause: &str| Err(script::refusal(line, cause).into());
+        let action = match action {
+            script::Action::Call(signer, call) if keys.contains(&signer) => Action::Call { signer, call },
+            script::Action::Call(signer, _) => {
+                return refuse(&format!("the private key of {signer} was not given"));
+            }
+            script::Action::OperatorsCall(_) => return refuse("only `rehearse` plays the operators' calls"),
+            script::Action::Read(query) => Action::Read(query),
+            script::Action::Settle => Action::Settle,
         };
-        ensure!(call.len() <= MAX_CALL_BYTES, "the call is longer than the limit of {MAX_CALL_BYTES} bytes");
-        let value: Value = serde_json::from_str(&call)?;
-        let (name, fields) =
-            value.as_object().and_then(|call| call.iter().next()).context("a call is an object")?;
-        let account = fields["from"].as_str().or(fields["account"].as_str());
-        let owner = account.filter(|_| name != "open");
-        let owner = owner.and_then(|account| (self.owner)(account).or(self.opened.get(account).copied()));
-        let signer = line.signer.or(owner).or(self.keys.first().copied()).context("a call needs --keys")?;
-        ensure!(self.keys.contains(&signer), "the private key of {signer} was not given");
-        if let ("open", Some(account)) = (name.as_str(), account) {
-            self.opened.entry(account.to_owned()).or_insert(signer);
-        }
-        Ok(Action::Call { signer, call })
-    }
+        Ok(Step { after, action })
+    };
+    script::read(text, keys.first().copied(), rate, owner)?.into_iter().map(playable).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::time::Duration;
 
     const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 

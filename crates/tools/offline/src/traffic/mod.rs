@@ -4,6 +4,7 @@
 //! same calls.
 
 mod sample;
+pub mod script;
 mod tail;
 
 pub use sample::sample;
