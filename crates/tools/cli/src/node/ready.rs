@@ -183,9 +183,13 @@ fn speed(home: &Home, block_weight: u64) -> Check {
     let block_weight = block_weight.saturating_add((block_weight / 4).saturating_mul(quarters));
     let calibrate = || {
         let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
-        let options =
-            CalibrateOptions { threads, budget: params.block_time(), scratch: home.dir().to_owned() };
-        anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight)
+        let options = CalibrateOptions {
+            threads,
+            snapshot: None,
+            budget: Some(params.block_time()),
+            scratch: home.dir().to_owned(),
+        };
+        anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight.unwrap_or_default())
     };
     match calibrate() {
         Ok(weight) => {

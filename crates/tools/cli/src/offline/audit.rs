@@ -1,4 +1,4 @@
-//! `migrate`, `rehearse` and `verify`.
+//! `migrate`, `rehearse`, `calibrate` and `verify`.
 
 use crate::{
     arguments::{CeilingOptions, NodeUrls},
@@ -7,7 +7,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
-use stepwise_offline::{RehearseOptions, Uncorrected, VerifyOptions};
+use stepwise_offline::{CalibrateOptions, RehearseOptions, Uncorrected, VerifyOptions};
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -58,6 +58,11 @@ pub fn rehearse(command: Rehearse, output: Output) -> anyhow::Result<()> {
     let options = RehearseOptions { ceiling: command.ceiling.get(), ..command.options };
     let report = stepwise_offline::rehearse(&command.snapshot, &read_code(&command.code)?, &options)?;
     conclude(output, &report, report.passed, &report.problems)
+}
+
+pub fn calibrate(options: &CalibrateOptions, output: Output) -> anyhow::Result<()> {
+    let report = stepwise_offline::calibrate(options)?;
+    conclude(output, &report, report.problems.is_empty(), &report.problems)
 }
 
 pub async fn verify(Verify { snapshot, nodes, options }: Verify, output: Output) -> anyhow::Result<()> {

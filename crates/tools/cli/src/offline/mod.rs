@@ -32,10 +32,7 @@ pub fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Export(command) => data::export(command, output),
         Command::Migrate(command) => audit::migrate(command, output),
         Command::Rehearse(command) => audit::rehearse(command, output),
-        Command::Calibrate(options) => {
-            let report = stepwise_offline::calibrate(&options)?;
-            output.print(&report, &report)
-        }
+        Command::Calibrate(options) => audit::calibrate(&options, output),
         Command::Verify(command) => runtime.block_on(audit::verify(command, output)),
     }
 }
