@@ -11,7 +11,12 @@ use crate::{
     },
     meter::Meter,
 };
-use std::{fs::File, io::Write, path::Path};
+use std::{
+    fs::{File, Permissions},
+    io::Write,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
 use stepwise_chain::Snapshot;
 use stepwise_engine::State;
 use unfinished::{Padded, Pieces};
@@ -42,6 +47,10 @@ pub fn export_snapshot(
 ) -> Result<(), Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
+    // The shell made the file under its own umask. Another user's file, or one on FAT, cannot be changed.
+    if file.metadata().is_ok_and(|it| it.is_file()) {
+        let _ = file.set_permissions(Permissions::from_mode(0o600));
+    }
     let exported = match Padded::new(file).map_err(Error::io("cannot write the rows"))? {
         Ok(mut padded) => export(snapshot.state(), format, &mut padded),
         Err(mut other) => export(snapshot.state(), format, &mut other),
