@@ -16,3 +16,14 @@ def shared_devnet(tmp_path_factory):
     """The same, for all the tests of a file."""
     with Devnet(tmp_path_factory.mktemp("devnet")) as network:
         yield network
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Keeps the tests that share a file's network or project on one worker, in order. The rest run anywhere."""
+    for item in items:
+        fixtures = item._fixtureinfo.name2fixturedefs
+        if shared := [name for name, (*_, fixture) in fixtures.items() if fixture.scope == "module"]:
+            parameters = item.callspec.params if hasattr(item, "callspec") else {}
+            variant = "".join(f"-{parameters[name]}" for name in shared if name in parameters)
+            item.add_marker(pytest.mark.xdist_group(item.path.stem + variant))

@@ -143,10 +143,10 @@ def frozen(pid):
         os.kill(pid, signal.SIGCONT)
 
 
-def stop(home):
+def stop(home, ending=signal.SIGTERM):
     """Stops the node of a home, and waits until it has let go of it."""
     with open(home / "node.pid") as lock:
-        os.kill(int(lock.read()), signal.SIGTERM)
+        os.kill(int(lock.read()), ending)
         fcntl.flock(lock, fcntl.LOCK_SH)
 
 

@@ -16,7 +16,7 @@ polled every node four times a second, and failed the run on:
 - an answer whose height had been superseded over 31.5 s earlier.
 
 Each rule was shown to fire by editing a good trace: an answer while syncing, a vote while syncing, and a frozen node that
-goes on answering. That script was not kept. The fourth run has [a new one](../../experiments/outside-checker).
+goes on answering. That script was not kept. The fourth run has [a new one](../../scripts/outside-checker).
 
 ## The first run
 
@@ -175,7 +175,7 @@ The giant account waited 12 blocks. Of 20,000 transactions offered, blocks held 
 Three things were new in the test.
 
 - **A checker of its own.** `load` shares its types, client and signing with the node, so one mistake could sit in both. The
-  [outside checker](../../experiments/outside-checker) was written from the documents. On a devnet it caught the `swap-owner`
+  [outside checker](../../scripts/outside-checker) was written from the documents. On a devnet it caught the `swap-owner`
   runtime, which the host cannot see, with 179 wrong reads and 56 wrong outcomes. It also caught 17 of 17 bugs planted in a record.
 - **A power loss aimed at the commit.** Clients are now answered before the state is written, for about 0.2 s of each 6 s. A cut at
   a random time would nearly always miss that. So a script beside each node killed it at its first answer, and the power went
@@ -457,7 +457,7 @@ It had 60,000-byte packets, and otherwise the method of [docs/wide-area.md](../.
 
 ### What is promised, and what held
 
-`load` judges its own traffic. An [outside checker](../../experiments/outside-checker), which shares no code with Stepwise, polls
+`load` judges its own traffic. An [outside checker](../../scripts/outside-checker), which shares no code with Stepwise, polls
 every validator four times a second. It pays between its own accounts and the giant one, and keeps books on them. Where a cell has two counts, `load`'s is first.
 
 | Promise | Verdict |

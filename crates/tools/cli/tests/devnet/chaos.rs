@@ -1,6 +1,6 @@
 //! The main job under faults.
 
-use crate::harness::{BLOCK_TIME, Ended, Turn, count, start};
+use crate::harness::{BLOCK_TIME, Ended, count, start};
 use serde_json::Value;
 use std::fs;
 
@@ -10,7 +10,7 @@ fn list<'a>(report: &'a Value, field: &str) -> &'a [Value] {
 
 #[test]
 fn the_promises_hold_through_a_crash_of_all_a_cut_and_an_old_disk() {
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let dir = tempfile::tempdir().unwrap();
     let line = format!(
         "chaos --faults kill-all,one-way,restore --accounts 2000 --rate 100 --block-time {BLOCK_TIME} --scratch ."
     );

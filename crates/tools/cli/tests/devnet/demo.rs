@@ -1,6 +1,6 @@
 //! The main job from start to finish.
 
-use crate::harness::{BLOCK_TIME, Turn, count, eventually, run, signal, start};
+use crate::harness::{BLOCK_TIME, count, eventually, run, signal, start};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
@@ -23,7 +23,7 @@ fn is_empty(dir: &Path) -> bool {
 
 #[test]
 fn the_demo_proves_a_migration_and_leaves_nothing_behind() {
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let dir = tempfile::tempdir().unwrap();
     let line = format!(
         "demo --accounts 2000 --rate 100 --block-time {BLOCK_TIME} --items-per-block 400 --scratch ."
     );
@@ -41,7 +41,7 @@ fn the_demo_proves_a_migration_and_leaves_nothing_behind() {
 
 #[test]
 fn the_demo_runs_on_an_imported_file_with_some_or_none_of_the_owners_keys() {
-    let (_turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+    let dir = tempfile::tempdir().unwrap();
     let dir = dir.path();
     run(dir, "keys new --count 2 --out ours");
     run(dir, "keys new --count 1 --out theirs");
@@ -71,7 +71,6 @@ fn the_demo_runs_on_an_imported_file_with_some_or_none_of_the_owners_keys() {
 
 #[test]
 fn an_interrupted_or_killed_demo_leaves_no_node_running() {
-    let _turn = Turn::take();
     for how in ["INT", "KILL"] {
         let dir = tempfile::tempdir().unwrap();
         let mut demo = start(

@@ -1,6 +1,6 @@
 //! A network on several hosts, which are loopback addresses here, with load from two of them.
 
-use crate::harness::{BLOCK_TIME, Turn, count, eventually, run, start};
+use crate::harness::{BLOCK_TIME, count, eventually, run, start};
 use serde_json::{Value, json};
 use std::{fs, net::Ipv4Addr, path::Path, process};
 
@@ -19,7 +19,7 @@ impl Drop for Stop<'_> {
 
 #[test]
 fn hosts_make_their_own_state_and_their_records_and_digests_are_judged_together() {
-    let (_turn, folder) = (Turn::take(), tempfile::tempdir().unwrap());
+    let folder = tempfile::tempdir().unwrap();
     let dir = folder.path();
     let _stop = Stop(dir);
     let [first, second, third] = hosts();

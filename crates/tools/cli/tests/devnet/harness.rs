@@ -6,7 +6,6 @@ use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{Condvar, Mutex},
     thread,
     time::{Duration, Instant},
 };
@@ -17,32 +16,14 @@ use tokio::net::TcpSocket;
 
 pub const BLOCK_TIME: &str = "300ms";
 
+/// The transfers a second of [`Network::load`].
+pub const LOAD_RATE: u64 = 100;
+
 /// With this folder, a network whose keys other tests have too runs as on a machine of its own.
 pub const OWN_MEMORY: &str = "machine-memory";
 
 /// Only ends a test that hangs. No test depends on how long anything takes.
 const HANG: Duration = Duration::from_secs(300);
-
-/// The networks that are running. They mostly wait for their slots, but too many would starve each other.
-static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
-
-/// The right to run a network.
-pub struct Turn;
-
-impl Turn {
-    pub fn take() -> Self {
-        let limit = (thread::available_parallelism().unwrap().get() / 2).max(3);
-        *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= limit).unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *RUNNING.0.lock().unwrap() -= 1;
-        RUNNING.1.notify_one();
-    }
-}
 
 /// A command that is killed if its test ends first.
 pub struct Running(pub Child, TempDir);
@@ -158,7 +139,6 @@ pub fn count(value: &Value) -> u64 {
 pub struct Network {
     folder: TempDir,
     pub manifest: Value,
-    _turn: Turn,
 }
 
 impl Network {
@@ -168,8 +148,7 @@ impl Network {
     }
 
     pub fn with_genesis(make: impl FnOnce(&Path)) -> Self {
-        let mut network =
-            Self { _turn: Turn::take(), folder: tempfile::tempdir().unwrap(), manifest: Value::Null };
+        let mut network = Self { folder: tempfile::tempdir().unwrap(), manifest: Value::Null };
         make(network.path());
         network.manifest =
             network.run(&format!("devnet up --dir net --genesis genesis --block-time {BLOCK_TIME}"));
@@ -190,7 +169,8 @@ impl Network {
 
     /// Starts standard traffic that goes on until it is told to finish.
     pub fn load(&self) -> Running {
-        let mut load = self.start("load --dir net --snapshot genesis --rate 100 --duration 1h");
+        let mut load =
+            self.start(&format!("load --dir net --snapshot genesis --rate {LOAD_RATE} --duration 1h"));
         load.wait_for("block ");
         load
     }

@@ -1,11 +1,10 @@
 //! Runtimes with a planted bug: each is caught beforehand, enacted anyway, and repaired.
 
-use crate::harness::{Network, Running, count, is_of_speed, run, signal, start};
+use crate::harness::{LOAD_RATE, Network, Running, count, eventually, is_of_speed, run, signal, start};
 use serde_json::{Value, json};
 use std::{
     fs,
     path::Path,
-    thread,
     time::{Duration, Instant},
 };
 use stepwise_client::keys;
@@ -120,8 +119,14 @@ fn most_items_fail(bug: &str) {
     assert!(day.parked_in(Phase::Paused).len() as u64 > MAX_PARKED);
     day.repair();
     day.network.run(&day.transfer());
-    // The judge wants most requests answered, and hardly any were meanwhile, however long that took.
-    thread::sleep(began.elapsed());
+    // The judge wants most requests answered, and hardly any were meanwhile.
+    let mut owed = (began.elapsed().as_secs() + 1) * LOAD_RATE;
+    let mut height = day.network.status_when(0, "a status", |_| true).height;
+    eventually("as many calls as were held up", || {
+        let block = day.network.ask(0, async |client| client.block(height, Duration::ZERO).await).ok()?;
+        (owed, height) = (owed.saturating_sub(block.transactions as u64), height + 1);
+        (owed == 0).then_some(())
+    });
     audit(&day.network, &day.load.finish());
 }
 

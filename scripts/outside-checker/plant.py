@@ -100,7 +100,7 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "a wrong outcome": allow_a_failure,
     "a refusal that cannot be retried": edit("refusal", type="internal", status=500),
     "a false proof": edit("proof", exit=3),
-    "over budget": lambda events: events["block"][-1].update(work={"total_ms": 2001}),
+    "over budget": lambda events: events["block"][-1].update(work={"total_ms": options.budget_ms + 1}),
     "answered or voted before catching up": vote_early,
     "a node's answers went back": edit("read", height=1),
     "an answer was long superseded": edit("read", height=1),
