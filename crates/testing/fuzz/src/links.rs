@@ -3,7 +3,6 @@
 //! A cluster takes too long to start for each input, so one runs for the whole session. A failure may
 //! therefore need the inputs before it.
 
-use crate::cluster::{BLOCK_TIME, Cluster, keys, simulate};
 use futures::future::{BoxFuture, pending};
 use std::{
     sync::{
@@ -14,6 +13,7 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App, Link, Seat, StartingPoint, hooks};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, keys, simulate};
 use stepwise_types::{Block, Hash, PublicKey, Seal, encode};
 
 const LIAR: usize = 3;

@@ -8,9 +8,6 @@
 #[path = "../../../ledger/engine/tests/engine/chain.rs"]
 #[allow(dead_code, reason = "the engine's tests use the rest")]
 mod chain;
-#[path = "../../../node/node/tests/node/cluster.rs"]
-#[allow(dead_code, reason = "the node's tests use the rest")]
-mod cluster;
 mod disks;
 #[path = "../../../node/chain/tests/chain/epochs.rs"]
 #[allow(dead_code, unused_imports, reason = "the chain's tests use the rest")]

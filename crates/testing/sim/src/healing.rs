@@ -2,8 +2,8 @@
 
 use crate::{
     Call, Question,
-    cluster::{Cluster, TICK},
     founding::{GIANT, account_id},
+    run::{Cluster, TICK},
     scenario::Character,
     site::Site,
     world::World,

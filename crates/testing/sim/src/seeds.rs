@@ -1,8 +1,8 @@
 //! Runs one seed, or many side by side.
 
 use crate::{
-    Counts, Record, Scenario, check, clients, clock, cluster::Cluster, faults, founding::Founding, healing,
-    operators, world::World,
+    Counts, Record, Scenario, check, clients, clock, faults, founding::Founding, healing, operators,
+    run::Cluster, world::World,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;

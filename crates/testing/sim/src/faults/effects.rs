@@ -1,6 +1,6 @@
 //! The faults that last, and their undoing.
 
-use crate::{cluster::Cluster, scenario::Character};
+use crate::{run::Cluster, scenario::Character};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// The pause before a process that ended by itself is started again.

@@ -9,7 +9,7 @@ pub use effects::Effects;
 pub use strike::Fault;
 
 use crate::{
-    cluster::{Cluster, TICK},
+    run::{Cluster, TICK},
     scenario::Character,
     site::Backup,
 };

@@ -2,7 +2,7 @@
 
 use super::Effect;
 use crate::{
-    cluster::{Cluster, TICK},
+    run::{Cluster, TICK},
     scenario::Character,
     site::{Backup, Site},
 };

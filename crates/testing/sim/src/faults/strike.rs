@@ -1,7 +1,7 @@
 //! The kinds of fault.
 
 use super::Effect;
-use crate::{cluster::Cluster, scenario::Character, site::Backup};
+use crate::{run::Cluster, scenario::Character, site::Backup};
 use rand::RngExt;
 use std::time::Duration;
 use stepwise_state::Disk;

@@ -1,0 +1,117 @@
+//! What can go wrong with a machine, its disks and its links.
+
+use super::{BLOCK_TIME, Backup, Cluster, Folders, Marks};
+use std::{collections::BTreeMap, time::Duration};
+use stepwise_chain::Error;
+use stepwise_consensus::{Birthmarks, Provenance};
+use stepwise_host::sim::{Choice, SignedVote};
+
+impl Cluster {
+    /// Ends the process. What it wrote without syncing stays in the page cache.
+    pub async fn kill(&self, index: usize) {
+        let site = &self.sites[index];
+        site.endpoint.close();
+        site.machine.crash().await;
+    }
+
+    /// Cuts the power, which loses unsynced writes.
+    pub async fn crash(&self, index: usize) {
+        self.kill(index).await;
+        for disk in self.sites[index].folders.all() {
+            disk.crash(u64::from_le_bytes(self.host().random()));
+        }
+    }
+
+    /// Cuts the power of each of these machines.
+    pub async fn crash_all(&self, nodes: &[usize]) {
+        for &index in nodes {
+            self.crash(index).await;
+        }
+    }
+
+    /// Cuts each one's power once its next vote to finalize has left, and before the others' votes reach it.
+    pub async fn crash_after_voting(&self, nodes: &[usize]) {
+        let step = Duration::from_millis(1);
+        self.sim.set_delay(50 * step..=50 * step);
+        let is_finalize = |vote: &SignedVote| matches!(vote.choice, Choice::Finalize(_));
+        let finalizes = || self.sim.votes().into_iter().filter(is_finalize);
+        let (seen, deadline) = (finalizes().map(|it| it.view).max(), self.host().elapsed() + 10 * BLOCK_TIME);
+        let mut due = BTreeMap::from_iter(nodes.iter().map(|&index| (index, deadline)));
+        let signers = BTreeMap::from_iter(nodes.iter().map(|&it| (self.sites[it].identity(), it)));
+        while !due.is_empty() {
+            self.host().sleep(5 * step).await;
+            let now = self.host().elapsed();
+            for vote in finalizes().filter(|vote| Some(vote.view) > seen) {
+                let at = signers.get(&vote.signer).and_then(|index| due.get_mut(index));
+                at.into_iter().for_each(|at| *at = (now + 20 * step).min(*at));
+            }
+            self.crash_all(&Vec::from_iter(due.extract_if(.., |_, at| *at <= now).map(|it| it.0))).await;
+        }
+    }
+
+    /// Cuts every link between these groups.
+    pub fn split(&self, groups: &[&[usize]]) {
+        let machines =
+            |group: &[usize]| Vec::from_iter(group.iter().map(|&index| self.sites[index].machine.clone()));
+        for (index, group) in groups.iter().enumerate() {
+            groups[..index].iter().for_each(|other| self.sim.partition(&machines(group), &machines(other)));
+        }
+    }
+
+    /// Gives a validator empty disks, while it is off.
+    pub fn wipe(&mut self, index: usize) {
+        self.sites[index].machine.wipe_disk();
+        self.sites[index].folders = Folders::default();
+    }
+
+    /// Halts a node as a flipped bit in its state does.
+    pub fn damage(&self, index: usize) {
+        let state = &self.sites[index].folders.state;
+        for name in stepwise_state::Disk::list(state).unwrap() {
+            (0..).step_by(97).take_while(|&offset| state.flip(&name, offset)).for_each(drop);
+        }
+        self.node(index).fault(Error::Damaged("a page is damaged".to_owned()));
+    }
+
+    /// Takes an image of a machine's disks.
+    pub fn back_up(&self, index: usize) -> Backup {
+        let site = &self.sites[index];
+        let last_vote = site.marks.as_ref().map_or(0, |marks| marks.last_vote());
+        Backup { folders: site.folders.copy(), image: site.machine.disk_image(), last_vote }
+    }
+
+    /// Puts a home in place of a stopped validator's.
+    pub fn put_back(&mut self, index: usize, backup: &Backup, provenance: Provenance) {
+        let site = &mut self.sites[index];
+        site.machine.restore_disk(&backup.image);
+        (site.folders, site.marks) = (backup.folders.copy(), Some(Marks::new(provenance, backup.last_vote)));
+        // It may repeat a vote that nobody saw.
+        self.has_twins = true;
+    }
+
+    /// Gives birthmarks to nodes that have none yet.
+    pub async fn mark(&mut self, nodes: &[usize]) {
+        self.crash_all(nodes).await;
+        for &index in nodes {
+            self.sites[index].marks = Some(Marks::new(Provenance::Original, 0));
+        }
+        self.start_all(nodes).await;
+    }
+
+    /// Makes a stopped validator's home again from its keys, with birthmarks, and tells it where `peers` are.
+    pub fn remake(&mut self, index: usize, peers: &[usize]) {
+        self.wipe(index);
+        let peers = self.addresses(peers.iter().copied());
+        self.sites[index].settings.peers.extend(peers);
+        self.sites[index].marks = Some(Marks::new(Provenance::Replacement, 0));
+    }
+
+    /// Moves a validator's home to a new machine, which is still off.
+    pub async fn relocate(&mut self, index: usize) {
+        self.crash(index).await;
+        let (site, machine) = (&mut self.sites[index], self.sim.machine());
+        machine.restore_disk(&site.machine.disk_image());
+        site.settings.address = Some(machine.address().to_string());
+        site.machine = machine;
+    }
+}

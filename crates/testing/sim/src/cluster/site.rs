@@ -1,0 +1,176 @@
+//! One machine: its disks, its settings, and what stands between its node and the others.
+
+use super::Endpoint;
+use crate::modules::runtimes;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use stepwise_chain::{Disks, Options};
+use stepwise_consensus::{App, Birthmarks, Keys, Links, Network, Provenance};
+use stepwise_host::sim::{DiskImage, Machine};
+use stepwise_node::{Node, Storage};
+use stepwise_state::MemDisk;
+use stepwise_types::PublicKey;
+
+/// A node's simulated disks.
+#[derive(Clone, Default)]
+pub struct Folders {
+    /// The small files at the top of its home.
+    pub home: MemDisk,
+    /// The state store.
+    pub state: MemDisk,
+    /// The finalized blocks.
+    pub history: MemDisk,
+}
+
+impl Folders {
+    /// Each of the disks.
+    pub fn all(&self) -> [&MemDisk; 3] {
+        [&self.home, &self.state, &self.history]
+    }
+
+    /// A copy that later writes do not reach. A clone shares the disks.
+    pub fn copy(&self) -> Self {
+        Self { home: self.home.copy(), state: self.state.copy(), history: self.history.copy() }
+    }
+
+    /// The disks of the chain's data.
+    pub fn disks(&self) -> Disks {
+        Disks { state: Arc::new(self.state.clone()), history: Arc::new(self.history.clone()) }
+    }
+
+    /// What a node with default options opens.
+    pub fn storage(&self) -> Storage {
+        Storage {
+            home: Arc::new(self.home.clone()),
+            disks: self.disks(),
+            options: Options::default(),
+            runtimes: runtimes(),
+        }
+    }
+}
+
+/// An image of all of a machine's disks. The default is an empty machine.
+#[derive(Default)]
+pub struct Backup {
+    /// The node's own files.
+    pub folders: Folders,
+    /// The storage of consensus.
+    pub image: DiskImage,
+    pub(super) last_vote: u64,
+}
+
+/// What a node's `config.toml` would say.
+#[derive(Clone, Default)]
+pub struct Settings {
+    /// The sites that a follower reads from. A validator has none.
+    pub upstream: Vec<usize>,
+    /// How much later its answers reach a follower.
+    pub distance: Duration,
+    /// The most that a random delay adds to that.
+    pub jitter: Duration,
+    /// Where a validator looks for the others.
+    pub peers: BTreeMap<PublicKey, String>,
+    /// Where a validator says that it has moved to.
+    pub address: Option<String>,
+    /// How much history it keeps.
+    pub options: Options,
+    /// Whether it advertises the protocols of the release before this one.
+    pub seems_older: bool,
+    /// Whether its inquiries go unanswered, as among validators that run 0.5.0.
+    pub hears_no_assurance: bool,
+}
+
+/// Birthmarks that make a home an original once consensus renews them, as real ones do.
+pub struct Marks {
+    /// With the last vote.
+    found: Mutex<(Provenance, u64)>,
+    /// Since when it has had only the marks of 0.5.0.
+    pub inherited_since: Mutex<Option<u64>>,
+}
+
+impl Marks {
+    /// Marks that name this vote.
+    pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
+        Arc::new(Self { found: Mutex::new((provenance, last_vote)), inherited_since: Mutex::default() })
+    }
+
+    /// What they show the home to be.
+    pub fn provenance(&self) -> Provenance {
+        self.found.lock().0
+    }
+}
+
+impl Birthmarks for Marks {
+    fn last_vote(&self) -> u64 {
+        self.found.lock().1
+    }
+
+    fn renew(&self, last_vote: u64) -> Result<(), String> {
+        *self.found.lock() = (Provenance::Original, last_vote);
+        self.inherited_since.lock().take();
+        Ok(())
+    }
+
+    fn disown(&self, last_vote: u64) -> Result<(), String> {
+        *self.found.lock() = (Provenance::Copy, last_vote);
+        Ok(())
+    }
+
+    fn inherited_since(&self) -> Option<u64> {
+        *self.inherited_since.lock()
+    }
+}
+
+/// One machine. Changes to it apply to the next process that starts.
+pub struct Site {
+    /// Its clock, its address and the storage of consensus.
+    pub machine: Machine,
+    /// Its keys, which a follower does not use.
+    pub keys: Keys,
+    /// Its other disks.
+    pub folders: Folders,
+    /// How many processes in a row a panic has ended.
+    pub failed_runs: u32,
+    /// What its home knows about itself.
+    pub provenance: Provenance,
+    /// Birthmarks, which take the place of `provenance`.
+    pub marks: Option<Arc<Marks>>,
+    /// Its configuration.
+    pub settings: Settings,
+    /// What stands between its node and consensus.
+    pub wrap: Option<Wrap>,
+    /// What changes the messages that it sends to validators.
+    pub tamper: Option<Tamper>,
+    /// What changes the encoded answers that it gives to followers.
+    pub misinform: Option<Misinform>,
+    /// Where clients reach its node.
+    pub endpoint: Endpoint,
+}
+
+type Wrap = Arc<dyn Fn(Node, Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
+type Tamper = Arc<dyn Fn(&mut Network, &mut Links) + Send + Sync>;
+pub(super) type Misinform = Arc<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>;
+
+impl Site {
+    /// An honest validator that knows no peers.
+    pub fn new(machine: Machine, keys: Keys, folders: Folders) -> Self {
+        Self {
+            machine,
+            keys,
+            folders,
+            failed_runs: 0,
+            provenance: Provenance::Original,
+            marks: None,
+            settings: Settings::default(),
+            wrap: None,
+            tamper: None,
+            misinform: None,
+            endpoint: Endpoint::default(),
+        }
+    }
+
+    /// The key by which validators know it.
+    pub fn identity(&self) -> PublicKey {
+        self.keys.identity.public()
+    }
+}

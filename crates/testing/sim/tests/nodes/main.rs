@@ -1,0 +1,25 @@
+//! Whole clusters of the real node, on simulated clocks, links and disks.
+
+mod backlog;
+mod branches;
+mod churn;
+mod clocks;
+mod disasters;
+mod faults;
+mod fold;
+mod followers;
+mod home;
+mod leave;
+mod motions;
+mod moves;
+mod originals;
+mod overload;
+mod power_cuts;
+mod races;
+mod recoveries;
+mod relayed_loss;
+mod restores;
+mod rosters;
+mod serving;
+mod staging;
+mod void;

@@ -1,0 +1,68 @@
+//! Calls on an item that cannot be converted are no backlog. A follower shows it, since it never leads a block.
+
+use stepwise_engine::item::account_key;
+use stepwise_node::TransactionStatus;
+use stepwise_sim::cluster::{BALANCE, Cluster, Folders, genesis_of, simulate_from, transfer};
+use stepwise_types::{Hash, Nonce, Phase, Protocol, SecretKey, Transaction, governance::Action};
+
+const TRAP: &[u8] = include_bytes!("../../../../../../runtimes/dist/faulty/marrow-v2-trap-one.wasm");
+const REPAIR: &[u8] = include_bytes!("../../../../../../runtimes/dist/faulty/marrow-v2-repair.wasm");
+
+/// The balance that the faulty code cannot convert.
+const MARK: u64 = 424_242;
+
+async fn send(cluster: &Cluster, node: usize, transactions: Vec<Transaction>) -> Vec<Hash> {
+    let verdicts = cluster.node(node).submit(transactions).await;
+    verdicts.into_iter().map(|verdict| verdict.expect("blocks have room")).collect()
+}
+
+async fn all_run(cluster: &Cluster, node: usize, ids: &[Hash]) {
+    let status = |id| cluster.node(node).transaction(id).unwrap();
+    cluster.until("run", || ids.iter().all(|id| status(id) != TransactionStatus::Pending)).await;
+    assert!(ids.iter().all(|id| status(id) != TransactionStatus::Expired));
+}
+
+/// One member sends a burst to the marked account in that phase of the migration. Another then sends 20 calls a block.
+fn others_get_in_beside(burst: usize, phase: Phase, accounts: u64) {
+    // A node expects blocks of about 1,450 calls.
+    simulate_from(genesis_of(accounts, 60_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
+        let (follower, other) = (cluster.add(Folders::default()), SecretKey::from_seed([100; 32]));
+        cluster.start(follower).await;
+        cluster.decide(Action::AddMembers(vec![other.public()])).await;
+        let swept_last = (10..accounts).map(|it| format!("a{it}")).max_by_key(|it| account_key(it)).unwrap();
+        let mark = cluster.sign(50, transfer(&swept_last, "a8", BALANCE - MARK));
+        send(cluster, 0, vec![mark]).await;
+        cluster.authorize(TRAP, true).await;
+        cluster.until("in that phase", || cluster.phase(follower) == Some(phase)).await;
+
+        let expires = cluster.height(follower).unwrap() + 50;
+        let burst = (0..burst).map(|_| cluster.sign(expires, transfer("a2", &swept_last, 1))).collect();
+        let waiting = send(cluster, follower, burst).await;
+        let (mut nonces, mut taken) = ((0u128..).map(|it| Nonce(it.to_be_bytes())), Vec::new());
+        for _ in 0..12 {
+            let (height, call) = (cluster.height(follower).unwrap(), transfer("a3", "a4", 1).to_string());
+            let sign = |nonce| {
+                Transaction::sign(&cluster.genesis.chain_id(), &other, height + 50, nonce, call.clone())
+            };
+            taken.extend(send(cluster, follower, nonces.by_ref().take(20).map(sign).collect()).await);
+            cluster.reach(height + 1, &[follower]).await;
+        }
+        let parked = cluster.node(follower).serving().unwrap().header().migration.parked;
+        assert_eq!(parked, u64::from(phase == Phase::NeedsRepair));
+        all_run(cluster, follower, &taken).await;
+
+        assert_eq!(cluster.node(follower).transaction(&waiting[0]), Ok(TransactionStatus::Pending));
+        cluster.authorize(REPAIR, true).await;
+        all_run(cluster, follower, &waiting).await;
+    });
+}
+
+#[test]
+fn calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out() {
+    others_get_in_beside(300, Phase::Migrating, 4000);
+}
+
+#[test]
+fn a_burst_on_a_parked_item_keeps_nobody_out() {
+    others_get_in_beside(1100, Phase::NeedsRepair, 400);
+}

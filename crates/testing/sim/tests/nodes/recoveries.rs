@@ -1,0 +1,640 @@
+//! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
+
+use stepwise_consensus::{Provenance, RecoveryFile};
+use stepwise_node::{Refused, TransactionStatus, Unavailable, recorded_halt};
+use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, genesis_folder, operators, simulate};
+use stepwise_types::{
+    Header, Height,
+    governance::{Action, Message, Motion},
+    limits::EXPIRY_WINDOW,
+};
+
+pub const ALL: &[usize] = &[0, 1, 2, 3];
+
+fn tip(cluster: &Cluster, index: usize) -> Header {
+    cluster.node(index).health().header.unwrap()
+}
+
+fn recoveries(cluster: &Cluster, index: usize) -> u8 {
+    cluster.node(index).epochs().unwrap().term().recoveries
+}
+
+async fn crash(cluster: &Cluster, nodes: &[usize]) {
+    for &index in nodes {
+        cluster.crash(index).await;
+    }
+}
+
+async fn start(cluster: &Cluster, nodes: &[usize]) {
+    for &index in nodes {
+        cluster.start(index).await;
+    }
+}
+
+/// Makes a stopped validator's home again from its keys.
+fn remake(cluster: &mut Cluster, index: usize) {
+    cluster.sites[index].machine.wipe_disk();
+    (cluster.sites[index].folders, cluster.sites[index].provenance) =
+        (Folders::default(), Provenance::Replacement);
+}
+
+pub async fn apply(cluster: &Cluster, file: &RecoveryFile, nodes: &[usize]) {
+    for &index in nodes {
+        cluster.node(index).recover(file.clone()).await.unwrap();
+    }
+}
+
+async fn refusal(cluster: &Cluster, file: &RecoveryFile, index: usize) -> String {
+    match cluster.node(index).recover(file.clone()).await {
+        Err(Refused::Rejected(reason)) => reason,
+        other => panic!("node {index} said {other:?}"),
+    }
+}
+
+/// Validators 2 and 3 lose their disks, with a block that is final there. Validator 0 has only voted to finalize
+/// it, and 1 was off. It gives that block.
+async fn lose_a_block_that_one_survivor_voted_for(cluster: &mut Cluster) -> Header {
+    cluster.traffic(2, ALL).await;
+    cluster.crash(1).await;
+    cluster.pass(2 * BLOCK_TIME).await;
+    cluster.crash_after_voting(&[0]).await;
+    let height = cluster.open(0).history().last().unwrap();
+    cluster.until("it is final", || [2, 3].iter().any(|&index| tip(cluster, index).height > height)).await;
+    let lost = [2, 3].map(|index| tip(cluster, index)).into_iter().max_by_key(|it| it.height).unwrap();
+    crash(cluster, &[2, 3]).await;
+    [2, 3].into_iter().for_each(|index| remake(cluster, index));
+    start(cluster, ALL).await;
+    lost
+}
+
+async fn goes_on_with(cluster: &Cluster, block: &Header, nodes: &[usize]) {
+    cluster.reach(block.height + 2, nodes).await;
+    for &index in nodes {
+        assert_eq!(
+            cluster.node(index).history().unwrap().header(block.height).unwrap().as_ref(),
+            Some(block)
+        );
+    }
+}
+
+#[test]
+fn a_kept_block_is_kept_by_every_later_recovery_until_it_is_sealed() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        for _ in 0..3 {
+            let file = cluster.draft(ALL).await;
+            assert_eq!((&file.signed.recovery.kept[..], file.loss()), (&[lost.hash()][..], None));
+            cluster.split(&[&[0], &[1], &[2], &[3]]);
+            apply(cluster, &file, ALL).await;
+        }
+        cluster.sim.heal();
+        goes_on_with(cluster, &lost, ALL).await;
+    });
+}
+
+#[test]
+fn after_a_recovery_no_node_serves_before_the_kept_block_and_a_new_one() {
+    simulate(1, async |cluster| {
+        let kept = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        cluster.crash(1).await;
+        remake(cluster, 1);
+        start(cluster, &[1]).await;
+        // Nodes that have been up for longer refuse clients anyway, for want of a new block.
+        let file = loop {
+            cluster.pass(BLOCK_TIME / 10).await;
+            if let Some(file) = cluster.try_draft(ALL).await.filter(|file| !file.blocks.is_empty()) {
+                break file;
+            }
+        };
+        assert!(file.loss().is_some() && file.signed.recovery.kept == [kept.hash()]);
+        apply(cluster, &file, ALL).await;
+        cluster.sim.set_delay(BLOCK_TIME / 10..=BLOCK_TIME / 10);
+        while cluster.held(0) < kept.height + 3 {
+            for &index in ALL {
+                let (served, health) = (cluster.height(index), cluster.node(index).health());
+                assert!(served.is_none_or(|height| height > kept.height), "it serves block {served:?}");
+                assert_eq!(health.unavailable.is_none(), served.is_some());
+            }
+            cluster.pass(BLOCK_TIME / 20).await;
+        }
+        goes_on_with(cluster, &kept, ALL).await;
+    });
+}
+
+#[test]
+fn a_recovery_spreads_with_its_kept_block() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        apply(cluster, &cluster.draft(ALL).await, &[3]).await;
+        cluster.until("it spread", || (0..3).any(|index| recoveries(cluster, index) == 1)).await;
+        cluster.crash(3).await;
+        goes_on_with(cluster, &lost, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn a_draft_that_did_not_hear_of_a_vote_is_refused_by_the_voter_and_a_second_one_unites_all() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        let blind = cluster.draft(&[1, 2, 3]).await;
+        assert!(blind.blocks.is_empty() && blind.loss().is_some());
+        assert!(refusal(cluster, &blind, 0).await.contains("a block that the recovery lacks"));
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        apply(cluster, &blind, &[2, 3]).await;
+        let second = cluster.draft(ALL).await;
+        // What the first gave up, the second does not claim to have.
+        assert!(second.signed.recovery.number == 2 && second.loss().is_some());
+        apply(cluster, &second, &[2, 3]).await;
+        cluster.sim.heal();
+        goes_on_with(cluster, &lost, ALL).await;
+    });
+}
+
+#[test]
+fn validators_that_took_two_drafts_with_one_number_are_united_by_a_third() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        let (whole, blind) = (cluster.draft(ALL).await, cluster.draft(&[1, 2, 3]).await);
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        apply(cluster, &whole, &[0, 1]).await;
+        apply(cluster, &blind, &[2, 3]).await;
+        cluster.sim.heal();
+        apply(cluster, &cluster.draft(ALL).await, &[0]).await;
+        goes_on_with(cluster, &lost, ALL).await;
+        let [ours, theirs] = [0, 3].map(|index| cluster.node(index).epochs().unwrap());
+        assert!(ours.encoded() != theirs.encoded() && ours.extended(theirs.handovers()).is_ok());
+    });
+}
+
+#[test]
+fn a_recovery_that_names_a_past_term_is_refused() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        let (whole, mut stale) = (cluster.draft(ALL).await, cluster.draft(&[1, 2, 3]).await);
+        apply(cluster, &whole, ALL).await;
+        goes_on_with(cluster, &lost, ALL).await;
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[0, 1, 2, 3, 4], &new, &[]).await;
+        for (number, cause) in [(1, "another history"), (2, "names a past term")] {
+            stale.signed.recovery.number = number;
+            operators().iter().for_each(|key| stale.approve(key));
+            for index in 0..5 {
+                let reason = refusal(cluster, &stale, index).await;
+                assert!(reason.contains(cause) && recoveries(cluster, index) == 0, "{reason}");
+            }
+        }
+        cluster.traffic(2, ALL).await;
+    });
+}
+
+#[test]
+fn an_earlier_recovery_releases_no_copies_of_the_homes() {
+    simulate(2, async |cluster| {
+        crash(cluster, ALL).await;
+        let copies = [0, 1]
+            .map(|index| (cluster.sites[index].folders.copy(), cluster.sites[index].machine.disk_image()));
+        [2, 3].into_iter().for_each(|index| remake(cluster, index));
+        start(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
+        apply(cluster, &file, ALL).await;
+        cluster.reach(file.signed.recovery.end() + 4, ALL).await;
+        let last = tip(cluster, 3);
+
+        crash(cluster, ALL).await;
+        for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
+            site.machine.restore_disk(&image);
+            (site.folders, site.provenance) = (folders, Provenance::Copy);
+        }
+        remake(cluster, 2);
+        start(cluster, &[0, 1, 2]).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        for index in 0..3 {
+            assert!(refusal(cluster, &file, index).await.contains("did not hear this run"));
+        }
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!((0..3).all(|index| tip(cluster, index).height <= file.signed.recovery.end()));
+        cluster.start(3).await;
+        cluster
+            .until("they have its blocks", || (0..3).all(|index| tip(cluster, index).height >= last.height))
+            .await;
+        assert!(ALL.iter().all(|&index| recorded_halt(&cluster.sites[index].folders.home).is_none()));
+    });
+}
+
+/// A split stops the chain, and operators sign. Three validators then go on, and only the fourth takes the recovery.
+async fn strand_a_laggard(cluster: &mut Cluster) {
+    let follower = cluster.add(Folders::default());
+    cluster.start(follower).await;
+    cluster.reach(3, &[follower]).await;
+    cluster.split(&[&[0, 1], &[2, 3]]);
+    let file = cluster.draft(ALL).await;
+    assert!(refusal(cluster, &file, follower).await.contains("no validator"));
+    cluster.sim.heal();
+    cluster.split(&[&[0, 1, 2], &[3]]);
+    cluster.reach(file.signed.recovery.end() + 3, &[0, 1, 2]).await;
+    assert!(refusal(cluster, &file, 0).await.contains("is final, and the recovery ends at"));
+    apply(cluster, &file, &[3]).await;
+
+    // In the pause, the others ask the laggard for its terms. Two are too few to call it back.
+    cluster.sim.heal();
+    cluster.crash(2).await;
+    let height = tip(cluster, 0).height;
+    cluster.pass(15 * BLOCK_TIME).await;
+    assert_eq!([0, 1, 3, follower].map(|index| recoveries(cluster, index)), [0, 0, 1, 0]);
+    cluster.start(2).await;
+    cluster.reach(height + 4, &[0, 1, 2, follower]).await;
+    assert_eq!([0, 1, 2, follower].map(|index| recoveries(cluster, index)), [0; 4]);
+}
+
+#[test]
+fn a_stale_recovery_that_one_laggard_takes_halts_nobody_and_a_new_home_mends_the_laggard() {
+    simulate(3, async |cluster| {
+        strand_a_laggard(cluster).await;
+        cluster.crash(3).await;
+        remake(cluster, 3);
+        cluster.start(3).await;
+        cluster.until("it votes", || cluster.node(3).health().voting).await;
+    });
+}
+
+#[test]
+fn a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself() {
+    simulate(3, async |cluster| {
+        strand_a_laggard(cluster).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert!(cluster.node(3).health().voting);
+        cluster.crash(0).await;
+        cluster.traffic(3, &[3, 1, 2]).await;
+        cluster.settle(&[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_validator_that_took_a_rival_draft_with_the_same_number_is_not_banned_and_comes_back() {
+    simulate(3, async |cluster| {
+        cluster.traffic(2, ALL).await;
+        crash(cluster, ALL).await;
+        [2, 3].into_iter().for_each(|index| remake(cluster, index));
+        start(cluster, ALL).await;
+        let first = cluster.draft(ALL).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        let second = cluster.draft(ALL).await;
+        assert!(second.loss().is_none() && first.signed.recovery != second.signed.recovery);
+        apply(cluster, &first, &[2]).await;
+        apply(cluster, &second, &[0, 1, 3]).await;
+        while !matches!(cluster.node(2).serving(), Err(Unavailable::Halted(_))) {
+            assert_eq!(cluster.node(2).health().peers, 3, "it was banned");
+            cluster.pass(BLOCK_TIME / 10).await;
+            assert!(cluster.held(0) < second.signed.recovery.end() + 20, "it did not find out");
+        }
+        cluster.all_vote(ALL).await;
+    });
+}
+
+pub fn restore_to_the_start(cluster: &Cluster, index: usize) {
+    cluster.open(index).restore(&genesis_folder().1, true).unwrap();
+}
+
+/// Gives the height that the validators had reached.
+async fn restore_all_to_the_start(cluster: &mut Cluster) -> Height {
+    cluster.traffic(30, ALL).await;
+    let height = tip(cluster, 0).height;
+    crash(cluster, ALL).await;
+    (0..cluster.sites.len()).for_each(|index| restore_to_the_start(cluster, index));
+    start(cluster, ALL).await;
+    height
+}
+
+#[test]
+fn operators_who_accept_the_loss_get_past_blocks_that_are_gone_and_are_told_which() {
+    simulate(4, async |cluster| {
+        let height = restore_all_to_the_start(cluster).await;
+        let file = cluster.draft(ALL).await;
+        let loss = file.loss().unwrap();
+        assert!(loss.end == 0 && loss.known_height >= height, "{loss}");
+        apply(cluster, &file, &[0]).await;
+        cluster.until("it serves again", || ALL.iter().all(|&index| cluster.height(index) > Some(2))).await;
+        assert!(tip(cluster, 0).height < height);
+    });
+}
+
+/// Gives up all blocks, after a restore of each founder, which for some is into a new home.
+async fn give_up_everything(cluster: &mut Cluster, remade: &[usize]) {
+    let height = restore_all_to_the_start(cluster).await;
+    crash(cluster, remade).await;
+    for &index in remade {
+        cluster.remake(index, ALL);
+        restore_to_the_start(cluster, index);
+    }
+    start(cluster, remade).await;
+    let file = cluster.draft(ALL).await;
+    let loss = file.loss().unwrap();
+    assert!(loss.end == 0 && loss.known_height >= height, "{loss}");
+    apply(cluster, &file, ALL).await;
+    cluster.accepted.clear();
+    cluster.has_twins = true;
+    cluster.all_vote(ALL).await;
+    cluster.traffic(3, ALL).await;
+    cluster.settle(ALL).await;
+    assert!(tip(cluster, 0).height < height);
+}
+
+/// The terms that follow have the numbers of those that were given up, and each founder must vote in them.
+async fn needs_every_founder(cluster: &mut Cluster, all: &[usize]) {
+    for &index in ALL {
+        cluster.crash(index).await;
+        let rest = Vec::from_iter(all.iter().copied().filter(|other| *other != index));
+        cluster.reach(tip(cluster, rest[0]).height + 2, &rest).await;
+        cluster.start(index).await;
+        cluster.all_vote(all).await;
+    }
+    cluster.settle(all).await;
+}
+
+#[test]
+fn a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
+    for remade in [&[][..], &[2, 3]] {
+        simulate(4, async |cluster| {
+            let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
+            cluster.mark(all).await;
+            cluster.change(all, &new, &[]).await;
+            crash(cluster, &new).await;
+            give_up_everything(cluster, remade).await;
+            cluster.remake(4, ALL);
+            cluster.start(4).await;
+            cluster.change(all, &new, &[]).await;
+            needs_every_founder(cluster, all).await;
+        });
+    }
+}
+
+#[test]
+fn homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() {
+    // The second time, the highest homes have pruned the blocks that the others lack.
+    for is_pruned in [false, true] {
+        simulate(4, async |cluster| {
+            if is_pruned {
+                cluster.keep_little_history().await;
+                cluster.grow(2 * EXPIRY_WINDOW).await;
+            }
+            cluster.traffic(2, ALL).await;
+            let backups = [0, 1].map(|index| cluster.back_up(index));
+            let new = cluster.newcomers(1, ALL).await;
+            cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+            crash(cluster, &[ALL, &new].concat()).await;
+            for index in [0, 1] {
+                cluster.put_back(index, &backups[index], Provenance::Copy);
+                restore_to_the_start(cluster, index + 2);
+            }
+            start(cluster, ALL).await;
+            cluster.pass(60 * BLOCK_TIME).await;
+            let file = cluster.try_draft(ALL).await.expect("a draft");
+            assert!(cluster.held(2) == 0 && file.signed.recovery.last == tip(cluster, 0));
+            apply(cluster, &file, &[2, 3, 0, 1]).await;
+            cluster.all_vote(ALL).await;
+            goes_on_with(cluster, &file.signed.recovery.last, ALL).await;
+        });
+    }
+}
+
+#[test]
+fn founders_that_are_made_again_beside_pruned_homes_get_level_before_a_lost_change() {
+    for seed in 0..3 {
+        simulate(seed, async |cluster| {
+            cluster.keep_little_history().await;
+            cluster.grow(2 * EXPIRY_WINDOW).await;
+            let backups = [0, 1].map(|index| cluster.back_up(index));
+            let new = cluster.newcomers(1, ALL).await;
+            cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+            crash(cluster, &[ALL, &new].concat()).await;
+            for index in [0, 1] {
+                restore_with_handovers(cluster, index, &backups[index]);
+                cluster.remake(index + 2, ALL);
+                restore_to_the_start(cluster, index + 2);
+            }
+            start(cluster, ALL).await;
+            cluster.pass(60 * BLOCK_TIME).await;
+            let file = cluster.try_draft(ALL).await.expect("a draft");
+            apply(cluster, &file, &[2, 3, 0, 1]).await;
+            cluster.all_vote(ALL).await;
+            goes_on_with(cluster, &file.signed.recovery.last, ALL).await;
+        });
+    }
+}
+
+/// Puts a home back as a restore does.
+fn restore_with_handovers(cluster: &mut Cluster, index: usize, backup: &Backup) {
+    let handovers = Vec::from_iter(cluster.open(index).epochs().handovers().cloned());
+    cluster.put_back(index, backup, Provenance::Copy);
+    cluster.open(index).learn(&handovers).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: remade-never-level")]
+fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
+    simulate(4, async |cluster| {
+        let backups = [0, 1].map(|index| cluster.back_up(index));
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+        crash(cluster, &[ALL, &new].concat()).await;
+        for index in [0, 1] {
+            restore_with_handovers(cluster, index, &backups[index]);
+            cluster.remake(index + 2, ALL);
+        }
+        start(cluster, ALL).await;
+        cluster.pass(60 * BLOCK_TIME).await;
+        assert!(cluster.testimonies(&[0, 1]).await.is_some());
+        assert!(cluster.try_draft(ALL).await.is_some(), "known issue: remade-never-level");
+    });
+}
+
+#[test]
+fn a_loss_can_be_accepted_after_a_restore_to_before_a_recovery() {
+    simulate(4, async |cluster| {
+        cluster.mark(ALL).await;
+        cluster.all_vote(ALL).await;
+        crash(cluster, ALL).await;
+        (1..4).for_each(|index| cluster.remake(index, ALL));
+        start(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
+        apply(cluster, &file, ALL).await;
+        cluster.all_vote(ALL).await;
+        give_up_everything(cluster, &[]).await;
+        assert!(refusal(cluster, &file, 0).await.contains("another history"));
+        needs_every_founder(cluster, ALL).await;
+    });
+}
+
+#[test]
+fn what_waited_on_nodes_that_were_cut_off_does_not_run_after_a_loss() {
+    for seed in 0..4 {
+        simulate(seed, async |cluster| {
+            let follower = cluster.add(Folders::default());
+            cluster.sites[follower].settings.upstream = vec![0];
+            cluster.start(follower).await;
+            cluster.reach(3, &[follower]).await;
+            cluster.split(&[&[0], &[1, 2, 3]]);
+            cluster.pass(BLOCK_TIME).await;
+            let first = cluster.pay(0).await;
+            let second = cluster.pay(follower).await;
+            *cluster.is_silent.lock() = true;
+            let (chain_id, expires) = (cluster.genesis.chain_id(), tip(cluster, 0).height + 50);
+            let motion = Motion { chain_id, sequence: 0, expires, action: Action::BlockWeight(7_000_000) };
+            for key in operators() {
+                cluster.node(0).govern(Message::Approval(motion.approve(&key))).await.unwrap();
+            }
+            cluster.accepted.clear();
+            cluster.pass(10 * BLOCK_TIME).await;
+            crash(cluster, &[1, 2, 3]).await;
+            (1..4).for_each(|index| cluster.remake(index, ALL));
+            cluster.has_twins = true;
+            cluster.sim.heal();
+            start(cluster, &[1, 2, 3]).await;
+            let file = cluster.draft(ALL).await;
+            assert!(file.loss().is_some());
+            apply(cluster, &file, &[3]).await;
+            cluster.pass(seed as u32 * 2 * BLOCK_TIME).await;
+            *cluster.is_silent.lock() = false;
+            cluster.reach(file.signed.recovery.end() + 10, &[0, follower]).await;
+            for (index, id) in [(0, first), (follower, second)] {
+                assert_eq!(cluster.node(index).transaction(&id), Ok(TransactionStatus::Unknown));
+            }
+            assert_eq!(cluster.node(0).serving().unwrap().system().ballots.sequence, 0);
+            cluster.traffic(3, &[0, follower]).await;
+            cluster.settle(&[0, 1, follower]).await;
+        });
+    }
+}
+
+#[test]
+fn a_validator_says_that_consensus_is_failing_until_it_testifies_from_its_record() {
+    simulate(5, async |cluster| {
+        assert!(!cluster.node(0).testify().await.unwrap().is_failing);
+        cluster.node(0).stand_down("consensus failed".to_owned());
+        assert!(cluster.node(0).testify().await.unwrap().is_failing);
+        crash(cluster, ALL).await;
+        cluster.sites[0].failed_runs = 3;
+        start(cluster, &[0]).await;
+        cluster.pass(BLOCK_TIME).await;
+        cluster.node(0).stand_down("consensus failed".to_owned());
+        assert!(!cluster.node(0).testify().await.unwrap().is_failing);
+    });
+}
+
+#[test]
+fn validators_whose_consensus_keeps_failing_testify_from_their_records_and_lose_nothing() {
+    simulate(5, async |cluster| {
+        cluster.traffic(3, ALL).await;
+        cluster.settle(ALL).await;
+        cluster.pass(BLOCK_TIME / 4).await;
+        let last = tip(cluster, 0);
+        crash(cluster, ALL).await;
+        cluster.sites.iter_mut().for_each(|site| site.failed_runs = 3);
+        start(cluster, ALL).await;
+        let file = cluster.draft(ALL).await;
+        assert_eq!((&file.signed.recovery.last, file.loss()), (&last, None));
+        apply(cluster, &file, &[0]).await;
+        goes_on_with(cluster, &last, ALL).await;
+    });
+}
+
+/// The roster changes. `survivors` stop at the old epoch's last block: the last of them before it if `one_is_off`, and
+/// the others with a vote for it. The rest go on, and lose their homes. It gives that height.
+async fn lose_the_next_epoch(
+    cluster: &mut Cluster,
+    (joining, leaving): (usize, &[usize]),
+    survivors: &[usize],
+    one_is_off: bool,
+) -> Height {
+    let new = cluster.newcomers(joining, ALL).await;
+    let all = [ALL, &new].concat();
+    let last = cluster.schedule(0, &new, leaving).await;
+    cluster.lock_in(0, last).await;
+    let (voters, off) = survivors.split_at(survivors.len() - usize::from(one_is_off));
+    crash(cluster, off).await;
+    cluster.crash_after_voting(voters).await;
+    assert!(survivors.iter().all(|&index| cluster.open(index).history().last() < Some(last)));
+    let lost = Vec::from_iter(all.iter().copied().filter(|index| !survivors.contains(index)));
+    cluster.reach(last + 3, &lost).await;
+    crash(cluster, &lost).await;
+    lost.iter().for_each(|&index| cluster.remake(index, &all));
+    start(cluster, &all).await;
+    last
+}
+
+#[test]
+fn the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (3, &[]), &[0, 1], true).await;
+        let file = cluster.draft(&[0, 1, 2, 3, 4, 5, 6]).await;
+        assert_eq!(
+            (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+            (0, Some(last))
+        );
+    });
+}
+
+#[test]
+fn a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (2, &[0, 1]), &[0, 1, 2], false).await;
+        cluster.until("the old epoch ended", || (0..6).all(|index| cluster.held(index) == last)).await;
+        for _ in 0..2 {
+            let file = cluster.draft(&[0, 1, 2, 3, 4, 5]).await;
+            assert_eq!(
+                (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+                (1, Some(last))
+            );
+            cluster.crash(3).await;
+            cluster.start(3).await;
+        }
+    });
+}
+
+#[test]
+fn survivors_that_the_next_epoch_needs_show_that_it_has_no_block() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await;
+        let last = cluster.schedule(0, &new, &[3]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash(1).await;
+        cluster.crash_after_voting(&[0]).await;
+        cluster.until("it is final", || cluster.held(2) == last).await;
+        let (block, all) = (tip(cluster, 2), [0, 1, 2, 3, 4]);
+        crash(cluster, &[2, 3, 4]).await;
+        [2, 3, 4].into_iter().for_each(|index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        let file = cluster.draft(&all).await;
+        assert_eq!((&file.signed.recovery.kept[..], file.loss()), (&[block.hash()][..], None));
+        apply(cluster, &file, ALL).await;
+        goes_on_with(cluster, &block, &[0, 1, 2, 4]).await;
+    });
+}
+
+#[test]
+fn a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(3, ALL).await;
+        let all = [ALL, &new].concat();
+        crash(cluster, &new).await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        let copies =
+            Vec::from_iter(cluster.sites.iter().map(|it| (it.folders.copy(), it.machine.disk_image())));
+        start(cluster, &new).await;
+        cluster.reach(last + 2, &all).await;
+        crash(cluster, &all).await;
+        for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
+            site.machine.restore_disk(&image);
+            (site.folders, site.provenance) = (folders, Provenance::Copy);
+        }
+        new.iter().for_each(|&index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        for index in new {
+            assert_eq!(cluster.held(index), cluster.held(0));
+            assert_eq!(cluster.sites[index].marks.as_ref().unwrap().provenance(), Provenance::Replacement);
+        }
+    });
+}

@@ -1,0 +1,357 @@
+//! A migration that is staged in the background, and adopted by blocks.
+
+mod liars;
+mod overruns;
+
+use futures::future::join_all;
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use stepwise_consensus::{Ancestors, App};
+use stepwise_node::{Halt, Work, recorded_halt};
+use stepwise_producer::Effort;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use stepwise_state::Disk;
+use stepwise_types::{Height, Phase, Protocol};
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+fn staged(cluster: &Cluster, index: usize) -> Vec<u32> {
+    cluster.node(index).staging().staged.into_iter().map(|(_, steps)| steps).collect()
+}
+
+#[test]
+fn validators_stage_from_the_block_before_h_and_a_silent_ones_report_lapses() {
+    simulate(30, async |cluster| {
+        let enactment = cluster.upgrade().await;
+        cluster.reach(enactment - 2, ALL).await;
+        assert_eq!(staged(cluster, 0), [0; 4]);
+        cluster.reach(enactment, ALL).await;
+        assert!(staged(cluster, 0).iter().all(|&steps| steps > 0), "{:?}", staged(cluster, 0));
+        // The operators' ceiling holds the pace, and no validator does.
+        assert_eq!(cluster.node(0).staging().held_by, None);
+
+        cluster.crash(3).await;
+        cluster.traffic(4, &[0, 1, 2]).await;
+        assert_eq!((cluster.phase(0), staged(cluster, 0).len()), (Some(Phase::Migrating), 3));
+        cluster.start(3).await;
+        cluster.until("heard again", || staged(cluster, 0).len() == 4).await;
+        cluster.until("finished", || cluster.phase(3) == Some(Phase::Finished)).await;
+        cluster.settle(ALL).await;
+    });
+}
+
+const STEP_WEIGHT: u64 = 300_000;
+
+/// Gives a node's work modelled costs, in percent of the usual. A usual machine needs a whole slot for the heaviest
+/// chunk that the rules allow, and a quarter of its budget for all else in a block.
+fn model(cluster: &Cluster, index: usize, percent: u32) {
+    cluster.node(index).model_costs(move |effort| cost(effort, percent));
+}
+
+fn cost(effort: Effort, percent: u32) -> Duration {
+    let sweeping = |weight: u64| BLOCK_TIME * weight as u32 / (60 * STEP_WEIGHT as u32);
+    let time = match effort {
+        Effort::Staging { weight, .. } => sweeping(weight),
+        Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
+        Effort::Signatures(calls) | Effort::Calls(calls) | Effort::Roots(calls) | Effort::Probe(calls) => {
+            Duration::from_micros(20 * calls)
+        }
+        Effort::Commit { .. } => BLOCK_TIME / 12,
+    };
+    time * percent / 100
+}
+
+/// Runs `test` just after H, on machines with these costs, and then finishes the migration. Gives its blocks.
+fn migrate(percents: [u32; 4], test: impl AsyncFnOnce(&mut Cluster, Height)) -> u64 {
+    let mut blocks = 0;
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        31,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, percents[index]));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment, ALL).await;
+            test(cluster, enactment).await;
+            while cluster.phase(0) != Some(Phase::Finished) {
+                cluster.traffic(1, &[0]).await;
+            }
+            let finish = cluster.height(0).unwrap();
+            cluster.settle(ALL).await;
+            for (index, work) in ALL
+                .iter()
+                .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
+            {
+                assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
+            }
+            blocks = finish + 1 - enactment;
+        },
+    );
+    blocks
+}
+
+fn works(cluster: &Cluster, index: usize, heights: Range<Height>) -> impl Iterator<Item = Work> {
+    heights.filter_map(move |height| cluster.node(index).work(height))
+}
+
+/// It must have run each of the blocks. Waiting for its stager counts.
+fn assert_within_budget(cluster: &Cluster, index: usize, heights: Range<Height>) {
+    for height in heights {
+        let work = cluster.node(index).work(height).unwrap();
+        assert!(work.total() + work.recovery <= cluster.genesis.params.budget(), "block {height}: {work:?}");
+    }
+}
+
+#[test]
+fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a_half_times() {
+    let even = migrate([100; 4], async |cluster, _| {
+        cluster.traffic(3, ALL).await;
+        assert_eq!(cluster.node(0).staging().held_by, None);
+    });
+    let uneven = migrate([100, 100, 100, 200], async |cluster, enactment| {
+        cluster.traffic(4, ALL).await;
+        for &index in ALL {
+            assert_eq!(cluster.node(index).staging().held_by, Some(cluster.genesis.validators[3].identity));
+            assert!(works(cluster, index, enactment..enactment + 4).all(|work| work.recovery.is_zero()));
+        }
+    });
+    assert!(even < uneven && uneven * 2 <= even * 5, "{uneven} blocks against {even}");
+}
+
+/// The steps of block H, if each stager is held up for a slot in its second piece, as by a census. Steps cost this
+/// percent of the usual.
+fn steps_at_h_with_one_staged(percent: u32) -> u32 {
+    let (genesis, mut steps) = (genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT), 0);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        for &index in ALL {
+            let pieces = AtomicU32::new(0);
+            cluster.node(index).model_costs(move |effort| match effort {
+                Effort::Staging { .. } if pieces.fetch_add(1, Relaxed) == 1 => BLOCK_TIME,
+                Effort::Staging { .. } | Effort::Step { .. } => cost(effort, percent),
+                _ => cost(effort, 100),
+            });
+        }
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment - 1, ALL).await;
+        cluster.until("adopted", || staged(cluster, 0).iter().all(|&steps| steps > 0)).await;
+        assert_eq!(staged(cluster, 0), [1; 4]);
+        cluster.reach(enactment + 1, ALL).await;
+        for work in ALL.iter().map(|&index| cluster.node(index).work(enactment).unwrap()) {
+            assert!(work.sweep + work.discarded <= cluster.genesis.params.budget() / 20, "{work:?}");
+        }
+        steps = cluster.node(0).history().unwrap().header(enactment).unwrap().unwrap().sweep_steps;
+    });
+    steps
+}
+
+/// Unstaged, four of these steps take 83% of the floor, and five pass it.
+#[test]
+fn a_block_takes_its_floor_though_only_a_part_of_that_is_staged() {
+    assert_eq!(steps_at_h_with_one_staged(20), 4);
+}
+
+#[test]
+fn a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it() {
+    assert_eq!(steps_at_h_with_one_staged(1000), 1);
+}
+
+/// The block that was being voted on was sized for what all had staged, and all have lost that.
+#[test]
+fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget() {
+    let percents = [100, 100, 130, 200];
+    migrate(percents, async |cluster, enactment| {
+        cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+        cluster.reach(enactment + 2, ALL).await;
+        let view = cluster.node(0).health().view;
+        cluster.until("notarized", || cluster.node(0).health().view > view).await;
+        for &index in ALL {
+            cluster.crash(index).await;
+        }
+        for (index, percent) in percents.into_iter().enumerate() {
+            cluster.start(index).await;
+            model(cluster, index, percent);
+        }
+        cluster.reach(enactment + 4, ALL).await;
+        let work = cluster.node(3).work(enactment + 3).unwrap();
+        assert!(
+            !work.catching_up && work.recovery + work.total() > cluster.genesis.params.budget(),
+            "{work:?}"
+        );
+    });
+}
+
+#[test]
+fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_migration_goes_on() {
+    migrate([100, 100, 100, 200], async |cluster, enactment| {
+        cluster.crash(3).await;
+        cluster.traffic(6, &[0, 1, 2]).await;
+        let returned = cluster.height(0).unwrap();
+        cluster.start(3).await;
+        model(cluster, 3, 200);
+        cluster.until("level", || cluster.height(3) >= cluster.height(0)).await;
+        let level = cluster.height(0).unwrap();
+        assert!(
+            level <= returned + 6 + 10 && cluster.phase(0) == Some(Phase::Migrating),
+            "{level} after {returned}"
+        );
+        assert_within_budget(cluster, 3, enactment + 1..level);
+    });
+}
+
+#[test]
+fn a_validator_that_was_down_across_h_replays_what_it_missed_within_its_budget() {
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        31,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, 100));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment - 2, ALL).await;
+            cluster.crash(3).await;
+            cluster.reach(enactment + 5, &[0, 1, 2]).await;
+            cluster.start(3).await;
+            model(cluster, 3, 100);
+            cluster.reach(enactment + 6, ALL).await;
+            assert_within_budget(cluster, 3, enactment..enactment + 6);
+        },
+    );
+}
+
+#[test]
+fn a_validator_that_was_cut_off_replays_what_it_missed_within_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+        cluster.sim.partition(&machines[..3], &machines[3..]);
+        cluster.reach(enactment + 7, &[0, 1, 2]).await;
+        cluster.sim.heal();
+        cluster.reach(enactment + 8, ALL).await;
+        assert_within_budget(cluster, 3, enactment..enactment + 8);
+    });
+}
+
+#[test]
+fn a_validator_whose_staged_files_are_damaged_stages_again_in_time_for_the_next_block() {
+    migrate([100; 4], async |cluster, enactment| {
+        cluster.reach(enactment + 2, ALL).await;
+        let disk = &cluster.sites[3].folders.state;
+        let newest = || disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".segment")).unwrap();
+        // Between two commits only the stager makes files.
+        cluster.node(3).stored().await;
+        let committed = newest();
+        cluster.until("staged", || newest() != committed).await;
+        disk.remove(&newest()).unwrap();
+        cluster.reach(enactment + 5, ALL).await;
+        for work in works(cluster, 3, enactment + 3..enactment + 5) {
+            assert!(work.sweep < BLOCK_TIME / 20 && work.recovery.is_zero(), "{work:?}");
+        }
+    });
+}
+
+#[test]
+fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage() {
+    for is_removed in [true, false] {
+        simulate_from(
+            genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+            Protocol::newest(),
+            4,
+            31,
+            async |cluster| {
+                (0..4).for_each(|index| model(cluster, index, 100));
+                let enactment = cluster.upgrade_at_full_pace().await;
+                cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+                cluster.reach(enactment - 1, ALL).await;
+                cluster.node(3).stored().await;
+                let disk = cluster.sites[3].folders.state.clone();
+                let (committed, view) = (disk.list().unwrap(), cluster.node(3).health().view);
+                // It has run the next block, which is not final yet.
+                cluster.until("notarized", || cluster.node(3).health().view > view).await;
+                for name in disk.list().unwrap().iter().filter(|name| !committed.contains(name)) {
+                    if is_removed { disk.remove(name) } else { disk.open(name).unwrap().truncate(1) }
+                        .unwrap();
+                }
+                cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+                let halt = recorded_halt(&cluster.sites[3].folders.home);
+                assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
+                cluster.reach(enactment + 2, ALL).await;
+            },
+        );
+    }
+}
+
+#[test]
+fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step() {
+    let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        (0..4).for_each(|index| model(cluster, index, 100));
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment - 1, ALL).await;
+        // Each disk is listed as its commit ends, before its stager makes a file.
+        let committed = join_all(ALL.iter().map(async |&index| {
+            cluster.node(index).stored().await;
+            cluster.sites[index].folders.state.list().unwrap()
+        }))
+        .await;
+        cluster.until("adopted", || staged(cluster, 0).iter().all(|&steps| steps > 0)).await;
+        for (site, committed) in cluster.sites.iter().zip(committed) {
+            let disk = &site.folders.state;
+            let mut names = disk.list().unwrap();
+            names.retain(|name| !committed.contains(name));
+            assert!(!names.is_empty());
+            names.iter().for_each(|name| disk.remove(name).unwrap());
+        }
+        cluster.reach(enactment, ALL).await;
+        let header = cluster.node(0).health().header.unwrap();
+        assert!(header.height == enactment && header.sweep_steps > 0, "{header:?}");
+    });
+}
+
+#[test]
+fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
+    simulate_from(
+        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        32,
+        async |cluster| {
+            (0..4).for_each(|index| model(cluster, index, if index == 3 { 1000 } else { 100 }));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            cluster.reach(enactment + 1, &[0, 1, 2]).await;
+            let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
+            cluster.sim.partition(&machines[..2], &machines[2..]);
+            cluster.pass(4 * BLOCK_TIME).await;
+            cluster.sim.heal();
+            cluster.until("stored", || cluster.node(3).work(enactment + 16).is_some()).await;
+            for &index in ALL {
+                assert!(works(cluster, index, enactment..enactment + 17).all(|work| work.recovery.is_zero()));
+            }
+            assert!(cluster.node(3).health().over_budget_blocks > 0);
+        },
+    );
+}
+
+/// That is the worst that lying leaders can do. Once it is notarized no validator refuses it, since their verdicts would differ.
+#[test]
+fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
+    migrate([100; 4], async |cluster, _| {
+        let (node, parent) = (cluster.node(3), cluster.node(3).serving().unwrap());
+        let mut draft = parent.draft().unwrap();
+        while draft.can_step() {
+            draft.step().unwrap();
+        }
+        let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64;
+        let block = draft.propose(draft.steps(), time_ms, Vec::new(), Vec::new(), &|| true).unwrap().block;
+        assert!(block.header.sweep_steps >= 55, "{}", block.header.sweep_steps);
+        let start = cluster.host().elapsed();
+        assert!(node.verify(Arc::new(block), Ancestors::from_blocks(Vec::new())).await);
+        assert!(cluster.host().elapsed() - start < BLOCK_TIME * 5 / 4);
+    });
+}

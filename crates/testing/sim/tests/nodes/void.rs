@@ -1,0 +1,241 @@
+//! Operators accept a loss, and somebody sends again what was signed for the blocks that they gave up.
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use stepwise_consensus::{Ancestors, App, Provenance};
+use stepwise_node::{Node, Refused, TransactionStatus};
+use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, member, operators, simulate_on, transfer};
+use stepwise_types::{
+    Block, Hash, Height, Nonce, Protocol, Seal, Transaction,
+    governance::{Action, Approval, Message, Motion},
+    limits::EXPIRY_WINDOW,
+};
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+/// It puts these into each of its blocks in which they can run.
+struct Replayer {
+    node: Node,
+    app: Arc<dyn App>,
+    messages: Vec<Message>,
+    transactions: Vec<Transaction>,
+    attempts: Arc<Mutex<u32>>,
+}
+
+impl App for Replayer {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        async move {
+            let time_ms = self.app.propose(ancestors, parent).await?.header.time_ms;
+            let state = self.node.serving().ok().filter(|state| state.header().hash() == parent)?;
+            let (messages, offered) = (self.messages.clone(), self.transactions.clone());
+            let block =
+                state.draft().unwrap().propose(0, time_ms, messages, offered, &|| true).unwrap().block;
+            *self.attempts.lock() += block.body.transactions.len() as u32;
+            Some(block)
+        }
+        .boxed()
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.app.verify(block, ancestors)
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.app.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.app.entered(view);
+    }
+}
+
+/// As a client signs that knows nothing of losses.
+fn untagged(cluster: &Cluster, expires: Height, to: &str) -> Transaction {
+    let call = transfer("a2", to, 1).to_string();
+    Transaction::sign(&cluster.genesis.chain_id(), &member(), expires, Nonce::default(), call)
+}
+
+/// No node that is left knows how far the lost blocks went. It gives the last transaction that could have failed in
+/// them, and one that expired.
+async fn lose_blocks(cluster: &mut Cluster, count: Height) -> [Transaction; 2] {
+    cluster.crash_all(ALL).await;
+    let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+    cluster.start_all(ALL).await;
+    cluster.reach(cluster.held(0) + count, ALL).await;
+    let height = cluster.held(0);
+    cluster.crash_all(ALL).await;
+    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index], Provenance::Copy));
+    [untagged(cluster, height + EXPIRY_WINDOW, "a3"), untagged(cluster, height, "a3")]
+}
+
+async fn accept_the_loss(cluster: &Cluster) {
+    cluster.start_all(ALL).await;
+    let file = cluster.draft(ALL).await;
+    assert!(file.loss().is_some_and(|loss| !loss.is_certain()));
+    for &index in ALL {
+        cluster.node(index).recover(file.clone()).await.unwrap();
+    }
+    cluster.reach(0, ALL).await;
+}
+
+/// Sends them in every block until they have expired.
+async fn replay(cluster: &Cluster, old: &[Transaction]) {
+    while old.iter().any(|it| it.expires >= cluster.held(0)) {
+        for verdict in cluster.node(0).submit(old.to_vec()).await {
+            assert!(verdict.is_err(), "an old transaction was taken");
+        }
+        cluster.pass(BLOCK_TIME).await;
+    }
+    assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
+}
+
+#[test]
+fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
+    for protocol in [Protocol::numbered(1).unwrap(), Protocol::newest()] {
+        simulate_on(protocol, 4, 1, async |cluster| {
+            let old = lose_blocks(cluster, 60).await;
+            accept_the_loss(cluster).await;
+            let verdict = cluster.node(0).submit(vec![old[1].clone()]).await.remove(0);
+            assert!(matches!(verdict, Err(Refused::Void(_))), "{verdict:?}");
+            cluster.traffic(3, ALL).await;
+            cluster.settle(ALL).await;
+            replay(cluster, &old).await;
+
+            let payment = untagged(cluster, cluster.held(0) + 50, "a4");
+            let id = cluster.node(0).submit(vec![payment]).await.remove(0).unwrap();
+            let has_run =
+                || matches!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { .. }));
+            cluster.until("an unchanged client pays again", has_run).await;
+        });
+    }
+}
+
+#[test]
+fn slow_clocks_on_half_of_the_machines_bring_back_nothing_that_was_lost() {
+    simulate_on(Protocol::newest(), 4, 7, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        [2, 3].iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
+        accept_the_loss(cluster).await;
+        replay(cluster, &old).await;
+    });
+}
+
+#[test]
+fn a_second_and_shorter_loss_does_not_bring_back_what_the_first_made_void() {
+    simulate_on(Protocol::newest(), 4, 2, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        accept_the_loss(cluster).await;
+        cluster.traffic(3, ALL).await;
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        replay(cluster, &old).await;
+    });
+}
+
+#[test]
+fn a_lying_leader_cannot_run_what_was_signed_for_the_lost_blocks() {
+    simulate_on(Protocol::newest(), 4, 3, async |cluster| {
+        let [_, expired] = lose_blocks(cluster, 30).await;
+        let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
+        let counted = attempts.clone();
+        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+            let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
+            Arc::new(Replayer { node, app, messages, transactions, attempts: counted.clone() })
+        }));
+        accept_the_loss(cluster).await;
+        cluster.reach(expires, ALL).await;
+        assert!(*attempts.lock() > 0);
+        assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
+    });
+}
+
+/// Approvals that would have counted in the lost blocks.
+fn old_approvals(cluster: &Cluster) -> Vec<Message> {
+    let motion =
+        Motion { chain_id: cluster.genesis.chain_id(), sequence: 0, expires: 1000, action: Action::Cancel };
+    operators().iter().map(|key| Message::Approval(motion.approve(key))).collect()
+}
+
+#[test]
+fn an_approval_counts_only_on_the_branch_that_it_signs() {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, 6, async |cluster| {
+        let mut old = old_approvals(cluster);
+        let Message::Approval(Approval { motion, .. }) = old[0].clone() else { unreachable!() };
+        for _ in 0..2 {
+            lose_blocks(cluster, 3).await;
+            accept_the_loss(cluster).await;
+            for message in &old {
+                let verdict = cluster.node(0).govern(message.clone()).await;
+                assert!(matches!(verdict, Err(Refused::Stale(_))), "{verdict:?}");
+            }
+            old.push(Message::Approval(motion.approve_on(cluster.node(0).present_branch(), &operators()[0])));
+            cluster.decide(Action::BlockWeight(7_000_000)).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: approvals-count-after-loss")]
+fn known_issue_a_lying_leader_cannot_count_approvals_from_the_lost_blocks() {
+    simulate_on(Protocol::newest(), 4, 3, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        let old = old_approvals(cluster);
+        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+            Arc::new(Replayer {
+                node,
+                app,
+                messages: old.clone(),
+                transactions: Vec::new(),
+                attempts: Arc::default(),
+            })
+        }));
+        accept_the_loss(cluster).await;
+        cluster.reach(cluster.held(0) + 30, ALL).await;
+        let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
+        assert_eq!(decided, 0, "known issue: approvals-count-after-loss");
+    });
+}
+
+#[test]
+fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
+    simulate_on(Protocol::newest(), 4, 4, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        cluster.reach(cluster.held(0) + 60, ALL).await;
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.pass(2 * BLOCK_TIME).await;
+        let through =
+            cluster.node(0).void_after(cluster.node(0).serving().unwrap().header()).unwrap().through;
+        let payment = untagged(cluster, through + 1, "a3");
+        for index in ALL {
+            cluster.node(*index).submit(vec![payment.clone()]).await.remove(0).unwrap();
+        }
+        cluster.pass(10 * BLOCK_TIME).await;
+        cluster.sim.heal();
+        cluster.reach(cluster.held(0) + 10, ALL).await;
+    });
+}
+
+#[test]
+fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
+    simulate_on(Protocol::newest(), 4, 5, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        let node = cluster.node(0);
+        let void = || node.void_after(node.serving().unwrap().header());
+        cluster.reach(void().unwrap().through + 20, ALL).await;
+        assert!(void().is_some_and(|void| void.through < cluster.held(0)));
+
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.pass(2 * BLOCK_TIME).await;
+        let (nonce, call) = (Nonce::default().after(void()), transfer("a2", "a3", 1).to_string());
+        let payment =
+            Transaction::sign(&cluster.genesis.chain_id(), &member(), cluster.held(0) + 20, nonce, call);
+        let (expires, id) = (payment.expires, node.submit(vec![payment]).await.remove(0).unwrap());
+        cluster.pass(80 * BLOCK_TIME).await;
+        cluster.sim.heal();
+        cluster.reach(expires, ALL).await;
+        assert!(matches!(node.transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+    });
+}
