@@ -1,10 +1,10 @@
 //! What a node says about itself.
 
-use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
-use stepwise_types::{Epoch, Hash, Header, Height, PublicKey, Void};
+use stepwise_lifecycle::Halt;
+use stepwise_types::{Epoch, Header, Height, PublicKey, Void};
 
 /// Why a node gives no answer now. Another node may.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,77 +21,6 @@ pub enum Unavailable {
     /// It stopped voting and serving.
     #[error("the node has halted: {0}")]
     Halted(Halt),
-}
-
-/// Why a node stopped voting and serving.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[serde(tag = "cause", rename_all = "snake_case")]
-pub enum Halt {
-    /// It cannot reproduce a finalized block, or has met a second history. It stays halted until a person has looked.
-    #[error("{}", disagreement(*height, finalized_root, reason))]
-    Disagreement {
-        /// The block.
-        height: Height,
-        /// The state root that the network finalized.
-        finalized_root: Hash,
-        /// The root that this node computed, unless it refused the block outright.
-        our_root: Option<Hash>,
-        /// What differs.
-        reason: String,
-    },
-    /// A read or write failed, or a page was damaged. It recovers by itself.
-    #[error("a fault of this machine after block {height}: {reason}")]
-    Fault {
-        /// The last block that it had applied.
-        height: Height,
-        /// The error.
-        reason: String,
-        /// Whether stored data is damaged, and must be fetched again.
-        damaged: bool,
-    },
-}
-
-/// Every release's record of a halt over [`stepwise_chain::Error::Conflict`] has these words.
-pub const TWO_HISTORIES: &str = "the validators have sealed two histories";
-
-/// The same for one in which a recovery ends the other history below the node's block.
-pub(crate) const GIVEN_UP: &str = "A recovery gave up the branch that this home is on";
-
-impl Halt {
-    /// Whether the node's blocks and terms would only lead others astray.
-    pub(crate) fn is_given_up(&self) -> bool {
-        matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
-    }
-
-    /// Whether it cannot tell if they would.
-    pub(crate) fn is_unlinked(&self) -> bool {
-        matches!(self, Self::Fault { reason, .. } if reason.contains(stepwise_chain::UNLINKED))
-    }
-}
-
-fn disagreement(height: Height, finalized_root: &Hash, reason: &str) -> String {
-    match reason.contains(TWO_HISTORIES) {
-        true => {
-            format!("{reason}. Restore nothing over this home: it may hold the only copy of final payments")
-        }
-        false => format!(
-            "it cannot reproduce block {height}, finalized with root {finalized_root}: {reason}. \
-             Keep its log; `stepwise snapshot diff --home DIR` lists the keys that differ"
-        ),
-    }
-}
-
-impl Halt {
-    /// Whether the node has met a sealed history that lacks one of its own final blocks.
-    pub fn is_fork(&self) -> bool {
-        matches!(self, Self::Disagreement { reason, .. } if reason.contains(TWO_HISTORIES))
-    }
-
-    /// The block at which the node halted.
-    pub fn height(&self) -> Height {
-        let (Self::Disagreement { height, .. } | Self::Fault { height, .. }) = self;
-        *height
-    }
 }
 
 /// A fault of this machine.

@@ -3,32 +3,66 @@
 //! It reaches the world only through a `Host`, `Disk`s and `Link`s, so a seeded
 //! simulation runs the same code as a real process.
 //!
-//! - `driver` runs the producer's jobs, by which it proposes, verifies, commits and stages.
-//! - `pool` holds transactions and governance messages, and `gossip` moves them to the leaders.
-//! - `life` starts the node, catches it up, and recovers from a halt.
+//! Each part is a struct that owns its state and holds handles to the parts that it needs. `wiring` builds them and runs
+//! their tasks, and [`Node`] is the facade. A module uses only those above it in this table.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `env`, `chain`, `links` | The machine, the stored chain, and the ways to ask other nodes |
+//! | `life` | The latest durable state, and whether the node may serve it |
+//! | `voting`, `protocols`, `clock` | What consensus reports, which protocols peers have, and what time it is |
+//! | `blocks` | Runs the producer's jobs, commits blocks, and announces them |
+//! | `pool` | Holds transactions and governance messages |
+//! | `driver`, `gossip` | Propose and verify for consensus, and move what waits to the leaders |
+//! | `recovery` | Reports on a stopped chain, and takes the operators' recovery |
+//! | `membership` | A validator's seat, peers, readiness and leave to stop |
+//! | `sync` | Opens the data, catches up, and answers peers that do |
+//! | `run` | One run, from the record of the last halt to the next |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+/// Runs loops side by side until the first one ends. The others cannot.
+macro_rules! together {
+    ($first:expr, $($endless:expr),+ $(,)?) => {
+        tokio::select! {
+            biased;
+            result = $first => result,
+            $(never = $endless => match never {},)+
+        }
+    };
+}
+
+mod blocks;
+mod chain;
 mod clock;
-mod condition;
 mod driver;
+mod env;
 mod gossip;
 mod health;
-mod leave;
 mod life;
+mod links;
+mod membership;
 mod node;
 mod pool;
 mod priority;
-mod readiness;
+mod protocols;
+mod recovery;
+mod run;
+mod sync;
+mod voting;
+mod wiring;
 
-pub use driver::Staging;
-pub use gossip::{Reply, Upstream, handovers_in};
-pub use health::{Failure, Halt, Health, Refused, TWO_HISTORIES, TransactionStatus, Unanswered, Unavailable};
-pub use leave::Staying;
-pub use life::{MIN_FREE_BYTES, Role, Validator, recorded_differences, recorded_halt, remove_record};
+pub use blocks::Staging;
+pub use env::MIN_FREE_BYTES;
+pub use health::{Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable};
+pub use links::{Reply, Upstream, handovers_in};
+pub use membership::Staying;
 pub use node::Node;
 pub use priority::give_way_to_blocks;
+pub use run::{recorded_differences, recorded_halt, remove_record};
 pub use stepwise_chain::Storage;
 pub use stepwise_consensus::{Cut, Recovery, RecoveryFile, Testimony, Wait};
 pub use stepwise_host::Traffic;
+pub use stepwise_lifecycle::{Halt, TWO_HISTORIES};
 pub use stepwise_producer::Work;
+pub use wiring::{Role, Validator};

@@ -1,171 +1,127 @@
-//! The handle that the server and the node's own tasks share.
+//! The facade through which the server and the process use a node.
 
 use crate::{
-    Failure, Halt, Health, Refused, TransactionStatus, Unanswered, Unavailable, Work,
-    clock::Clock,
-    condition::Condition,
-    driver::{Driver, Head},
-    leave::Leave,
-    life::Recovering,
-    pool::{Messages, Pool},
+    blocks::Staging,
+    env::Env,
+    health::{Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable},
+    life::Event,
+    membership::Staying,
+    wiring::{self, Parts, Role},
 };
-use parking_lot::Mutex;
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
-use stepwise_chain::{Data, Epochs, History, Request, Response, Server, Storage};
-use stepwise_consensus::Voter;
+use futures::{FutureExt, future::BoxFuture};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use stepwise_chain::{Data, Epochs, History, Request, Response, Storage};
+use stepwise_consensus::{Ancestors, App, RecoveryFile, Testimony};
 use stepwise_engine::{QueryError, State};
-use stepwise_host::Host;
-use stepwise_types::{Epoch, Genesis, Hash, Height, PublicKey, Transaction, governance::Message, quorum};
+use stepwise_host::{Host, Traffic};
+use stepwise_lifecycle::Halt;
+use stepwise_producer::{Effort, Work};
+use stepwise_types::{
+    Block, Epoch, Genesis, Hash, Header, Height, Protocol, PublicKey, Seal, Transaction, Void,
+    governance::Message,
+};
 use tokio::sync::watch;
 
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
 #[derive(Clone)]
-pub struct Node(Arc<Shared>);
-
-/// Locks are taken in the order of these fields. Only blocking work waits for `messages`.
-pub struct Shared {
-    pub(crate) host: Host,
-    pub(crate) genesis: Genesis,
-    pub(crate) chain_id: Hash,
-    pub(crate) identity: Option<PublicKey>,
-    pub(crate) storage: Storage,
-    pub(crate) opened: OnceLock<(Data, Server)>,
-    pub(crate) clock: Clock,
-    pub(crate) driver: Driver,
-    /// Held while a block that the node has fetched by itself is run and stored.
-    pub(crate) replaying: tokio::sync::Mutex<()>,
-    pub(crate) pool: Pool,
-    /// The latest durable height. It is also sent again when the node becomes available or halts.
-    pub(crate) heights: watch::Sender<Height>,
-    /// The block that the next one will probably extend.
-    pub(crate) head: watch::Sender<Option<Head>>,
-    pub(crate) recovering: Recovering,
-    pub(crate) leave: Leave,
-    pub(crate) messages: Mutex<Messages>,
-    pub(crate) condition: Mutex<Condition>,
-}
-
-impl std::ops::Deref for Node {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        &self.0
-    }
-}
+pub struct Node(Arc<Parts>);
 
 impl Node {
     /// A node that has opened nothing yet, and refuses clients. A follower has no identity.
     pub fn new(host: Host, genesis: Genesis, identity: Option<PublicKey>, storage: Storage) -> Self {
-        Self(Arc::new(Shared {
-            chain_id: genesis.chain_id(),
-            identity,
-            storage,
-            opened: OnceLock::new(),
-            clock: Clock::new(&genesis),
-            driver: Driver::new(&genesis, identity),
-            replaying: tokio::sync::Mutex::default(),
-            pool: Pool::new(host.random()),
-            heights: watch::Sender::new(0),
-            head: watch::Sender::new(None),
-            recovering: Recovering::default(),
-            leave: Leave::default(),
-            messages: Mutex::default(),
-            condition: Mutex::default(),
-            host,
-            genesis,
-        }))
+        Self(Arc::new(Parts::new(Env { chain_id: genesis.chain_id(), host, genesis, identity, storage })))
+    }
+
+    /// Runs the node. It returns only after a fault of this machine, when the time has come to make a
+    /// new node on the same storage. After a disagreement it goes on answering peers, and never returns.
+    ///
+    /// The future is boxed so that this crate compiles it, and not each crate that awaits it.
+    pub fn run(&self, role: Role) -> BoxFuture<'_, Halt> {
+        wiring::run(&self.0, role).boxed()
     }
 
     /// The document that founded the chain.
     pub fn genesis(&self) -> &Genesis {
-        &self.genesis
+        &self.0.env.genesis
     }
 
     /// The chain's id.
     pub fn chain_id(&self) -> Hash {
-        self.chain_id
+        self.0.env.chain_id
     }
 
     /// The latest finalized, durable state, if this node may answer clients.
     pub fn serving(&self) -> Result<State, Unavailable> {
-        let state = self.condition.lock().serving(self.host.elapsed(), self.block_time())?.clone();
-        self.check_past_recovery(state.height()).map(|()| state)
-    }
-
-    /// Whether this is a validator that could not take the place of another that stopped now.
-    pub fn is_rejoining(&self) -> bool {
-        self.identity.is_some() && !self.condition.lock().dependable
-    }
-
-    /// The node's condition.
-    pub fn health(&self) -> Health {
-        let pool = self.pool.gauges();
-        let disk_bytes = self.opened.get().map_or(0, |(data, _)| data.disk_bytes());
-        let (free_bytes, now) = (self.free_bytes(), self.host.elapsed());
-        let (validators, unavailable) = (self.validators(), self.serving().err());
-        let condition = self.condition.lock();
-        Health {
-            unavailable,
-            identity: self.identity,
-            header: condition.state.as_ref().map(|state| state.header().clone()),
-            network_height: condition.network_height.max(condition.height()),
-            since_last_block: condition.anchor.map(|anchor| now.saturating_sub(anchor.seen)),
-            voting: condition.is_voting(now, self.block_time(), quorum(validators)),
-            view: condition.view,
-            epoch: (condition.state.as_ref())
-                .map_or_else(|| Epoch::first(&self.genesis).into(), |state| state.epoch().clone()),
-            peers: condition.peers,
-            voters: &condition.voters & &condition.keeping_up,
-            pool_transactions: pool.transactions,
-            pool_bytes: pool.bytes,
-            disk_bytes,
-            free_bytes,
-            over_budget_blocks: condition.over_budget_blocks,
-        }
+        self.0.life.serving()
     }
 
     /// Announces each durable height, and each change between serving and not.
     pub fn heights(&self) -> watch::Receiver<Height> {
-        self.heights.subscribe()
+        self.0.life.heights()
     }
 
-    /// The finalized blocks that this node holds.
-    pub fn history(&self) -> Result<History, Unavailable> {
-        self.opened.get().map(|(data, _)| data.history()).ok_or(Unavailable::Syncing)
+    /// The node's condition.
+    pub fn health(&self) -> Health {
+        let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;
+        let (pool, unavailable, (status, state)) = (pool.gauges(), life.serving().err(), life.snapshot());
+        Health {
+            unavailable,
+            identity: env.identity,
+            header: state.as_ref().map(|state| state.header().clone()),
+            network_height: status.network_height().max(status.height()),
+            since_last_block: status.anchor().map(|anchor| env.host.elapsed().saturating_sub(anchor.seen)),
+            voting: voting.is_voting(),
+            view: voting.view(),
+            epoch: state.map_or_else(|| Epoch::first(&env.genesis).into(), |state| state.epoch().clone()),
+            peers: voting.peers(),
+            voters: laggards.voters(),
+            pool_transactions: pool.transactions,
+            pool_bytes: pool.bytes,
+            disk_bytes: chain.data().map_or(0, Data::disk_bytes),
+            free_bytes: env.free_bytes(),
+            over_budget_blocks: work.over_budget_blocks(),
+        }
     }
 
-    /// Who may seal each height, and the evidence for it.
-    pub fn epochs(&self) -> Result<Epochs, Unavailable> {
-        self.opened.get().map(|(data, _)| data.epochs()).ok_or(Unavailable::Syncing)
+    /// Halts the node for a fault met while reading its state or history, and gives the refusal.
+    pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
+        self.0.life.fault(failure)
+    }
+
+    /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.
+    pub fn stand_down(&self, reason: String) {
+        let Parts { life, voting, .. } = &*self.0;
+        life.tell(Event::Obstructed(Halt::Fault { height: life.height(), reason, damaged: false }));
+        voting.stop();
     }
 
     /// Takes transactions from a client. The node forwards each until it is final or expired.
     pub async fn submit(&self, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
-        self.pool.intake.submit(self, transactions).await
+        match self.serving().err() {
+            None => self.0.pool.intake.submit(transactions).await,
+            Some(unavailable) => vec![Err(unavailable.into()); transactions.len()],
+        }
     }
 
     /// Takes a governance message from a client.
     pub async fn govern(&self, message: Message) -> Result<Hash, Refused> {
         let state = self.serving()?;
-        self.blocking(move |node| node.admit_message(&state, message, true)).await
+        self.0.env.blocking(&self.0.messages, move |messages| messages.admit(&state, message, true)).await
     }
 
     /// What has become of a transaction.
     pub fn transaction(&self, id: &Hash) -> Result<TransactionStatus, Unavailable> {
-        Ok(self.pool.status(id, self.serving()?.height()))
+        Ok(self.0.pool.status(id, self.serving()?.height()))
     }
 
     /// How many of its clients' calls wait for something other than their turn.
     pub fn calls_held_back(&self) -> usize {
-        self.pool.gauges().held_back
+        self.0.pool.gauges().held_back
     }
 
     /// Has the runtime answer a request from the latest finalized state, and names its height.
     pub async fn query(&self, request: String) -> Result<(Height, String), Unanswered> {
-        self.blocking(move |node| node.query_here(&request)).await
+        self.0.env.blocking(self, move |node| node.query_here(&request)).await
     }
 
     /// The same as [`Self::query`], on the calling thread, which it may block.
@@ -177,83 +133,160 @@ impl Node {
             Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
             Err(ref error @ QueryError::Converting(ref account)) => {
                 // It is refused if the account is in demand already, or too many are.
-                let _ = self.admit_message(&state, Message::Demand(account.clone()), true);
+                let _ = self.0.messages.admit(&state, Message::Demand(account.clone()), true);
                 Err(Unanswered::Converting(error.to_string()))
             }
             Err(QueryError::Fault(fault)) => Err(self.fault(fault).into()),
         }
     }
 
+    /// Answers another node, whether or not this one serves clients.
+    pub fn answer(&self, request: Request) -> BoxFuture<'_, Response> {
+        self.0.answerer.answer(request).boxed()
+    }
+
+    /// The finalized blocks that this node holds.
+    pub fn history(&self) -> Result<History, Unavailable> {
+        self.0.chain.history()
+    }
+
+    /// Who may seal each height, and the evidence for it.
+    pub fn epochs(&self) -> Result<Epochs, Unavailable> {
+        self.0.chain.epochs()
+    }
+
+    /// How many validators the next block has, as far as this node knows.
+    pub fn validators(&self) -> usize {
+        self.0.life.validators()
+    }
+
+    /// The validators, and the newcomers of a pending change, that have not said that they have `protocol`. A follower
+    /// cannot tell.
+    pub fn lacking(&self, state: &State, protocol: Protocol) -> Option<BTreeSet<PublicKey>> {
+        self.0.protocols.lacking(state, protocol)
+    }
+
+    /// Whether this is a validator that could not take the place of another that stopped now.
+    pub fn is_rejoining(&self) -> bool {
+        self.0.env.identity.is_some() && !self.0.voting.is_dependable()
+    }
+
+    /// Whether its key is a validator's neither in its state's epoch, nor in the latest that it has heard of.
+    pub fn lacks_seat(&self) -> bool {
+        self.0.leave.lacks_seat()
+    }
+
+    /// Asks the other validators whether they stay.
+    pub fn staying(&self) -> BoxFuture<'_, Staying> {
+        self.0.leave.staying().boxed()
+    }
+
+    /// Gives [`Node::staying`]. After a yes, this validator has leave to stop for
+    /// [`LEAVE_SECONDS`](stepwise_types::api::LEAVE_SECONDS), in which no other counts on it.
+    pub fn ask_leave(&self) -> BoxFuture<'_, Staying> {
+        self.0.leave.ask().boxed()
+    }
+
+    /// Hands what is left of its leave to a process that starts itself `again`. None is given meanwhile.
+    pub fn pass_on_leave<T>(&self, again: impl FnOnce(Duration) -> T) -> T {
+        self.0.leave.pass_on(again)
+    }
+
+    /// Takes over what [`Node::pass_on_leave`] gave. The operator who got that leave has yet to stop the node.
+    pub fn resume_leave(&self, left: Duration) {
+        self.0.leave.resume(left);
+    }
+
+    /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
+    /// read its consensus storage or halted.
+    pub fn testify(&self) -> BoxFuture<'_, Result<Testimony, Unavailable>> {
+        self.0.testifier.testify().boxed()
+    }
+
+    /// Refuses a recovery that the operators have not signed for this chain. It needs none of the blocks.
+    pub fn check_recovery(&self, file: RecoveryFile) -> BoxFuture<'_, Result<(), Refused>> {
+        self.0.recoveries.check(file).boxed()
+    }
+
+    /// Ends the present term as the operators have signed, unless this node objects. A repeat does nothing.
+    pub fn recover(&self, file: RecoveryFile) -> BoxFuture<'_, Result<(), Refused>> {
+        self.0.recoveries.recover(file).boxed()
+    }
+
+    /// The hash of the last accepted loss, which approvals must sign. A loss that 0.5.0 signed has none.
+    pub fn present_branch(&self) -> Option<Hash> {
+        self.0.chain.present_branch()
+    }
+
+    /// The transactions that an accepted loss keeps out of every block after this one.
+    pub fn void_after(&self, header: &Header) -> Option<Void> {
+        self.0.chain.void_after(header)
+    }
+
     /// The time that this node spent on a recent block, if this process ran it.
     pub fn work(&self, height: Height) -> Option<Work> {
-        self.condition.lock().work.get(&height).copied()
+        self.0.work.of(height)
     }
 
-    /// Answers another node, whether or not this one serves clients.
-    pub async fn answer(&self, request: Request) -> Response {
-        if self.condition.lock().may_mislead() {
-            return Response::Unavailable;
-        }
-        if request.is_bulk() {
-            self.between_blocks(self.short_patience()).await;
-        }
-        if let Request::Stays = request {
-            return Response::Stays(self.blocking(Node::stays).await);
-        }
-        if let Request::Proposal(part, index) = request {
-            return self.blocking(move |node| node.proposal_piece(part, index)).await;
-        }
-        self.blocking(move |node| {
-            let Some((_, server)) = node.opened.get().filter(|_| !node.condition.lock().is_damaged()) else {
-                let history = node.condition.lock().salvaged.clone();
-                let response = history.and_then(|history| Server::answer_from(&history, &request).ok());
-                return response.unwrap_or(Response::Unavailable);
-            };
-            server.answer(&request, node.host.now()).unwrap_or_else(|error| {
-                node.fault(error);
-                Response::Unavailable
-            })
-        })
-        .await
+    /// The time that this node spent on the last block that it has stored.
+    pub fn latest_work(&self) -> Option<Work> {
+        self.0.work.latest()
     }
 
-    /// Halts the node for a fault met while reading its state or history, and gives the refusal.
-    pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
-        let height = self.condition.lock().height();
-        // Damage to what was only staged goes away with a restart.
-        let mut halt = failure.into().at(height);
-        if let Halt::Fault { damaged: damaged @ true, .. } = &mut halt {
-            let store = self.opened.get().and_then(|(data, _)| data.store());
-            *damaged = !store.is_some_and(|store| store.has_lost_staged_file());
-        }
-        self.halt(halt)
+    /// Waits until the latest block's state is written, which completes its [`Node::work`] and lets
+    /// [`Node::answer`] offer it.
+    pub async fn stored(&self) {
+        self.0.work.stored().await
     }
 
-    /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.
-    pub fn stand_down(&self, reason: String) {
-        let mut condition = self.condition.lock();
-        condition.obstacle = Some(Halt::Fault { height: condition.height(), reason, damaged: false });
-        condition.voting = false;
-        let voter = condition.voter.clone();
-        drop(condition);
-        voter.iter().for_each(Voter::stop);
-        self.heights.send_modify(|_| ());
+    /// How far the validators have staged.
+    pub fn staging(&self) -> Staging {
+        self.0.jobs.staging()
     }
 
-    pub(crate) fn block_time(&self) -> Duration {
-        self.genesis.params.block_time()
+    /// What is wrong with this machine's clock, its peers' or the blocks' stamps, if anything.
+    pub fn clock_trouble(&self) -> Option<String> {
+        self.0.clock.trouble().map(|trouble| trouble.to_string())
     }
 
-    pub(crate) fn free_bytes(&self) -> u64 {
-        self.storage.disks.state.free_bytes().unwrap_or(0)
+    /// What the connections to other validators have carried.
+    pub fn traffic(&self) -> Option<&Traffic> {
+        self.0.env.host.traffic()
     }
 
-    /// Runs work that may block. It runs to its end even if the future is dropped.
-    pub(crate) async fn blocking<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&Node) -> T + Send + 'static,
-    ) -> T {
-        let node = self.clone();
-        self.host.blocking(move || work(&node)).await
+    /// Has each piece of work on blocks take the time that `cost` gives. It is for simulations, where work takes none.
+    pub fn model_costs(&self, cost: impl Fn(Effort) -> Duration + Send + Sync + 'static) {
+        self.0.jobs.model_costs(cost);
+    }
+}
+
+/// The node as consensus of any epoch would see it.
+impl App for Node {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        self.0.driver.propose(ancestors, parent)
+    }
+
+    fn screens(&self) -> bool {
+        self.0.driver.screens()
+    }
+
+    fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        self.0.driver.can_take(header)
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.0.driver.verify(block, ancestors)
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.0.driver.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.0.driver.entered(view);
+    }
+
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        self.0.driver.before_repair()
     }
 }

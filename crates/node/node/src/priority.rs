@@ -2,12 +2,11 @@
 //!
 //! Work that comes in pieces waits for a gap between blocks. The rest runs on threads of lower priority.
 
-use crate::Node;
 use rayon::{BroadcastContext, ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::LazyLock, time::Duration};
+use stepwise_engine::CALLS_PER_THREAD;
 use stepwise_host::Host;
-use stepwise_producer::Producer;
 
 /// How often waiting work looks for a gap.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -16,19 +15,8 @@ const LOOK_PAUSE: Duration = Duration::from_millis(10);
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 5;
 
-impl Node {
-    /// Waits until the node is not sweeping, running or committing a block, or for `patience` at most.
-    pub(crate) async fn between_blocks(&self, patience: Duration) {
-        wait_while(&self.host, patience, || self.producer(Producer::is_busy)).await
-    }
-
-    /// The patience of work that a client or a peer waits for. A few pieces this far apart cost a block little.
-    pub(crate) fn short_patience(&self) -> Duration {
-        self.genesis.params.budget() / 8
-    }
-}
-
-async fn wait_while(host: &Host, patience: Duration, is_busy: impl Fn() -> bool) {
+/// Waits while blocks are worked on, for `patience` at most.
+pub(crate) async fn wait_while(host: &Host, patience: Duration, is_busy: impl Fn() -> bool) {
     let end = host.elapsed() + patience;
     while is_busy() && host.elapsed() < end {
         host.sleep(LOOK_PAUSE).await;
@@ -79,6 +67,17 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
         work();
         spent() - before
     })
+}
+
+/// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a
+/// sweep step, or be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
+pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
+    static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
+        let builder = builder.thread_name(|index| format!("aside-{index}"));
+        builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
+    });
+    if transactions <= CALLS_PER_THREAD { work() } else { THREADS.install(work) }
 }
 
 /// Starts `work` on a pool of threads that run only where a core has nothing else to do, so nothing may wait for it.

@@ -5,13 +5,14 @@
 
 mod rules;
 
-use crate::{Node, condition::Anchor};
+use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
 use rules::{Clocks, Reading, Trouble};
-use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Link};
+use stepwise_lifecycle::Anchor;
 use stepwise_producer::pace::Update;
-use stepwise_types::{Genesis, Header, PublicKey, faults};
+use stepwise_types::{Header, PublicKey, faults};
 
 /// A wall clock that moves by this much against the monotonic one has been set, and is shown again at once.
 const JUMP_MS: u64 = 100;
@@ -21,6 +22,9 @@ const NOTICED_WAIT: Duration = Duration::from_secs(1);
 
 /// A node's knowledge of the time.
 pub struct Clock {
+    env: Arc<Env>,
+    life: Arc<Life>,
+    voting: Arc<Voting>,
     clocks: Mutex<Clocks>,
     /// The stamp that a vote last waited for, and until when that is worth saying.
     wait: Mutex<Option<(Trouble, Duration)>>,
@@ -29,9 +33,15 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(genesis: &Genesis) -> Self {
-        let clocks = Clocks::new(genesis.validators.len(), genesis.params.block_time());
-        Self { clocks: Mutex::new(clocks), wait: Mutex::default(), longest_view: Mutex::default() }
+    pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>) -> Self {
+        Self {
+            clocks: Mutex::new(Clocks::new(env.genesis.validators.len(), env.block_time())),
+            env,
+            life,
+            voting,
+            wait: Mutex::default(),
+            longest_view: Mutex::default(),
+        }
     }
 
     /// Counts only the clocks of these validators from now on.
@@ -39,36 +49,29 @@ impl Clock {
         *self.longest_view.lock() = Some(stepwise_consensus::longest_view(committee));
         self.clocks.lock().set_validators(committee.members());
     }
-}
 
-impl Node {
-    /// What is wrong with this machine's clock, its peers' or the blocks' stamps, if anything.
-    pub fn clock_trouble(&self) -> Option<String> {
-        self.trouble().map(|trouble| trouble.to_string())
-    }
-
-    fn trouble(&self) -> Option<Trouble> {
-        let wait = self.clock.wait.lock().filter(|(_, until)| self.host.elapsed() < *until);
-        let latest = self.condition.lock().anchor;
-        wait.map(|(trouble, _)| trouble).or_else(|| self.read_clocks(latest?.time_ms).trouble())
+    pub fn trouble(&self) -> Option<Trouble> {
+        let wait = self.wait.lock().filter(|(_, until)| self.env.host.elapsed() < *until);
+        let latest = self.life.anchor();
+        wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble())
     }
 
     /// Reads the clocks for a child of the block with this stamp.
-    pub(crate) fn read_clocks(&self, parent_ms: u64) -> Reading {
-        self.clock.clocks.lock().read(self.seen_now(self.host.now_ms()), parent_ms)
+    pub fn read(&self, parent_ms: u64) -> Reading {
+        self.clocks.lock().read(self.seen_now(self.env.host.now_ms()), parent_ms)
     }
 
     /// Starts the block time that must pass after a block with this stamp, once `wait` is over.
-    pub(crate) fn accept_stamp_in(&self, time_ms: u64, wait: Duration) {
-        self.clock.clocks.lock().accept(Anchor { time_ms, seen: self.host.elapsed() + wait });
+    pub fn accept_stamp_in(&self, time_ms: u64, wait: Duration) {
+        self.clocks.lock().accept(Anchor { time_ms, seen: self.env.host.elapsed() + wait });
     }
 
-    pub(crate) fn hear_clock(&self, peer: PublicKey, time_ms: u64) {
-        self.clock.clocks.lock().hear(peer, self.seen_now(time_ms));
+    pub fn hear(&self, peer: PublicKey, time_ms: u64) {
+        self.clocks.lock().hear(peer, self.seen_now(time_ms));
     }
 
     fn seen_now(&self, time_ms: u64) -> Anchor {
-        Anchor { time_ms, seen: self.host.elapsed() }
+        Anchor { time_ms, seen: self.env.host.elapsed() }
     }
 
     /// Waits until this validator may vote for a block's stamp.
@@ -76,51 +79,48 @@ impl Node {
     /// A wrong stamp normally costs its leader the view. But those who have voted to finalize the block cannot
     /// give the view up, so if they are needed, the chain can only go on through it. Then it is accepted, once
     /// one view has outlasted every timeout, or more views have failed than there can be faulty leaders.
-    pub(crate) async fn await_stamp(&self, header: &Header, parent_ms: u64) {
-        let (start, first_view) = (self.host.elapsed(), self.condition.lock().view);
+    pub async fn await_stamp(&self, header: &Header, parent_ms: u64) {
+        let (start, first_view) = (self.env.host.elapsed(), self.voting.view());
         let (mut view, mut entered) = (first_view, start);
         loop {
-            let left = self.read_clocks(parent_ms).until_accepted(header.time_ms);
+            let left = self.read(parent_ms).until_accepted(header.time_ms);
             if left.is_some_and(|left| left.is_zero()) {
                 self.accept_stamp_in(header.time_ms, Duration::ZERO);
                 return;
             }
-            let (now, (current, height)) = (self.host.elapsed(), {
-                let condition = self.condition.lock();
-                (condition.view, condition.height())
-            });
+            let (now, current, height) = (self.env.host.elapsed(), self.voting.view(), self.life.height());
             if current != view {
                 (view, entered) = (current, now);
             }
             let is_open = height < header.height;
             let since =
-                if view - first_view > faults(self.validators()) as u64 + 1 { start } else { entered };
-            if is_open && self.clock.longest_view.lock().is_some_and(|longest| now - since > longest) {
+                if view - first_view > faults(self.life.validators()) as u64 + 1 { start } else { entered };
+            if is_open && self.longest_view.lock().is_some_and(|longest| now - since > longest) {
                 tracing::warn!(
                     height = header.height,
                     "accepted a wrong stamp, since the chain waits for it"
                 );
-                self.clock.clocks.lock().accept(Anchor { time_ms: header.time_ms, seen: start });
+                self.clocks.lock().accept(Anchor { time_ms: header.time_ms, seen: start });
                 return;
             }
             if is_open && left.is_none_or(|left| left > NOTICED_WAIT) {
-                let own = self.host.now_ms();
+                let own = self.env.host.now_ms();
                 let gap = Duration::from_secs(own.abs_diff(header.time_ms).div_ceil(1000));
                 let side = if header.time_ms > own { "ahead of" } else { "behind" };
-                *self.clock.wait.lock() =
+                *self.wait.lock() =
                     Some((Trouble::Waits { height: header.height, gap, side }, now + NOTICED_WAIT));
             }
-            self.host.sleep(left.unwrap_or(Duration::MAX).min(self.tick())).await;
+            self.env.host.sleep(left.unwrap_or(Duration::MAX).min(self.env.tick())).await;
         }
     }
 
     /// Shows this machine's clock to each peer: when it connects, when the clock is set, and once a period.
     /// It also logs each new kind of trouble.
-    pub(crate) async fn show_clock(&self, link: &Link) -> Infallible {
-        let period = self.clock.clocks.lock().period();
+    pub async fn show(&self, link: &Link) -> Infallible {
+        let period = self.clocks.lock().period();
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
         loop {
-            let (own, peers) = (self.seen_now(self.host.now_ms()), link.peers());
+            let (own, peers) = (self.seen_now(self.env.host.now_ms()), link.peers());
             shown.retain(|peer, clock| {
                 let is_true = clock.at(own.seen).abs_diff(own.time_ms) < JUMP_MS;
                 is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()
@@ -137,27 +137,13 @@ impl Node {
                 None => tracing::info!("clocks: all is well again"),
             }
             logged = trouble.as_ref().map(discriminant);
-            self.host.sleep(self.tick()).await;
+            self.env.host.sleep(self.env.tick()).await;
         }
     }
 
     /// About how long it is until a stamp near the latest final one. No vote depends on it.
-    pub(crate) fn until(&self, time_ms: u64) -> Duration {
-        let carried = self.condition.lock().anchor.map_or(0, |anchor| anchor.at(self.host.elapsed()));
-        Duration::from_millis(time_ms.saturating_sub(self.host.now_ms().max(carried)))
-    }
-
-    /// Waits until no time is `left`. A clock may be set meanwhile, so it asks again at each tick.
-    pub(crate) async fn wait_out(&self, left: impl Fn() -> Duration) {
-        while let left = left()
-            && !left.is_zero()
-        {
-            self.host.sleep(left.min(self.tick())).await;
-        }
-    }
-
-    /// How often the node's loops look for work.
-    pub(crate) fn tick(&self) -> Duration {
-        (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
+    pub fn until(&self, time_ms: u64) -> Duration {
+        let carried = self.life.anchor().map_or(0, |anchor| anchor.at(self.env.host.elapsed()));
+        Duration::from_millis(time_ms.saturating_sub(self.env.host.now_ms().max(carried)))
     }
 }

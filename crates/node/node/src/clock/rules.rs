@@ -1,10 +1,10 @@
 //! Which stamp a leader gives its block, and when a voter accepts one. No clock, no I/O.
 
-use crate::condition::Anchor;
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
+use stepwise_lifecycle::Anchor;
 use stepwise_types::{PublicKey, faults, quorum};
 
 /// A clock may be this far ahead of its peers', whose readings took time to come.

@@ -1,14 +1,18 @@
 //! Sends transactions and governance messages to the coming leaders, and receives them.
 
-use super::BATCHES_PER_TICK;
 use crate::{
-    Node,
-    driver::Head,
-    pool::{BATCH_COUNT, MESSAGE_BATCH, Owner, Queue, Recipient, can_follow},
+    blocks::{Head, Heads, Jobs},
+    clock::Clock,
+    env::Env,
+    links::decode,
+    pool::{BATCHES_PER_TICK, MESSAGE_BATCH, Messages, Owner, Pool, can_follow},
+    protocols::Protocols,
+    voting::Voting,
 };
 use borsh::BorshDeserialize;
-use std::{collections::BTreeMap, convert::Infallible, io, iter};
+use std::{collections::BTreeMap, convert::Infallible, io, iter, sync::Arc};
 use stepwise_consensus::Link;
+use stepwise_pool::{BATCH_COUNT, Queue, Recipient};
 use stepwise_producer::Producer;
 use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
 
@@ -18,33 +22,45 @@ const TAKEN_AT_ONCE: usize = 256;
 /// The next view's leader is served too once a proposal is late by the block time over this.
 const LATE_DIVISOR: u64 = 8;
 
-impl Node {
+/// Connects a validator's pool to its peers'.
+pub struct Forwarder {
+    pub env: Arc<Env>,
+    pub voting: Arc<Voting>,
+    pub protocols: Arc<Protocols>,
+    pub clock: Arc<Clock>,
+    pub heads: Arc<Heads>,
+    pub jobs: Arc<Jobs>,
+    pub messages: Arc<Messages>,
+    pub pool: Arc<Pool>,
+}
+
+impl Forwarder {
     /// Sends everything that is not in the head to this view's leader, and again in every view.
-    pub(crate) async fn forward(&self, transactions: &Link, governance: &Link) -> Infallible {
+    pub async fn forward(&self, transactions: &Link, governance: &Link) -> Infallible {
         // For each view, the arrival number of the first governance message that its leader lacks.
         let mut sent_messages: BTreeMap<u64, u64> = BTreeMap::new();
         loop {
-            self.host.sleep(self.tick()).await;
-            let current = self.condition.lock().view;
-            let head = self.head.borrow().clone();
-            let Some((head, committee)) = head.zip(self.committee()) else { continue };
-            let late_at = self.slot(&head).saturating_add(self.genesis.params.block_time_ms / LATE_DIVISOR);
+            self.env.host.sleep(self.env.tick()).await;
+            let current = self.voting.view();
+            let head = self.heads.get();
+            let Some((head, committee)) = head.zip(self.voting.committee()) else { continue };
+            let late_at = head.slot().saturating_add(self.env.genesis.params.block_time_ms / LATE_DIVISOR);
             sent_messages = sent_messages.split_off(&current);
             // A proposal does not count as late while this node still runs a large block, since the next leader
             // is as busy with that.
-            let is_late = self.until(late_at).is_zero() && !self.producer(Producer::is_busy);
+            let is_late = self.clock.until(late_at).is_zero() && !self.jobs.producer(Producer::is_busy);
             for view in current..=current + u64::from(is_late) {
-                let leader = Some(committee.leader(view)).filter(|leader| Some(*leader) != self.identity);
+                let leader = Some(committee.leader(view)).filter(|leader| Some(*leader) != self.env.identity);
                 if let Some(leader) = leader {
                     let sent = sent_messages.entry(view).or_default();
-                    let (batch, next) = self.unsent_messages(*sent);
+                    let (batch, next) = self.messages.unsent(*sent);
                     if batch.is_empty() || governance.send(leader, encode(&batch).into()) {
                         *sent = next;
                     }
                 }
                 if self.pool.waiting() > 0 {
                     let (head, link) = (head.clone(), transactions.clone());
-                    let forward = move |owner: &mut Owner, _: &Node| {
+                    let forward = move |owner: &mut Owner| {
                         owner.queue.turn_to(current);
                         leader.inspect(|leader| send(&mut owner.queue, &head, view, *leader, &link));
                     };
@@ -54,28 +70,26 @@ impl Node {
         }
     }
 
-    pub(crate) async fn receive_transactions(&self, link: &Link) -> Infallible {
+    pub async fn receive_transactions(&self, link: &Link) -> Infallible {
         loop {
             let waiting = waiting(link).await.filter_map(decode);
-            let receive = |owner: &mut Owner, node: &Node| {
-                waiting.for_each(|(peer, Batch(batch)): (_, Transactions)| owner.receive(node, peer, batch));
+            let receive = |owner: &mut Owner| {
+                waiting.for_each(|(peer, Batch(batch)): (_, Transactions)| owner.receive(peer, batch));
             };
             self.pool.ask(receive).await;
         }
     }
 
-    pub(crate) async fn receive_messages(&self, link: &Link) -> Infallible {
+    pub async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
             let waiting = waiting(link).await;
-            let receive = |node: &Node| {
-                let batches = waiting
-                    .filter(|(peer, bytes)| !node.hear_advert(*peer, bytes.as_ref()))
-                    .filter_map(decode);
-                batches.for_each(|(peer, Batch(batch)): (_, Messages)| {
-                    node.admit_forwarded_messages(peer, batch)
-                });
+            let receive = |(protocols, messages): &(Arc<Protocols>, Arc<Messages>)| {
+                let batches =
+                    waiting.filter(|(peer, bytes)| !protocols.hear(*peer, bytes.as_ref())).filter_map(decode);
+                batches
+                    .for_each(|(peer, Batch(batch)): (_, Governance)| messages.admit_forwarded(peer, batch));
             };
-            self.blocking(receive).await;
+            self.env.blocking(&(self.protocols.clone(), self.messages.clone()), receive).await;
         }
     }
 }
@@ -103,7 +117,7 @@ async fn waiting(link: &Link) -> impl Iterator<Item = (PublicKey, impl AsRef<[u8
 }
 
 type Transactions = Batch<(Height, Transaction), BATCH_COUNT>;
-type Messages = Batch<Message, MESSAGE_BATCH>;
+type Governance = Batch<Message, MESSAGE_BATCH>;
 
 /// A list whose length is checked before its elements are read. A few bytes can decode to many.
 struct Batch<T, const MOST: usize>(Vec<T>);
@@ -116,23 +130,6 @@ impl<T: BorshDeserialize, const MOST: usize> BorshDeserialize for Batch<T, MOST>
         }
         (0..count).map(|_| T::deserialize_reader(reader)).collect::<io::Result<_>>().map(Self)
     }
-}
-
-/// The next message that decodes.
-pub(super) async fn receive<T: BorshDeserialize>(link: &Link) -> (PublicKey, T) {
-    loop {
-        if let Some(received) = decode(link.recv().await) {
-            return received;
-        }
-    }
-}
-
-fn decode<T: BorshDeserialize>((peer, bytes): (PublicKey, impl AsRef<[u8]>)) -> Option<(PublicKey, T)> {
-    let message = borsh::from_slice(bytes.as_ref());
-    Some((
-        peer,
-        message.inspect_err(|error| tracing::debug!(%peer, %error, "dropped a malformed message")).ok()?,
-    ))
 }
 
 #[cfg(test)]
@@ -154,7 +151,7 @@ mod tests {
         let Batch(batch): Transactions = borsh::from_slice(&sent).unwrap();
         assert_eq!((batch[0].0, encode(&batch)), (7, sent));
 
-        let Batch(batch): Messages = borsh::from_slice(b"\x01\0\0\0\x03\x01\0\0\0a").unwrap();
+        let Batch(batch): Governance = borsh::from_slice(b"\x01\0\0\0\x03\x01\0\0\0a").unwrap();
         assert_eq!(batch, [Message::Demand("a".into())]);
     }
 }

@@ -1,8 +1,13 @@
 //! Sends upstream what waits on a follower, since the validator that took it may stop or be cut off.
 
-use super::{BATCHES_PER_TICK, Turns};
-use crate::{Node, driver::Head};
-use std::convert::Infallible;
+use crate::{
+    blocks::{Head, Heads},
+    chain::Chain,
+    env::Env,
+    links::Turns,
+    pool::{BATCHES_PER_TICK, Messages, Pool},
+};
+use std::{convert::Infallible, sync::Arc};
 use stepwise_chain::Epochs;
 use stepwise_types::{Height, Transaction};
 
@@ -16,23 +21,32 @@ struct Round {
     sent_messages: u64,
 }
 
-impl Node {
+/// Connects a follower's pool to its upstream nodes.
+pub struct Relay {
+    pub env: Arc<Env>,
+    pub chain: Arc<Chain>,
+    pub heads: Arc<Heads>,
+    pub messages: Arc<Messages>,
+    pub pool: Arc<Pool>,
+}
+
+impl Relay {
     /// Relays everything until it is final or expired. Each round starts over, with the next upstream node.
-    pub(crate) async fn relay(&self, turns: &Turns<'_>) -> Infallible {
+    pub async fn relay(&self, turns: &Turns<'_>) -> Infallible {
         let mut round = Round::default();
         loop {
-            self.host.sleep(self.tick()).await;
-            let Some(head) = self.head.borrow().clone() else { continue };
+            self.env.host.sleep(self.env.tick()).await;
+            let Some(head) = self.heads.get() else { continue };
             let number = head.state.height() / RESEND_BLOCKS;
             if number > round.number {
                 round = Round { number, sent_messages: 0 };
                 turns.pass();
             }
             if turns.choose().await
-                && let Ok(epochs) = self.epochs()
+                && let Ok(epochs) = self.chain.epochs()
             {
                 // So nothing that is relayed has waited through a loss that these terms hold.
-                self.empty_pool_after_loss(&epochs);
+                self.pool.empty_after_loss(&epochs);
                 self.relay_messages(turns, &mut round, &epochs).await;
                 self.relay_transactions(turns, round.number, head, &epochs).await;
             }
@@ -41,7 +55,7 @@ impl Node {
 
     /// If one is refused, its batch is sent again at the next tick. Transactions do not wait for that.
     async fn relay_messages(&self, turns: &Turns<'_>, round: &mut Round, epochs: &Epochs) {
-        let (messages, next) = self.unsent_messages(round.sent_messages);
+        let (messages, next) = self.messages.unsent(round.sent_messages);
         if messages.is_empty() || turns.govern(messages, epochs).await {
             round.sent_messages = next;
         }
@@ -51,7 +65,7 @@ impl Node {
     async fn relay_transactions(&self, turns: &Turns<'_>, round: u64, head: Head, epochs: &Epochs) {
         for _ in 0..BATCHES_PER_TICK {
             let head = head.clone();
-            let batch = self.pool.ask(move |owner, _| owner.resends(round, &head)).await;
+            let batch = self.pool.ask(move |owner| owner.resends(round, &head)).await;
             let transactions = Vec::<&Transaction>::from_iter(batch.transactions().map(|(_, it)| &**it));
             turns.submit(&transactions, Some(epochs)).await;
             if !batch.has_more {

@@ -3,53 +3,22 @@
 //! Validators do not know how many followers there are, so only their own room bounds what waits for a block. A new
 //! transaction is in the follower's queue while it asks, but is not pending, and is sent nowhere else.
 
-use super::{Batch, Owner, Recipient, can_follow, intake::Judged};
-use crate::{Node, Refused, Reply, driver::Head, gossip::Turns};
+use super::{
+    asked::Asked,
+    owner::{Owner, can_follow},
+};
+use crate::{blocks::Head, links::Reply};
 use std::{collections::HashSet, sync::Arc};
 use stepwise_engine::{Checked, State};
-use stepwise_types::{Hash, Height, Transaction};
+use stepwise_pool::{Batch, Recipient};
+use stepwise_types::Height;
 
 /// What a validator takes runs within so many blocks of a follower's height, unless there is a backlog.
 const DUE_BLOCKS: Height = 3;
 
-/// What a follower has sent upstream of its queue. Neither set is iterated.
-#[derive(Default)]
-pub struct Asked {
-    /// The transactions that have no reply yet.
-    pub open: HashSet<Hash>,
-    /// What still waits of those that were taken together, with the height at which they were.
-    groups: Vec<(Height, Vec<Arc<Checked>>)>,
-    /// Those that are not sent again in this `round` of the relay.
-    spared: HashSet<Hash>,
-    round: u64,
-}
-
-impl Node {
-    /// Asks upstream about the new transactions of some submissions, and answers their clients.
-    pub(super) async fn ask_upstream(&self, turns: &Turns<'_>, submissions: Vec<Judged>) {
-        let new = Vec::from_iter(submissions.iter().flat_map(|it| &it.new).map(|(_, it)| it.clone()));
-        let replies = turns.submit(&Vec::<&Transaction>::from_iter(new.iter().map(|it| &***it)), None).await;
-        let settle = move |owner: &mut Owner, node: &Node| {
-            owner.settle(node, &new, &replies);
-            replies
-        };
-        let mut replies = self.pool.ask(settle).await.into_iter();
-        for mut submission in submissions {
-            for ((place, _), reply) in submission.new.iter().zip(&mut replies) {
-                match reply {
-                    Reply::Taken => {}
-                    Reply::Full => submission.verdicts[*place] = Err(Refused::Full),
-                    Reply::Unsure => submission.verdicts[*place] = Err(Refused::Unconfirmed),
-                }
-            }
-            submission.answer();
-        }
-    }
-}
-
 impl Owner {
     /// Keeps what was taken, and drops the rest. Some may have run or expired meanwhile.
-    fn settle(&mut self, node: &Node, asked: &[Arc<Checked>], replies: &[Reply]) {
+    pub(super) fn settle(&mut self, asked: &[Arc<Checked>], replies: &[Reply]) {
         let mut accepted = Vec::new();
         for (checked, reply) in asked.iter().zip(replies) {
             let id = checked.id();
@@ -59,7 +28,7 @@ impl Owner {
                 Reply::Full | Reply::Unsure => self.queue.withdraw(checked),
             }
         }
-        node.pool.statuses.lock().accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), it.expires))));
+        self.statuses.lock().accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), it.expires))));
         self.asked.spared.extend(accepted.iter().map(|it| it.id()));
         let height = self.state.as_ref().map_or(0, State::height);
         self.asked.groups.extend((!accepted.is_empty()).then_some((height, accepted)));

@@ -1,18 +1,16 @@
 //! Governance messages that wait for a block. No flood of transactions takes their room.
 
-mod adverts;
-
-use crate::{Node, Refused, leave::rosters};
-use adverts::Adverts;
+use super::loss::may_predate_loss;
+use crate::{blocks::Heads, chain::Chain, health::Refused, life::Life, protocols::Protocols, voting::Voting};
+use parking_lot::Mutex;
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
+    collections::BTreeMap,
     mem::{Discriminant, discriminant},
+    sync::Arc,
 };
-use stepwise_consensus::Link;
 use stepwise_engine::{MessageError, State};
 use stepwise_types::{
-    Epoch, Hash, Protocol, PublicKey,
+    Hash, PublicKey,
     correction::WINDOW,
     governance::{Action, Approval, Message},
     limits::MAX_OPEN_APPROVALS,
@@ -39,14 +37,13 @@ struct Held {
 
 /// Messages that the next block can hold, by arrival number.
 #[derive(Default)]
-pub struct Messages {
+struct Waiting {
     held: BTreeMap<u64, Held>,
     next_number: u64,
-    adverts: Adverts,
 }
 
-impl Messages {
-    pub fn candidates(&self) -> Vec<Message> {
+impl Waiting {
+    fn candidates(&self) -> Vec<Message> {
         let motion = |held: &Held| match &held.message {
             Message::Approval(approval) => Some(approval.motion.hash()),
             _ => None,
@@ -62,7 +59,7 @@ impl Messages {
 
     /// The next batch of this node's own messages from an arrival number on, and the number after
     /// them. An upload ends a batch, and so do many bytes of corrections.
-    pub fn outgoing(&self, from: u64) -> (Vec<Message>, u64) {
+    fn outgoing(&self, from: u64) -> (Vec<Message>, u64) {
         let (mut batch, mut next, mut bytes) = (Vec::new(), from, 0);
         for (number, held) in self.held.range(from..).filter(|(_, held)| held.is_local).take(MESSAGE_BATCH) {
             batch.push(held.message.clone());
@@ -77,13 +74,8 @@ impl Messages {
         (batch, next)
     }
 
-    /// Drops every message.
-    pub fn empty(&mut self) {
-        self.held.clear();
-    }
-
     /// Drops what is on chain or can no longer be.
-    pub fn finalized(&mut self, state: &State) {
+    fn finalized(&mut self, state: &State) {
         // The peer or client sends a message again, and the next block or read meets any fault too.
         self.held.retain(|_, Held { message, .. }| {
             matches!(
@@ -93,13 +85,17 @@ impl Messages {
         });
     }
 
+    fn is_full_for(&self, message: &Message) -> bool {
+        let most = if matches!(message, Message::Correction(_)) { WINDOW as usize } else { PER_SIGNER };
+        self.held.values().filter(|held| share(&held.message) == share(message)).count() >= most
+    }
+
     fn insert(&mut self, id: Hash, message: Message, is_local: bool, together: usize) -> bool {
         if self.held.values().any(|held| held.id == id && (held.is_local || !is_local)) {
             return true;
         }
         self.held.retain(|_, held| held.id != id);
-        let most = if matches!(message, Message::Correction(_)) { WINDOW as usize } else { PER_SIGNER };
-        if self.held.values().filter(|held| share(&held.message) == share(&message)).count() >= most {
+        if self.is_full_for(&message) {
             return false;
         }
         self.held.insert(self.next_number, Held { id, message, is_local, together });
@@ -118,37 +114,74 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
     (discriminant(message), signer)
 }
 
-impl Node {
-    /// The hash of the last accepted loss, which approvals must sign. The commands that go with a loss that 0.5.0 signed
-    /// know of none.
-    pub fn present_branch(&self) -> Option<Hash> {
-        Some(self.epochs().ok()?.branch()?.hash())
+/// The pool of governance messages. Any call but [`Self::unsent`] may block.
+pub struct Messages {
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    voting: Arc<Voting>,
+    protocols: Arc<Protocols>,
+    heads: Arc<Heads>,
+    waiting: Mutex<Waiting>,
+}
+
+impl Messages {
+    pub fn new(
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        voting: Arc<Voting>,
+        protocols: Arc<Protocols>,
+        heads: Arc<Heads>,
+    ) -> Self {
+        Self { chain, life, voting, protocols, heads, waiting: Mutex::default() }
     }
 
     /// Checks a message against `state`, and holds it.
-    pub(crate) fn admit_message(
-        &self,
-        state: &State,
-        message: Message,
-        is_local: bool,
-    ) -> Result<Hash, Refused> {
+    pub fn admit(&self, state: &State, message: Message, is_local: bool) -> Result<Hash, Refused> {
         // A validator forwards an approval without the signature that it has checked here.
         if let (true, Message::Approval(approval)) = (is_local, &message)
-            && self.present_branch().is_some_and(|branch| !approval.is_signed_on(&branch))
+            && self.chain.present_branch().is_some_and(|branch| !approval.is_signed_on(&branch))
         {
             let reason = "it may have been signed for blocks that the operators gave up; draft it again with this release";
             return Err(Refused::Stale(reason.to_owned()));
         }
-        state.check_message(&message).map_err(|fault| self.fault(fault))?.map_err(|error| match error {
-            MessageError::Invalid(reason) => Refused::Rejected(reason),
-            MessageError::Early(reason) => Refused::Early(reason),
-            MessageError::Stale(reason) => Refused::Stale(reason),
-        })?;
-        if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.fault(fault))? {
+        state.check_message(&message).map_err(|fault| self.life.fault(fault))?.map_err(
+            |error| match error {
+                MessageError::Invalid(reason) => Refused::Rejected(reason),
+                MessageError::Early(reason) => Refused::Early(reason),
+                MessageError::Stale(reason) => Refused::Stale(reason),
+            },
+        )?;
+        if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.life.fault(fault))? {
             return Err(Refused::Rejected(harm));
         }
         let (id, together) = (message.id(), self.company_needed(state, &message)?);
-        self.messages.lock().insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
+        let (mut waiting, latest) = (self.waiting.lock(), self.life.state());
+        // The pool may be a block behind, and what that block holds takes no room.
+        if let Some(latest) = latest.filter(|_| waiting.is_full_for(&message)) {
+            waiting.finalized(&latest);
+        }
+        waiting.insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
+    }
+
+    /// The messages that the next block can hold.
+    pub fn candidates(&self) -> Vec<Message> {
+        self.waiting.lock().candidates()
+    }
+
+    /// The next batch of this node's own messages from an arrival number on, and the number after them. While the
+    /// messages are checked against a block there are none, since a thread that carries votes must not wait for that.
+    pub fn unsent(&self, from: u64) -> (Vec<Message>, u64) {
+        self.waiting.try_lock().map_or((Vec::new(), from), |waiting| waiting.outgoing(from))
+    }
+
+    /// Drops what is on chain or can no longer be.
+    pub fn finalized(&self, state: &State) {
+        self.waiting.lock().finalized(state);
+    }
+
+    /// Drops every message.
+    pub fn empty(&self) {
+        self.waiting.lock().held.clear();
     }
 
     /// Keeps a motion for a protocol out of blocks while some validator lacks it, unless the motion says to leave those
@@ -164,7 +197,7 @@ impl Node {
         if terms.leave_behind && (is_on_chain || system.protocols != Default::default()) {
             return Ok(1);
         }
-        let Some(lacking) = self.lacking(state, terms.protocol) else {
+        let Some(lacking) = self.protocols.lacking(state, terms.protocol) else {
             return Err(Refused::Rejected(
                 "a follower cannot tell who has the protocol; send this to a validator".into(),
             ));
@@ -181,52 +214,15 @@ impl Node {
         }
     }
 
-    /// The validators, and the newcomers of a pending change, that have not said that they have `protocol`. A follower
-    /// cannot tell.
-    pub fn lacking(&self, state: &State, protocol: Protocol) -> Option<BTreeSet<PublicKey>> {
-        self.identity.map(|_| rosters(state).flat_map(|epoch| self.lacking_among(&epoch, protocol)).collect())
-    }
-
-    /// The validators of `epoch` that have not said that they have `protocol`.
-    pub(crate) fn lacking_among(&self, epoch: &Epoch, protocol: Protocol) -> BTreeSet<PublicKey> {
-        let messages = self.messages.lock();
-        let has = |key: &PublicKey| {
-            if Some(*key) == self.identity {
-                protocol.rules().is_ok()
-            } else {
-                messages.adverts.has(key, protocol)
-            }
-        };
-        epoch.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect()
-    }
-
-    /// Takes a message from the governance link if it is an advert.
-    pub fn hear_advert(&self, peer: PublicKey, message: &[u8]) -> bool {
-        self.messages.lock().adverts.hear(peer, message, self.host.elapsed())
-    }
-
-    /// Tells each peer which protocols this binary has. A large network repeats that less often.
-    pub async fn advertise(&self, link: &Link) -> Infallible {
-        loop {
-            let connected = link.peers();
-            let period = self.block_time() * (2 + connected.len() as u32 / 20);
-            let due = self.messages.lock().adverts.due(&connected, self.host.elapsed(), period);
-            for peer in due {
-                link.send(peer, Adverts::own().into());
-            }
-            self.host.sleep(self.block_time() / 4).await;
-        }
-    }
-
     /// Takes what a peer forwarded. It sends again whatever is dropped here.
-    pub(crate) fn admit_forwarded_messages(&self, peer: PublicKey, mut batch: Vec<Message>) {
-        if self.may_predate_loss(&peer) {
+    pub fn admit_forwarded(&self, peer: PublicKey, mut batch: Vec<Message>) {
+        if may_predate_loss(&self.chain, &self.voting, &peer) {
             // A newcomer reports without a vote.
             batch.retain(|message| matches!(message, Message::Readiness(_)));
         }
-        let Some(head) = self.head.borrow().clone() else { return };
+        let Some(head) = self.heads.get() else { return };
         for message in batch {
-            let _ = self.admit_message(&head.state, message, false);
+            let _ = self.admit(&head.state, message, false);
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What a leader is given for its block.
 
-use super::{Owner, Pool, can_follow};
-use crate::Node;
+use super::owner::{Owner, can_follow};
 use stepwise_engine::State;
 use stepwise_types::{Transaction, Void};
 
@@ -24,18 +23,10 @@ impl Cursor {
     }
 }
 
-impl Pool {
-    /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
-    /// also gives the cursor for those that arrive later.
-    pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
-        self.ask(move |owner, node| owner.offer(node, cursor)).await
-    }
-}
-
 impl Owner {
-    fn offer(&mut self, node: &Node, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+    pub(super) fn offer(&mut self, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
         while self.forwarded.count() > 0 {
-            self.check_forwarded(node);
+            self.check_forwarded();
         }
         let order = self.queue.in_block_order(cursor.after, |checked| {
             can_follow(checked, &cursor.parent) && !cursor.void.is_some_and(|void| void.covers(checked))

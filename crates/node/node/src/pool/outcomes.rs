@@ -1,6 +1,6 @@
 //! The outcomes of recent transactions, at 16 bytes each.
 
-use crate::TransactionStatus;
+use crate::health::TransactionStatus;
 use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::{Hash, Height, Outcome, Receipt, limits::EXPIRY_WINDOW};
 

@@ -1,16 +1,12 @@
-//! The one task that changes the pool. Others send it jobs, which it runs in order on a thread that may block.
+//! What the pool holds, and how it follows the chain. Only one job at a time changes it.
 
-use super::{
-    Statuses,
-    confirm::Asked,
-    forwarded::Forwarded,
-    queue::{BlockSize, Queue},
-    waits::Waits,
-};
-use crate::Node;
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use super::{asked::Asked, forwarded::Forwarded, messages::Messages, statuses::Statuses, waits::Waits};
+use crate::{blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, voting::Voting};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_engine::{Checked, Fault, Migration, State, weight};
+use stepwise_pool::{BlockSize, Queue};
 use stepwise_types::{PublicKey, Receipt};
+use tokio::sync::Notify;
 
 /// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
 const TRIED_AT_ONCE: usize = 1024;
@@ -18,10 +14,17 @@ const TRIED_AT_ONCE: usize = 1024;
 /// A wait of more block times than this leaves a backlog in which payments grow old.
 const OUTAGE_BLOCKS: u32 = 8;
 
-/// Work for the owner.
-pub type Job = Box<dyn FnOnce(&mut Owner, &Node) + Send>;
-
 pub struct Owner {
+    pub(super) env: Arc<Env>,
+    pub(super) chain: Arc<Chain>,
+    pub(super) life: Arc<Life>,
+    pub(super) voting: Arc<Voting>,
+    pub(super) clock: Arc<Clock>,
+    pub(super) heads: Arc<Heads>,
+    pub(super) messages: Arc<Messages>,
+    pub(super) statuses: Arc<Statuses>,
+    /// Told when peers have sent a whole batch.
+    pub(super) batch_due: Arc<Notify>,
     pub queue: Queue,
     pub(super) forwarded: Forwarded,
     pub(super) waits: Waits,
@@ -44,29 +47,6 @@ pub struct Gauges {
     pub is_backlogged: bool,
 }
 
-impl Node {
-    /// Runs the pool's jobs.
-    pub(super) async fn own_pool(&self) -> Infallible {
-        let mut mailbox = self.pool.mailbox.lock().await;
-        let mut owner = Owner {
-            queue: Queue::new(self.pool.salt),
-            forwarded: Forwarded::default(),
-            waits: Waits::default(),
-            asked: Asked::default(),
-            state: None,
-        };
-        loop {
-            let mut jobs = Vec::new();
-            mailbox.recv_many(&mut jobs, usize::MAX).await;
-            let run = move |node: &Node| {
-                jobs.into_iter().for_each(|job| job(&mut owner, node));
-                owner
-            };
-            owner = self.blocking(run).await;
-        }
-    }
-}
-
 impl Owner {
     pub(super) fn gauges(&self) -> Gauges {
         Gauges {
@@ -79,13 +59,8 @@ impl Owner {
     }
 
     /// Takes in the next finalized block. The queue sees every block, so what expires in it has never run.
-    pub(super) fn finalized(
-        &mut self,
-        statuses: &Statuses,
-        state: State,
-        receipts: &[Receipt],
-        calls: usize,
-    ) {
+    pub(super) fn finalized(&mut self, state: State, receipts: &[Receipt], calls: usize) {
+        self.messages.finalized(&state);
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
         let mut gone = self.queue.finalized(state.height(), receipts, state.header().migration.parked > 0);
@@ -100,7 +75,7 @@ impl Owner {
         if self.queue.signers().any(is_removed) {
             gone.extend(self.queue.remove(state.height(), |checked| is_removed(&checked.signer)));
         }
-        statuses.lock().settled(&gone, &expired);
+        self.statuses.lock().settled(&gone, &expired);
         self.follow(state, calls);
     }
 
@@ -128,9 +103,9 @@ impl Owner {
         Ok(())
     }
 
-    pub(super) fn empty(&mut self, statuses: &Statuses) {
+    pub(super) fn empty(&mut self) {
         let gone = self.queue.remove(self.state.as_ref().map_or(0, State::height), |_| true);
-        statuses.lock().settled(&gone, &[]);
+        self.statuses.lock().settled(&gone, &[]);
         self.forwarded = Forwarded::default();
     }
 
@@ -141,9 +116,10 @@ impl Owner {
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
-    pub(super) fn jump(&mut self, statuses: &Statuses, state: State, calls: usize) {
+    pub(super) fn jump(&mut self, state: State, calls: usize) {
+        self.messages.finalized(&state);
         let gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
-        statuses.lock().settled(&gone, &[]);
+        self.statuses.lock().settled(&gone, &[]);
         self.follow(state, calls);
     }
 

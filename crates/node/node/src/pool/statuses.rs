@@ -1,8 +1,8 @@
 //! What clients are told about transactions. It answers for the height that the node serves, even while the
 //! pool's owner is still a block behind.
 
-use super::Outcomes;
-use crate::TransactionStatus;
+use super::outcomes::Outcomes;
+use crate::health::TransactionStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{collections::HashMap, mem, sync::Arc};
 use stepwise_engine::Checked;
@@ -17,7 +17,7 @@ pub enum Progress {
 }
 
 pub struct Statuses {
-    /// A commit only leaves its receipts here. Whoever next needs them sorts them in.
+    /// A new block only leaves its receipts here. Whoever next needs them sorts them in.
     unfiled: Mutex<Vec<(Height, Progress)>>,
     filed: Mutex<Filed>,
 }

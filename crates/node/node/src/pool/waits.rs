@@ -3,9 +3,10 @@
 //! The calls that have waited for one account go on in their order, even if the first waits longer for another.
 //! A call that comes after the account's conversion never waited, and may pass them.
 
-use super::{Queue, admit::aside};
+use crate::priority::aside;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{Checked, Fault, Holds, MAX_DEMANDED, State};
+use stepwise_pool::Queue;
 use stepwise_types::Hash;
 
 type Accounts = BTreeSet<String>;

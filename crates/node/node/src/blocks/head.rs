@@ -1,0 +1,62 @@
+//! The block that the next one will probably extend.
+
+use crate::life::Life;
+use std::sync::Arc;
+use stepwise_engine::State;
+use stepwise_types::Hash;
+use tokio::sync::watch;
+
+/// An executed block, which need not be final.
+#[derive(Clone)]
+pub struct Head {
+    pub hash: Hash,
+    pub state: State,
+}
+
+impl Head {
+    pub fn new(state: State) -> Self {
+        Self { hash: state.header().hash(), state }
+    }
+
+    /// The earliest stamp of its child.
+    pub fn slot(&self) -> u64 {
+        self.state.header().time_ms.saturating_add(self.state.params().block_time_ms)
+    }
+}
+
+/// The node's present [`Head`]. It has none while it has no state.
+pub struct Heads {
+    life: Arc<Life>,
+    head: watch::Sender<Option<Head>>,
+}
+
+impl Heads {
+    pub fn new(life: Arc<Life>) -> Self {
+        Self { life, head: watch::Sender::new(None) }
+    }
+
+    pub fn get(&self) -> Option<Head> {
+        self.head.borrow().clone()
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Option<Head>> {
+        self.head.subscribe()
+    }
+
+    /// Starts again from a final state, or from none.
+    pub fn reset(&self, state: Option<State>) {
+        self.head.send_replace(state.map(Head::new));
+    }
+
+    /// Turns the sweep and the forwarding to a new head, unless a later block is committed already.
+    pub fn follow(&self, new: Head) {
+        self.head.send_if_modified(|head| {
+            let is_new = head.as_ref().is_some_and(|head| head.hash != new.hash)
+                && new.state.height() >= self.life.height();
+            if is_new {
+                *head = Some(new);
+            }
+            is_new
+        });
+    }
+}

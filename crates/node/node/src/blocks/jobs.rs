@@ -1,0 +1,259 @@
+//! Owns the producer: tells it of events, runs its jobs on threads, and hands out its answers.
+
+use super::{
+    commit::Commits,
+    head::Heads,
+    news::{News, NewsSender},
+    work::WorkLog,
+};
+use crate::{
+    env::Env,
+    life::Life,
+    priority::{on_staging_threads, wait_while},
+};
+use parking_lot::{Mutex, RwLock};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use stepwise_engine::{Signatures, State};
+use stepwise_producer::{
+    Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, Work,
+    pace::Update,
+};
+use stepwise_types::PublicKey;
+use tokio::sync::{broadcast, oneshot};
+
+/// The updates for peers that may wait to be sent.
+const UNSENT_UPDATES: usize = 8;
+
+/// It is in the home only while the probe times the disk.
+const PROBE_FILE: &str = "probe";
+
+/// How far the validators have staged a migration, as far as this node has heard.
+#[derive(Clone, Debug, Default)]
+pub struct Staging {
+    /// The validator that limited the last block's steps, if one did.
+    pub held_by: Option<PublicKey>,
+    /// The steps beyond the cursor, this node's included. Silent validators are left out.
+    pub staged: Vec<(PublicKey, u32)>,
+}
+
+type Costs = Box<dyn Fn(Effort) -> Duration + Send + Sync>;
+
+struct Owned {
+    producer: Producer,
+    next_ticket: Ticket,
+    askers: BTreeMap<Ticket, oneshot::Sender<Answer>>,
+}
+
+impl Owned {
+    fn new(env: &Env) -> Self {
+        Self { producer: Producer::new(&env.genesis, env.identity), next_ticket: 0, askers: BTreeMap::new() }
+    }
+}
+
+/// The producer, and the ways out of it.
+pub struct Jobs {
+    env: Arc<Env>,
+    life: Arc<Life>,
+    heads: Arc<Heads>,
+    work: Arc<WorkLog>,
+    commits: Arc<Commits>,
+    news: NewsSender,
+    /// It is never held over work, a wait or another lock, so any thread may take it.
+    owned: Mutex<Owned>,
+    /// A job on a block holds it for writing, and staging waits to read it.
+    right_of_way: RwLock<()>,
+    updates: broadcast::Sender<Update>,
+    costs: Mutex<Option<Costs>>,
+}
+
+impl Jobs {
+    pub fn new(
+        env: Arc<Env>,
+        life: Arc<Life>,
+        heads: Arc<Heads>,
+        work: Arc<WorkLog>,
+        commits: Arc<Commits>,
+        news: NewsSender,
+    ) -> Self {
+        Self {
+            owned: Mutex::new(Owned::new(&env)),
+            env,
+            life,
+            heads,
+            work,
+            commits,
+            news,
+            right_of_way: RwLock::default(),
+            updates: broadcast::Sender::new(UNSENT_UPDATES),
+            costs: Mutex::default(),
+        }
+    }
+
+    /// Reads the producer.
+    pub fn producer<T>(&self, read: impl FnOnce(&Producer) -> T) -> T {
+        read(&self.owned.lock().producer)
+    }
+
+    /// How far the validators have staged.
+    pub fn staging(&self) -> Staging {
+        self.producer(|producer| Staging { held_by: producer.held_by(), staged: producer.staged() })
+    }
+
+    /// The calls that this node could take in a block.
+    pub fn most_calls(&self) -> usize {
+        self.producer(|it| it.pace().capacity(&[]).transactions) as usize
+    }
+
+    /// What the producer has to tell peers.
+    pub fn updates(&self) -> broadcast::Receiver<Update> {
+        self.updates.subscribe()
+    }
+
+    /// Waits until the node is not sweeping, running or committing a block, or for `patience` at most.
+    pub async fn between_blocks(&self, patience: Duration) {
+        wait_while(&self.env.host, patience, || self.producer(Producer::is_busy)).await
+    }
+
+    /// Forgets the state unless it has reached `height`, and says whether the node has none now. It may block.
+    pub fn forget_state_below(&self, height: u64) -> bool {
+        let held = self.owned.lock().producer.give_up_below(height);
+        held.is_some()
+    }
+
+    /// Has the producer serve a request. It does so even if the future is dropped.
+    pub async fn ask(self: &Arc<Self>, request: Request) -> Answer {
+        let (asker, answer) = oneshot::channel();
+        let ticket = {
+            let mut owned = self.owned.lock();
+            owned.next_ticket += 1;
+            let ticket = owned.next_ticket;
+            owned.askers.insert(ticket, asker);
+            ticket
+        };
+        self.tell(Event::Asked(ticket, request));
+        answer.await.unwrap_or(Answer::Unknown)
+    }
+
+    /// Tells the producer of an event, and acts on what follows.
+    pub fn tell(self: &Arc<Self>, event: Event) {
+        let outputs = self.owned.lock().producer.handle(self.env.host.elapsed(), event);
+        for output in outputs {
+            match output {
+                Output::Job(job) => self.start(job),
+                Output::Answer(ticket, answer) => {
+                    let asker = self.owned.lock().askers.remove(&ticket);
+                    // It may have stopped waiting.
+                    if let Some(asker) = asker {
+                        drop(asker.send(answer));
+                    }
+                }
+                // A follower has nobody to tell.
+                Output::Say(update) => drop(self.updates.send(update)),
+                Output::StagingFailed(fault) => {
+                    tracing::warn!(%fault, "staging failed, and starts again")
+                }
+                Output::Committed { state, transactions, work } => self.committed(state, transactions, work),
+                Output::Disagrees(block, disagreement) => self.commits.disagree(&block.header, *disagreement),
+                Output::Fault(fault) => drop(self.life.fault(fault)),
+            }
+        }
+    }
+
+    /// Records a block whose state is written, and moves the head on if it was a rival's.
+    fn committed(&self, state: State, transactions: usize, work: Work) {
+        log(&state, transactions, &work);
+        let (height, head) = (state.height(), self.heads.get().map(|head| head.hash));
+        if head.is_none_or(|head| self.producer(|it| it.state(&head).is_none())) {
+            self.heads.reset(Some(state));
+        }
+        self.work.record(height, work);
+    }
+
+    fn start(self: &Arc<Self>, job: Job) {
+        let (jobs, is_background) = (self.clone(), job.is_background());
+        drop(self.env.host.blocking(move || {
+            let machine = OnNode { jobs: &jobs, modelled: Mutex::default() };
+            let right_of_way = (!is_background).then(|| jobs.right_of_way.write());
+            let done = Event::Done(job.run(&machine));
+            drop(right_of_way);
+            match machine.modelled.into_inner() {
+                Duration::ZERO => jobs.tell(done),
+                time => drop(
+                    jobs.env.host.spawn("modelled job", jobs.clone().take_time(time, is_background, done)),
+                ),
+            }
+        }));
+    }
+
+    /// Has each piece of work on blocks take the time that `cost` gives. It is for simulations, where work takes none.
+    pub fn model_costs(&self, cost: impl Fn(Effort) -> Duration + Send + Sync + 'static) {
+        *self.costs.lock() = Some(Box::new(cost));
+    }
+
+    /// Ends a job after its modelled time, in which staging stands still for blocks.
+    async fn take_time(self: Arc<Self>, time: Duration, is_background: bool, done: Event) {
+        self.env.host.sleep(time).await;
+        if is_background {
+            self.between_blocks(self.env.block_time()).await;
+        }
+        self.tell(done);
+    }
+}
+
+/// A node, as the machine for one job.
+struct OnNode<'a> {
+    jobs: &'a Jobs,
+    /// What the job has cost so far, if costs are modelled.
+    modelled: Mutex<Duration>,
+}
+
+impl Machine for OnNode<'_> {
+    fn now(&self) -> Duration {
+        self.jobs.env.host.elapsed() + *self.modelled.lock()
+    }
+
+    fn charge(&self, effort: Effort) {
+        if let Some(cost) = &*self.jobs.costs.lock() {
+            *self.modelled.lock() += cost(effort);
+        }
+    }
+
+    fn in_background(&self, work: &mut (dyn FnMut(GiveWay<'_>) + Send)) -> Duration {
+        let spent = on_staging_threads(|| work(&|| drop(self.jobs.right_of_way.read())));
+        if self.jobs.costs.lock().is_some() { *self.modelled.lock() } else { spent }
+    }
+
+    fn foresee(&self, signatures: &Arc<Signatures>) {
+        let coming = News::Coming { signatures: Arc::downgrade(signatures), count: signatures.count() };
+        // Nobody need listen.
+        let _ = self.jobs.news.send(coming);
+    }
+
+    /// A disk that fails here is for the next commit to find.
+    fn sync_disk(&self) {
+        let home = &self.jobs.env.storage.home;
+        drop(home.replace(PROBE_FILE, &[0]).and_then(|()| home.remove(PROBE_FILE)));
+    }
+
+    fn commit(&self, commit: Commit<'_>) -> Option<Duration> {
+        self.jobs.commits.store(commit)
+    }
+}
+
+fn log(state: &State, transactions: usize, work: &Work) {
+    tracing::info!(
+        height = state.height(),
+        transactions,
+        steps = state.header().sweep_steps,
+        total_ms = work.total().as_millis() as u64,
+        sweep_ms = work.sweep.as_millis() as u64,
+        signatures_ms = work.signatures.as_millis() as u64,
+        execution_ms = work.execution.as_millis() as u64,
+        commit_ms = work.commit.as_millis() as u64,
+        discarded_ms = work.discarded.as_millis() as u64,
+        staging_ms = work.staging.as_millis() as u64,
+        recovery_ms = work.recovery.as_millis() as u64,
+        led = work.led,
+        "committed"
+    );
+}

@@ -1,0 +1,17 @@
+//! Runs and commits blocks. It knows nothing of consensus or the pool, and leaves [`News`] for whoever follows it.
+
+mod commit;
+mod finalize;
+mod head;
+mod jobs;
+mod news;
+mod warm;
+mod work;
+
+pub use commit::Commits;
+pub use finalize::Finalizer;
+pub use head::{Head, Heads};
+pub use jobs::{Jobs, Staging};
+pub use news::News;
+pub use warm::Warmth;
+pub use work::WorkLog;

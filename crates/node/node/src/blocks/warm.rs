@@ -1,0 +1,155 @@
+//! Takes the cost of cold caches out of blocks, by paying it between them.
+//!
+//! Payments touch the state's pages in random order, so by themselves they need dozens of slow blocks to
+//! bring them into memory.
+
+use super::jobs::Jobs;
+use crate::{chain::Chain, env::Env, life::Life};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, convert::Infallible, hint::black_box, io, sync::Arc, time::Duration};
+use stepwise_chain::Data;
+use stepwise_producer::Event;
+use stepwise_types::Block;
+
+/// A larger state is not read. It would only push out of memory what payments have brought in.
+const MAX_STATE_BYTES: u64 = 6 << 30;
+
+/// The record cache and a block's buffers soon take this much of the heap, or a part of a small state's size.
+const HEAP_BYTES: u64 = 512 << 20;
+const STATE_PER_HEAP: u64 = 2;
+
+/// Staging and the first blocks of a migration take about this much more. It is touched this many blocks before
+/// the upgrade, since caches that are still filling would use it up.
+const MIGRATION_HEAP_BYTES: u64 = 128 << 20;
+const HEAP_LEAD_BLOCKS: u64 = 3;
+
+/// Warming for an upgrade starts this long before it. A notice can be days, and idle pages do not stay.
+const LEAD_BLOCKS: u64 = 10;
+
+/// A block shares the machine with one piece at most.
+const PIECE_BYTES: u64 = 4 << 20;
+
+/// The block times for which a replay waits for warm caches.
+const REPLAY_PATIENCE: u32 = 4;
+
+/// Warms the page cache and the heap.
+pub struct Warmth {
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    jobs: Arc<Jobs>,
+    /// Until when a replay waits for the caches to be warmed.
+    until: Mutex<Duration>,
+}
+
+impl Warmth {
+    pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, jobs: Arc<Jobs>) -> Self {
+        Self { env, chain, life, jobs, until: Mutex::default() }
+    }
+
+    /// Lets the warming go before a block that the chain has left behind. Nobody waits for a vote on it,
+    /// and a replay leaves no pauses to warm in. It also goes before a block that was sized for warm caches.
+    pub async fn warm_before(&self, block: &Block) {
+        let is_early = || {
+            let is_large = self.jobs.producer(|it| it.needs_warmth(block.body.transactions.len()));
+            let status = self.life.status();
+            let is_left_behind = status.network_height() > block.header.height.saturating_add(1);
+            let is_new = block.header.height > status.height();
+            is_new && (is_large || is_left_behind) && self.env.host.elapsed() < *self.until.lock()
+        };
+        while is_early() {
+            self.env.host.sleep(self.env.tick()).await;
+        }
+    }
+
+    /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
+    /// and in a fold every payment reads them.
+    pub async fn keep_warm(&self) -> Infallible {
+        let (mut heights, mut warmed_for, mut touched_for) = (self.life.heights(), None, None);
+        loop {
+            let state = self.life.state();
+            let [upgrade, near] = [LEAD_BLOCKS, HEAP_LEAD_BLOCKS].map(|lead| {
+                state.as_ref().map(|state| {
+                    let pending = state.system().pending.as_ref();
+                    pending.filter(|it| it.upgrade.height <= state.height() + lead).map(|it| it.sequence)
+                })
+            });
+            drop(state);
+            if upgrade > warmed_for {
+                *self.until.lock() = self.env.host.elapsed() + REPLAY_PATIENCE * self.env.block_time();
+                self.warm(warmed_for.is_none()).await;
+                self.jobs.tell(Event::Warmed);
+                *self.until.lock() = Duration::ZERO;
+                warmed_for = upgrade;
+            }
+            if near.flatten() > touched_for {
+                self.touch_heap(MIGRATION_HEAP_BYTES).await;
+                touched_for = near.flatten();
+            }
+            // The node holds the sender, so this never fails.
+            let _ = heights.changed().await;
+        }
+    }
+
+    async fn warm(&self, is_start: bool) {
+        let (bytes, start) = (self.state_bytes(), self.env.host.elapsed());
+        if bytes < PIECE_BYTES {
+            return;
+        }
+        if is_start {
+            self.touch_heap(HEAP_BYTES).await;
+        }
+        if bytes <= MAX_STATE_BYTES {
+            self.read_state().await;
+        }
+        let took_ms = self.env.host.elapsed().saturating_sub(start).as_millis() as u64;
+        tracing::info!(took_ms, "warmed the caches");
+    }
+
+    fn state_bytes(&self) -> u64 {
+        self.chain.data().and_then(Data::store).map_or(0, |store| store.disk_bytes())
+    }
+
+    /// Reads first what every payment needs, since a slow disk takes several blocks over the whole. A commit may
+    /// remove a file meanwhile, and a real fault is for the block that needs the file.
+    async fn read_state(&self) {
+        let Some(store) = self.chain.data().and_then(Data::store) else { return };
+        let mut read = BTreeSet::new();
+        self.read_files(store.branch_files(), &mut read).await;
+        let headers = self.in_a_pause(move || store.header_files()).await;
+        self.read_files(headers.unwrap_or_default(), &mut read).await;
+        let all = self.env.on_disk(|storage| storage.disks.state.list()).await;
+        self.read_files(all.unwrap_or_default(), &mut read).await;
+    }
+
+    async fn read_files(&self, names: Vec<String>, read: &mut BTreeSet<String>) {
+        for name in names {
+            if read.insert(name.clone()) {
+                let _ = self.read_through(name).await;
+            }
+        }
+    }
+
+    /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.
+    async fn touch_heap(&self, bytes: u64) {
+        let mut held = Vec::new();
+        for _ in 0..bytes.min(self.state_bytes() / STATE_PER_HEAP) / PIECE_BYTES {
+            held.push(self.in_a_pause(|| black_box(vec![1u8; PIECE_BYTES as usize])).await);
+        }
+    }
+
+    async fn read_through(&self, name: String) -> io::Result<()> {
+        let file = self.env.on_disk(move |storage| storage.disks.state.open_read_only(&name)).await?;
+        let size = file.size()?;
+        for offset in (0..size).step_by(PIECE_BYTES as usize) {
+            let (file, length) = (file.clone(), PIECE_BYTES.min(size - offset) as usize);
+            self.in_a_pause(move || file.read_at(offset, &mut vec![0; length])).await?;
+        }
+        Ok(())
+    }
+
+    async fn in_a_pause<T: Send + 'static>(&self, piece: impl FnOnce() -> T + Send + 'static) -> T {
+        self.jobs.between_blocks(self.env.short_patience()).await;
+        self.env.host.blocking(piece).await
+    }
+}

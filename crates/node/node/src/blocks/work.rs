@@ -1,0 +1,71 @@
+//! The time that this process has spent on recent blocks.
+
+use crate::{env::Env, life::Life};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc};
+use stepwise_producer::Work;
+use stepwise_types::Height;
+
+/// The blocks whose [`Work`] is remembered.
+const WORK_BLOCKS: usize = 10_000;
+
+pub struct WorkLog {
+    env: Arc<Env>,
+    life: Arc<Life>,
+    log: Mutex<Log>,
+}
+
+#[derive(Default)]
+struct Log {
+    work: BTreeMap<Height, Work>,
+    over_budget_blocks: u64,
+    /// The block that is durable in the history only, and whose state is still being written.
+    storing: Option<Height>,
+}
+
+impl WorkLog {
+    pub fn new(env: Arc<Env>, life: Arc<Life>) -> Self {
+        Self { env, life, log: Mutex::default() }
+    }
+
+    /// Notes the block whose state is being written, or that none is.
+    pub(super) fn set_storing(&self, height: Option<Height>) {
+        self.log.lock().storing = height;
+    }
+
+    /// Records a block whose state is written.
+    pub(super) fn record(&self, height: Height, work: Work) {
+        let mut log = self.log.lock();
+        log.over_budget_blocks +=
+            u64::from(!work.catching_up && work.total() > self.env.genesis.params.budget());
+        log.work.insert(height, work);
+        if log.work.len() > WORK_BLOCKS {
+            log.work.pop_first();
+        }
+        log.storing = None;
+        drop(log);
+        self.life.wake();
+    }
+
+    pub fn of(&self, height: Height) -> Option<Work> {
+        self.log.lock().work.get(&height).copied()
+    }
+
+    /// The work on the last block whose state is written.
+    pub fn latest(&self) -> Option<Work> {
+        let (height, log) = (self.life.height(), self.log.lock());
+        log.work.get(&log.storing.map_or(height, |storing| storing - 1)).copied()
+    }
+
+    /// Blocks over the budget, apart from catching up.
+    pub fn over_budget_blocks(&self) -> u64 {
+        self.log.lock().over_budget_blocks
+    }
+
+    /// Waits until the latest block's state is written.
+    pub async fn stored(&self) {
+        let (mut heights, height) = (self.life.heights(), self.life.height());
+        let is_storing = || self.log.lock().storing.is_some_and(|storing| storing <= height);
+        while is_storing() && heights.changed().await.is_ok() {}
+    }
+}

@@ -1,0 +1,66 @@
+//! The chain that a node has stored, and what follows from its handovers.
+
+use crate::health::Unavailable;
+use std::sync::OnceLock;
+use stepwise_chain::{Data, Epochs, Handover, History, Server, Tenure};
+use stepwise_types::{Genesis, Hash, Header, Height, Void};
+
+/// A node's data, once it has been opened.
+pub struct Chain {
+    block_time_ms: u64,
+    opened: OnceLock<(Data, Server)>,
+}
+
+impl Chain {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { block_time_ms: genesis.params.block_time_ms, opened: OnceLock::new() }
+    }
+
+    /// Keeps the data for the rest of the run.
+    pub fn keep(&self, data: Data) -> &Data {
+        &self.opened.get_or_init(|| (data.clone(), Server::new(data))).0
+    }
+
+    pub fn data(&self) -> Option<&Data> {
+        self.opened.get().map(|(data, _)| data)
+    }
+
+    /// What answers peers from the data.
+    pub fn server(&self) -> Option<&Server> {
+        self.opened.get().map(|(_, server)| server)
+    }
+
+    pub fn history(&self) -> Result<History, Unavailable> {
+        self.data().map(Data::history).ok_or(Unavailable::Syncing)
+    }
+
+    pub fn epochs(&self) -> Result<Epochs, Unavailable> {
+        self.data().map(Data::epochs).ok_or(Unavailable::Syncing)
+    }
+
+    /// The last block that the latest recovery keeps.
+    pub fn recovered_through(&self) -> Option<Height> {
+        Some(self.epochs().ok()?.handovers().filter_map(Handover::recovery).last()?.recovery.end())
+    }
+
+    /// The hash of the last accepted loss, which approvals must sign. A loss that 0.5.0 signed has none.
+    pub fn present_branch(&self) -> Option<Hash> {
+        Some(self.epochs().ok()?.branch()?.hash())
+    }
+
+    /// The transactions that an accepted loss keeps out of the block with this height and stamp.
+    pub fn void_at(&self, height: Height, time_ms: u64) -> Option<Void> {
+        self.epochs().ok()?.void_at(height, time_ms, self.block_time_ms)
+    }
+
+    /// Those that it keeps out of every block after this one.
+    pub fn void_after(&self, header: &Header) -> Option<Void> {
+        let height = header.height.max(self.epochs().ok()?.branch()?.end()) + 1;
+        self.void_at(height, header.time_ms.saturating_add(self.block_time_ms))
+    }
+}
+
+/// The last block before a term, which is final.
+pub fn handed_over(tenure: &Tenure) -> Height {
+    tenure.handover.as_ref().map_or(0, |handover| handover.last().height)
+}

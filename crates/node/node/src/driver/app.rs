@@ -1,0 +1,220 @@
+//! Answers consensus: proposes, verifies and commits blocks.
+
+use super::propose::Leader;
+use crate::{
+    blocks::{Finalizer, Head, Heads, Jobs, Warmth},
+    chain::Chain,
+    clock::Clock,
+    env::Env,
+    life::Life,
+    voting::Voting,
+};
+use futures::{FutureExt, future::BoxFuture};
+use std::{
+    future::{pending, ready},
+    sync::Arc,
+};
+use stepwise_consensus::{Ancestors, App};
+use stepwise_engine::State;
+use stepwise_producer::{Answer, Request, is_migrating};
+use stepwise_types::{Block, Hash, Header, Height, Seal};
+
+/// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
+const MAX_MISSING: usize = 64;
+
+/// Why a block has no result here.
+enum NoResult {
+    Invalid(String),
+    /// The node has halted, is too far behind, or has finalized a rival.
+    Unknown,
+}
+
+/// The node, as consensus sees it.
+#[derive(Clone)]
+pub struct Driver {
+    /// If it has one, it builds and accepts no block of another epoch.
+    pub epoch: Option<u64>,
+    pub env: Arc<Env>,
+    pub chain: Arc<Chain>,
+    pub life: Arc<Life>,
+    pub voting: Arc<Voting>,
+    pub clock: Arc<Clock>,
+    pub heads: Arc<Heads>,
+    pub jobs: Arc<Jobs>,
+    pub warmth: Arc<Warmth>,
+    pub finalizer: Arc<Finalizer>,
+    pub leader: Arc<Leader>,
+}
+
+impl Driver {
+    /// The node as one epoch's consensus sees it.
+    pub fn in_epoch(&self, epoch: u64) -> Self {
+        Self { epoch: Some(epoch), ..Self::clone(self) }
+    }
+
+    /// The height of the epoch's last block, if that is settled on the branch that the node follows.
+    pub fn last_height(&self) -> Option<Height> {
+        let head = self.heads.get()?;
+        let next = self.epoch? + 1;
+        let system = head.state.system();
+        let next = system.next_epoch.iter().chain([&system.epoch]).find(|it| it.number == next);
+        Some(next?.first_height - 1)
+    }
+
+    async fn propose_on(&self, ancestors: Ancestors, parent: Hash) -> Option<Block> {
+        let (parent, _) = self.state_after(Vec::new(), parent, ancestors).await.ok()?;
+        if self.epoch.is_some_and(|epoch| epoch != parent.epoch().number) {
+            // Consensus learns from the head that it has to propose this block again.
+            self.heads.follow(Head::new(parent));
+            return None;
+        }
+        self.leader.lead(parent).await
+    }
+
+    async fn verdict(&self, block: Arc<Block>, ancestors: Ancestors) -> bool {
+        match self.judge(block.clone(), ancestors).await {
+            Ok(()) => true,
+            Err(NoResult::Invalid(reason)) => {
+                tracing::warn!(height = block.header.height, reason, "refused a proposal");
+                false
+            }
+            Err(NoResult::Unknown) => pending().await,
+        }
+    }
+
+    async fn judge(&self, block: Arc<Block>, ancestors: Ancestors) -> Result<(), NoResult> {
+        let (hash, header) = (block.header.hash(), &block.header);
+        let result = async {
+            let (state, parent_ms) = self.state_after(vec![block.clone()], header.parent, ancestors).await?;
+            if self.epoch.is_some_and(|epoch| epoch != state.system().epoch.number) {
+                return Err(NoResult::Invalid("it belongs to another epoch".to_owned()));
+            }
+            if let Some(parent_ms) = parent_ms {
+                self.clock.await_stamp(header, parent_ms).await;
+            }
+            self.heads.follow(Head { hash, state });
+            Ok(())
+        };
+        match result.await {
+            _ if self.life.is_halted() => Err(NoResult::Unknown),
+            // The block may have been committed meanwhile, which drops its parent.
+            Err(NoResult::Unknown) if self.has_committed(block.header.height, hash).await => Ok(()),
+            result => result,
+        }
+    }
+
+    async fn has_committed(&self, height: u64, hash: Hash) -> bool {
+        let held = self.env.blocking(&self.chain, move |chain| chain.history().ok()?.header(height).ok()?);
+        held.await.is_some_and(|header| header.hash() == hash)
+    }
+
+    /// The state after the newest block of a line, running what has not run yet. The line is `missing`,
+    /// newest first, and then `ancestors`, whose first is `wanted`. It comes with its parent's stamp, unless it is final.
+    async fn state_after(
+        &self,
+        mut missing: Vec<Arc<Block>>,
+        mut wanted: Hash,
+        mut ancestors: Ancestors,
+    ) -> Result<(State, Option<u64>), NoResult> {
+        let mut heights = self.life.heights();
+        loop {
+            // Commits go on meanwhile, so any of them may be here by now.
+            let line: Vec<Hash> = missing.iter().map(|block| block.header.hash()).chain([wanted]).collect();
+            let (found, committed, parent_ms) = self.jobs.producer(|producer| {
+                let here = |(index, hash)| Some((index, producer.state(hash)?.clone()));
+                let parent_ms = line.get(1).and_then(|parent| Some(producer.state(parent)?.header().time_ms));
+                (line.iter().enumerate().find_map(here), producer.committed().map(State::height), parent_ms)
+            });
+            match found {
+                Some((0, state)) => return Ok((state, parent_ms)),
+                Some((index, parent)) => match self.execute(parent, missing[index - 1].clone()).await {
+                    Ok(state) if index == 1 => return Ok((state, parent_ms)),
+                    Ok(_) => {}
+                    // A commit or a rival has dropped the parent. Consensus asks only once, so giving up
+                    // would leave the view without this node's verdict for ever.
+                    Err(NoResult::Unknown) if !self.life.is_halted() => {}
+                    Err(error) => return Err(error),
+                },
+                None if missing.last().is_some_and(|oldest| Some(oldest.header.height) <= committed) => {
+                    return Err(NoResult::Unknown);
+                }
+                None if missing.len() < MAX_MISSING && committed.is_some() => {
+                    // One that peers have pruned never comes, but the node may catch up past it.
+                    let block = tokio::select! {
+                        biased;
+                        block = ancestors.next() => block,
+                        _ = heights.changed() => continue,
+                    };
+                    let block =
+                        block.filter(|block| block.header.hash() == wanted).ok_or(NoResult::Unknown)?;
+                    wanted = block.header.parent;
+                    missing.push(block);
+                }
+                None => heights.changed().await.map_err(|_| NoResult::Unknown)?,
+            }
+        }
+    }
+
+    async fn execute(&self, parent: State, block: Arc<Block>) -> Result<State, NoResult> {
+        let returns = parent.rules().stamps_return && block.header.time_ms < parent.header().time_ms;
+        if !returns && block.header.time_ms < Head::new(parent).slot() {
+            return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
+        }
+        let void = self.chain.void_at(block.header.height, block.header.time_ms);
+        if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
+            return Err(NoResult::Invalid("it has a transaction that an accepted loss made void".to_owned()));
+        }
+        self.warmth.warm_before(&block).await;
+        match self.jobs.ask(Request::Verify(block)).await {
+            Answer::Ran(state) => Ok(state),
+            Answer::Invalid(reason) => Err(NoResult::Invalid(reason)),
+            _ => Err(NoResult::Unknown),
+        }
+    }
+}
+
+impl App for Driver {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        self.propose_on(ancestors, parent).boxed()
+    }
+
+    fn screens(&self) -> bool {
+        self.heads.get().is_some_and(|head| is_migrating(&head.state))
+    }
+
+    fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        match self.jobs.producer(|producer| producer.doubt(header)) {
+            Some(can_take) => async { self.env.host.blocking(can_take).await }.boxed(),
+            None => ready(true).boxed(),
+        }
+    }
+
+    fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
+        self.verdict(block, ancestors).boxed()
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        async move {
+            let mut heights = self.life.heights();
+            while !self.finalizer.finalize(block.clone(), seal.clone()).await {
+                // The node holds the sender, so this never fails.
+                let _ = heights.changed().await;
+            }
+        }
+        .boxed()
+    }
+
+    fn entered(&self, view: u64) {
+        self.voting.entered(view);
+    }
+
+    /// Repairs wait until a replay ends, or has no block to run.
+    fn before_repair(&self) -> BoxFuture<'_, ()> {
+        async move {
+            while self.finalizer.is_replaying() {
+                self.env.host.sleep(self.env.tick()).await;
+            }
+        }
+        .boxed()
+    }
+}

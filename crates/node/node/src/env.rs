@@ -1,0 +1,63 @@
+//! What a node is given at its start. None of it changes.
+
+use std::time::Duration;
+use stepwise_chain::Storage;
+use stepwise_host::Host;
+use stepwise_types::{Genesis, Hash, PublicKey};
+
+/// The free space without which a node does not start.
+pub const MIN_FREE_BYTES: u64 = 64 << 20;
+
+/// A node's machine, chain and name.
+pub struct Env {
+    pub host: Host,
+    pub genesis: Genesis,
+    pub chain_id: Hash,
+    /// A follower has none.
+    pub identity: Option<PublicKey>,
+    pub storage: Storage,
+}
+
+impl Env {
+    pub fn block_time(&self) -> Duration {
+        self.genesis.params.block_time()
+    }
+
+    /// How often the node's loops look for work.
+    pub fn tick(&self) -> Duration {
+        (self.block_time() / 20).clamp(Duration::from_millis(20), Duration::from_millis(100))
+    }
+
+    /// The patience of work that a client or a peer waits for. A few pieces this far apart cost a block little.
+    pub fn short_patience(&self) -> Duration {
+        self.genesis.params.budget() / 8
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        self.storage.disks.state.free_bytes().unwrap_or(0)
+    }
+
+    /// Waits until no time is `left`. A clock may be set meanwhile, so it asks again at each tick.
+    pub async fn wait_out(&self, left: impl Fn() -> Duration) {
+        while let left = left()
+            && !left.is_zero()
+        {
+            self.host.sleep(left.min(self.tick())).await;
+        }
+    }
+
+    /// Runs work that may block, on a clone of `handle`. It runs to its end even if the future is dropped.
+    pub async fn blocking<H: Clone + Send + 'static, T: Send + 'static>(
+        &self,
+        handle: &H,
+        work: impl FnOnce(&H) -> T + Send + 'static,
+    ) -> T {
+        let handle = handle.clone();
+        self.host.blocking(move || work(&handle)).await
+    }
+
+    /// The same for work on the node's disks.
+    pub async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Storage) -> T + Send + 'static) -> T {
+        self.blocking(&self.storage, work).await
+    }
+}

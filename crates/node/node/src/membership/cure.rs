@@ -1,0 +1,94 @@
+//! Removes consensus storage that keeps making the library panic.
+
+use crate::{clock::Clock, env::Env, life::Life, recovery::Testifier};
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, Result};
+use stepwise_consensus::{Discard, Network};
+
+/// How long a validator that keeps failing waits for a recovery before it tries again. That grows with each failure.
+const RECOVERY_WAIT: Duration = Duration::from_secs(120);
+const MAX_RECOVERY_WAIT: Duration = Duration::from_secs(480);
+
+/// After this many failures in a row, a validator of a stalled chain testifies from its vote record alone.
+const FAILURES_TO_TESTIFY: u32 = 3;
+
+/// What a validator does before it joins consensus again, after runs that consensus has ended.
+pub struct Cure {
+    pub env: Arc<Env>,
+    pub life: Arc<Life>,
+    pub clock: Arc<Clock>,
+    pub testifier: Arc<Testifier>,
+}
+
+impl Cure {
+    /// Discards nothing until the chain has moved without this validator. The panics may have a cause
+    /// that all validators share, and the chain could never restart if all of them discarded.
+    pub async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
+        let keeps_failing = failed_runs >= FAILURES_TO_TESTIFY;
+        self.testifier.set_keeps_failing(keeps_failing);
+        let what = match failed_runs {
+            0..2 => return Ok(()),
+            2..4 => Discard::Blocks,
+            4.. => Discard::Everything,
+        };
+        let stalled = async {
+            while !self.life.status().is_stale(self.env.host.elapsed()) {
+                self.env.host.sleep(self.env.tick()).await;
+            }
+            tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
+            if keeps_failing {
+                let wait = RECOVERY_WAIT.saturating_mul(failed_runs - 2).min(MAX_RECOVERY_WAIT);
+                self.await_recovery(network, data, wait).await;
+            }
+        };
+        let cured = tokio::select! {
+            biased;
+            () = self.see_new_blocks(data) => {
+                tracing::warn!(?what, "discarding consensus storage");
+                network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
+            }
+            () = stalled => Ok(()),
+        };
+        self.testifier.set_recorded(None);
+        cured
+    }
+
+    /// Waits for blocks that were made after this call. Older ones can come at any time, on a stalled chain too.
+    async fn see_new_blocks(&self, data: &Data) {
+        let began = self.env.host.elapsed() + self.env.block_time();
+        let is_new = || {
+            // It has joined no term yet, so the clock still counts the founders.
+            let height = self.life.height();
+            self.clock.set_committee(&data.epochs().after(height).committee);
+            let stamp = self.life.anchor().map_or(0, |anchor| anchor.time_ms);
+            let age = Duration::from_millis(self.clock.read(stamp).shared().saturating_sub(stamp));
+            began.saturating_add(age) <= self.env.host.elapsed()
+        };
+        self.life.follow_a_while().await;
+        while !is_new() {
+            self.env.host.sleep(self.env.tick()).await;
+        }
+    }
+
+    /// Testifies from the vote record alone, for `wait` or until a new term, which needs none of the old one's storage.
+    async fn await_recovery(&self, network: &Network, data: &Data, wait: Duration) {
+        let tenure = || {
+            let height = self.life.height();
+            data.epochs().after(height).clone()
+        };
+        let committee = tenure().committee.clone();
+        let Some(votes) = network.recorded_votes(&committee).await else { return };
+        self.testifier.set_recorded(Some(votes));
+        tracing::warn!(
+            "consensus keeps failing, and the chain does not move. It waits {} s for a recovery, and then tries \
+             again: see docs/disaster-recovery.md",
+            wait.as_secs()
+        );
+        let new_term = async {
+            while tenure().committee.term() == committee.term() {
+                self.env.host.sleep(self.env.tick()).await;
+            }
+        };
+        self.env.host.timeout(wait, new_term).await;
+    }
+}

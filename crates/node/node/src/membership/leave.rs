@@ -1,0 +1,253 @@
+//! Leave to stop, which never goes to more validators at once than the chain can spare.
+//!
+//! A validator first says of itself that it is leaving, and only then asks the others whether they stay. So of those
+//! that get leave, the last to ask has counted a quorum that holds none of them. Two that ask at once may both be refused.
+//!
+//! The same goes for the roster and the protocol that a pending change would bring. A change that is authorized only after
+//! the leave cannot count on the validator either, since one that has leave reports ready for neither.
+
+use super::laggards::Laggards;
+use crate::{
+    chain::Chain,
+    env::Env,
+    health::Unavailable,
+    life::Life,
+    links::Exchange,
+    protocols::{Protocols, rosters},
+    voting::Voting,
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+use stepwise_chain::{Request, Response};
+use stepwise_consensus::Wait;
+use stepwise_engine::State;
+use stepwise_types::{Epoch, PublicKey, api::LEAVE_SECONDS, quorum};
+
+/// The time that a peer has for each of two questions.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Whether the chain can spare a node.
+#[derive(Debug, Default)]
+pub struct Staying {
+    /// The other validators of the present epoch that vote, have no leave, and would still hear a quorum.
+    pub voters: BTreeSet<PublicKey>,
+    /// The answer.
+    pub may_stop: bool,
+    /// Why, unless it follows from `voters`.
+    pub reason: Option<String>,
+}
+
+/// The peers that stay, each with the validators that it has a link to.
+type Answers = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+
+/// This validator's leave to stop.
+pub struct Leave {
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    voting: Arc<Voting>,
+    protocols: Arc<Protocols>,
+    laggards: Arc<Laggards>,
+    /// A validator's way to its peers.
+    exchange: OnceLock<Arc<Exchange>>,
+    /// Held while they are asked.
+    asking: tokio::sync::Mutex<()>,
+    /// Until when this validator counts as gone, by the steady clock.
+    until: Mutex<Duration>,
+}
+
+impl Leave {
+    pub fn new(
+        env: Arc<Env>,
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        voting: Arc<Voting>,
+        protocols: Arc<Protocols>,
+        laggards: Arc<Laggards>,
+    ) -> Self {
+        Self {
+            env,
+            chain,
+            life,
+            voting,
+            protocols,
+            laggards,
+            exchange: OnceLock::new(),
+            asking: tokio::sync::Mutex::default(),
+            until: Mutex::default(),
+        }
+    }
+
+    /// Takes a validator's way to its peers.
+    pub fn ask_through(&self, exchange: Arc<Exchange>) {
+        self.exchange.get_or_init(|| exchange);
+    }
+
+    /// Gives [`Self::staying`]. After a yes, this validator has leave to stop for [`LEAVE_SECONDS`], in which no other
+    /// counts on it.
+    pub async fn ask(&self) -> Staying {
+        let _asking = self.asking.lock().await;
+        let until = self.env.host.elapsed() + 2 * PATIENCE + Duration::from_secs(LEAVE_SECONDS);
+        let earlier = std::mem::replace(&mut *self.until.lock(), until);
+        let staying = self.staying().await;
+        if !staying.may_stop {
+            *self.until.lock() = earlier;
+        }
+        staying
+    }
+
+    /// Hands what is left of its leave to a process that starts itself `again`. None is given meanwhile.
+    pub fn pass_on<T>(&self, again: impl FnOnce(Duration) -> T) -> T {
+        let until = self.until.lock();
+        again(until.saturating_sub(self.env.host.elapsed()))
+    }
+
+    /// Takes over what [`Self::pass_on`] gave. The operator who got that leave has yet to stop the node.
+    pub fn resume(&self, left: Duration) {
+        *self.until.lock() = self.env.host.elapsed().saturating_add(left);
+    }
+
+    /// Asks the other validators whether they stay.
+    pub async fn staying(&self) -> Staying {
+        // It needs the leave all the same, since most halts end by themselves.
+        if matches!(self.life.serving(), Err(Unavailable::Halted(_))) {
+            let reason = Some("it has halted, and does not vote".to_owned());
+            return Staying { voters: BTreeSet::new(), may_stop: true, reason };
+        }
+        let (Some(exchange), Some(own)) = (self.exchange.get(), self.env.identity) else {
+            return Staying::default();
+        };
+        let state = self.life.state();
+        let Some(state) = state.filter(|state| rosters(state).any(|epoch| epoch.has_validator(&own))) else {
+            return self.staying_without_seat();
+        };
+        let (present, heard) = (state.epoch(), self.laggards.voters());
+        let has_seat = present.has_validator(&own);
+        let needing = Vec::from_iter(rosters(&state).filter(|epoch| epoch.has_validator(&own)));
+        let mut peers =
+            BTreeSet::from_iter(needing.iter().flat_map(|it| &it.validators).map(|it| it.identity));
+        peers.retain(|peer| {
+            *peer != own && (!has_seat || !present.has_validator(peer) || heard.contains(peer))
+        });
+        let answers = self.answers(exchange, &peers).await;
+
+        let voters = linked(&answers, present);
+        if has_seat && voters.len() < quorum(present.validators.len()) {
+            return Staying { voters, may_stop: false, reason: None };
+        }
+        let lack = needing.iter().find_map(|epoch| self.coming_lack(&state, epoch, &answers));
+        let spare = || "it has no seat yet, and a quorum of the next roster stays without it".to_owned();
+        Staying { voters, may_stop: lack.is_none(), reason: lack.or_else(|| (!has_seat).then(spare)) }
+    }
+
+    /// How many of these validators stay. This one is not asked, and counts.
+    pub async fn count_staying(&self, mut among: BTreeSet<PublicKey>) -> usize {
+        let own = usize::from(self.env.identity.is_some_and(|own| among.remove(&own)));
+        let Some(exchange) = self.exchange.get() else { return own };
+        own + self.answers(exchange, &among).await.len()
+    }
+
+    async fn answers(&self, exchange: &Arc<Exchange>, peers: &BTreeSet<PublicKey>) -> Answers {
+        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, peers).await?));
+        join_all(peers.iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Why too few of `epoch` would be left once the pending changes have taken effect.
+    fn coming_lack(&self, state: &State, epoch: &Epoch, answers: &Answers) -> Option<String> {
+        let (all, needed) = (epoch.validators.len(), quorum(epoch.validators.len()));
+        let lack = |answers: &Answers, change: String| {
+            let staying = linked(answers, epoch).len();
+            (staying < needed).then(|| {
+                format!("{change}, and then {staying} of {all} validators would vote without it, but {needed} must")
+            })
+        };
+        lack(answers, format!("the roster changes at height {}", epoch.first_height)).or_else(|| {
+            // One that lacks the protocol is of no use under it, and has to stop to get it.
+            let change = state.system().protocols.pending().filter(|change| change.to.rules().is_ok())?;
+            let (lacking, mut able) = (self.protocols.lacking_among(epoch, change.to), answers.clone());
+            able.retain(|peer, _| !lacking.contains(peer));
+            lack(&able, format!("{} starts at height {}", change.to, change.height))
+        })
+    }
+
+    /// Those who have just left may be the only ones to hold their epoch's last blocks.
+    fn staying_without_seat(&self) -> Staying {
+        if !self.lacks_seat() {
+            return Staying::default();
+        }
+        let state = self.life.state();
+        let is_handing_over =
+            state.is_some_and(|it| it.epoch().number > 0 && it.height() < it.epoch().first_height);
+        let reason = match is_handing_over {
+            true => "the new roster has made no block yet, and may need the last ones from this node",
+            false => "it has no seat, and does not vote",
+        };
+        Staying { voters: BTreeSet::new(), may_stop: !is_handing_over, reason: Some(reason.to_owned()) }
+    }
+
+    /// Whether its key is a validator's neither in its state's epoch, nor in the latest that it has heard of.
+    pub fn lacks_seat(&self) -> bool {
+        let (Some(own), Some(data)) = (self.env.identity, self.chain.data()) else { return false };
+        let state = self.life.state();
+        // A state that is stored and not in use yet may give it a seat.
+        state.map_or_else(|| data.state().is_none(), |state| !state.epoch().has_validator(&own))
+            && !data.epochs().latest().epoch.has_validator(&own)
+    }
+
+    /// The obstacle to a change of roster or protocol, while this validator has leave.
+    pub fn leaving(&self) -> Option<String> {
+        (self.env.host.elapsed() < *self.until.lock()).then(|| "it has leave to stop".to_owned())
+    }
+
+    /// The validators that a peer has a link to, if it stays.
+    async fn links_of(
+        &self,
+        exchange: &Arc<Exchange>,
+        peer: PublicKey,
+        asked: &BTreeSet<PublicKey>,
+    ) -> Option<BTreeSet<PublicKey>> {
+        match self.env.host.timeout(PATIENCE, exchange.source(peer).ask(Request::Stays)).await?.ok()? {
+            Response::Stays(links) if !links.is_empty() => Some(BTreeSet::from_iter(links)),
+            // A release that does not know the question gives no leave either.
+            Response::Unavailable => {
+                self.laggards.keeps_up(exchange, peer, PATIENCE).await.then(|| asked.clone())
+            }
+            _ => None,
+        }
+    }
+
+    /// The answer to [`Request::Stays`]. One that has no seat stays if it keeps up.
+    pub fn stays(&self) -> Vec<PublicKey> {
+        let (voting, unavailable) = (self.voting.is_voting(), self.life.serving().err());
+        let epoch =
+            self.life.state().map_or_else(|| Epoch::first(&self.env.genesis).into(), |it| it.epoch().clone());
+        let stands_by = unavailable == Some(Unavailable::Waiting(Wait::NoSeat)) && self.life.keeps_up();
+        if !(voting || stands_by) || self.leaving().is_some() {
+            return Vec::new();
+        }
+        // Consensus knows only of the links within its epoch.
+        let mut links = self.voting.connected();
+        let all = self.exchange.get().into_iter().flat_map(|exchange| exchange.peers());
+        links.extend(all.filter(|peer| stands_by || !epoch.has_validator(peer)));
+        Vec::from_iter(links)
+    }
+}
+
+/// The validators of `epoch` that stay, and would still hear a quorum of it.
+fn linked(answers: &Answers, epoch: &Epoch) -> BTreeSet<PublicKey> {
+    let mut staying = BTreeSet::from_iter(answers.keys().copied().filter(|peer| epoch.has_validator(peer)));
+    let quorum = quorum(epoch.validators.len());
+    loop {
+        let heard = |peer| answers[peer].intersection(&staying).filter(|other| *other != peer).count();
+        let linked = BTreeSet::from_iter(staying.iter().filter(|peer| heard(peer) + 1 >= quorum).copied());
+        if staying.len() < quorum || linked == staying {
+            return staying;
+        }
+        staying = linked;
+    }
+}

@@ -1,0 +1,140 @@
+//! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
+
+use super::leave::Leave;
+use crate::{
+    env::{Env, MIN_FREE_BYTES},
+    life::Life,
+    pool::Messages,
+    priority::in_background,
+    protocols::{Protocols, rosters},
+};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
+use stepwise_engine::{Pending, Scheduled, State};
+use stepwise_state::Range;
+use stepwise_types::{
+    Epoch, Protocol, PublicKey, SecretKey,
+    governance::{Action, Message, Readiness},
+    quorum,
+};
+
+/// Finds what would keep this node from a pending change.
+pub struct Preparation {
+    pub env: Arc<Env>,
+    pub life: Arc<Life>,
+    pub protocols: Arc<Protocols>,
+    pub messages: Arc<Messages>,
+    pub leave: Arc<Leave>,
+}
+
+impl Preparation {
+    /// Tries each authorized module once it is stored. A follower has no key, and only compiles it.
+    pub async fn prepare_upgrades(&self, identity: Option<&SecretKey>) -> Infallible {
+        let mut heights = self.life.heights();
+        let mut tried: Option<(u64, Option<String>)> = None;
+        loop {
+            // The node holds the sender, so this never fails.
+            let _ = heights.changed().await;
+            let Some(state) = self.life.state() else { continue };
+            if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending())
+                && !change.reports.is_ready(&identity.public())
+            {
+                let obstacle = self.protocol_obstacle(&state, change).await.or_else(|| self.leave.leaving());
+                let report = Readiness::sign(&self.env.chain_id, identity, change.sequence, obstacle);
+                let _ = self.messages.admit(&state, Message::Readiness(report), true);
+            }
+            let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
+                continue;
+            };
+            if tried.as_ref().is_none_or(|(sequence, _)| *sequence != pending.sequence) {
+                let state = state.clone();
+                let trial = self.env.blocking(&self.life, move |life| {
+                    in_background(|| state.trial()).map_err(|fault| life.fault(fault))
+                });
+                let Ok(obstacle) = trial.await else { continue };
+                tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
+                tried = Some((pending.sequence, obstacle));
+            }
+            if let (Some(identity), Some((_, obstacle)), Ok(_)) = (identity, &tried, self.life.serving()) {
+                // The trial has compiled the code.
+                let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.life.fault(fault)) else {
+                    continue;
+                };
+                let obstacle = obstacle.clone().or(held).or_else(|| self.lack_of_room(&state, &pending));
+                let report = Readiness::sign(&self.env.chain_id, identity, pending.sequence, obstacle);
+                // The engine refuses a report that adds nothing to what is on chain.
+                let _ = self.messages.admit(&state, Message::Readiness(report), true);
+            }
+        }
+    }
+
+    /// A leader on 0.5.0 takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.
+    async fn protocol_obstacle(&self, state: &State, change: &Scheduled<Protocol>) -> Option<String> {
+        if let Err(lack) = change.to.rules() {
+            return Some(lack.to_string());
+        }
+        let first = *self.protocols.lacking(state, change.to)?.first()?;
+        let action = state.decision(change.sequence).ok().flatten().map(|decision| decision.motion.action);
+        if !matches!(action, Some(Action::Protocol(terms)) if terms.leave_behind) {
+            return Some(has_not_said(first, change.to));
+        }
+        // The chain counts only the present validators' reports.
+        let next = rosters(state).nth(1)?;
+        self.too_few_have(&next, change.to).await
+    }
+
+    /// What keeps this node from a change of roster, for the sake of other changes. A newcomer has no say on an upgrade
+    /// yet, and would have to carry it out.
+    pub async fn roster_obstacle(&self, state: &State, next: &Epoch, has_seat: bool) -> Option<String> {
+        let lack = match has_seat {
+            true => self.lack_of_protocol(state, next).await,
+            false => state.system().pending.as_ref().and_then(|pending| self.lack_of_room(state, pending)),
+        };
+        self.leave.leaving().or(lack)
+    }
+
+    /// Why the `next` epoch might not run the pending protocol, or else the one that the chain has changed to. A ready
+    /// newcomer proves neither: it may have reported before that change.
+    async fn lack_of_protocol(&self, state: &State, next: &Epoch) -> Option<String> {
+        let protocols = &state.system().protocols;
+        let changed = (!protocols.earlier.is_empty()).then_some(protocols.current);
+        let protocol = protocols.pending().map(|change| change.to).or(changed)?;
+        let newcomer = self
+            .protocols
+            .lacking_among(next, protocol)
+            .into_iter()
+            .find(|key| !state.epoch().has_validator(key));
+        match newcomer {
+            Some(key) => Some(has_not_said(key, protocol)),
+            None => self.too_few_have(next, protocol).await,
+        }
+    }
+
+    /// If some are left behind, the others are asked. Neither change's reports show which of those have leave.
+    async fn too_few_have(&self, next: &Epoch, protocol: Protocol) -> Option<String> {
+        let lacking = self.protocols.lacking_among(next, protocol);
+        if lacking.is_empty() {
+            return None;
+        }
+        let all = BTreeSet::from_iter(next.validators.iter().map(|it| it.identity));
+        let (able, needed) = (self.leave.count_staying(&all - &lacking).await, quorum(all.len()));
+        (able < needed).then(|| {
+            format!(
+                "{able} of the next roster stay and have said that they have {protocol}, and {needed} must"
+            )
+        })
+    }
+
+    /// A migration stores both forms of an item until the old one's space is reclaimed.
+    fn lack_of_room(&self, state: &State, pending: &Pending) -> Option<String> {
+        let ledger_bytes = [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes);
+        let rewritten =
+            if pending.upgrade.layout == state.system().layout { 0 } else { ledger_bytes.iter().sum() };
+        let needed = MIN_FREE_BYTES + rewritten / 2;
+        (self.env.free_bytes() < needed)
+            .then(|| format!("its disk has less than the {} MiB free that it needs", needed >> 20))
+    }
+}
+
+fn has_not_said(validator: PublicKey, protocol: Protocol) -> String {
+    format!("validator {validator} has not said that it has {protocol}")
+}

@@ -1,0 +1,178 @@
+//! Keeps a validator in the term that its state has reached, and says what consensus reports.
+
+use crate::{
+    clock::Clock,
+    driver::Driver,
+    env::Env,
+    life::{Event, Life},
+    pool::Pool,
+    recovery::{RecoveryFiles, Testifier},
+    voting::{Part, Voting},
+};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
+use stepwise_consensus::{Committee, Network, Seat, StartingPoint, Status, Voter, Wait};
+use stepwise_engine::State;
+use stepwise_types::Height;
+use tokio::sync::watch;
+
+/// The least time between two lines about whom the validator waits for.
+const LOG_PAUSE: Duration = Duration::from_secs(2);
+
+/// Joins each term, and passes on what the validator's voter reports.
+pub struct Seating {
+    pub env: Arc<Env>,
+    pub life: Arc<Life>,
+    pub voting: Arc<Voting>,
+    pub clock: Arc<Clock>,
+    pub pool: Arc<Pool>,
+    pub driver: Arc<Driver>,
+    pub files: Arc<RecoveryFiles>,
+    pub testifier: Arc<Testifier>,
+}
+
+impl Seating {
+    /// Joins each term as soon as the state has reached it, and lets the validator sign once the node has
+    /// caught up. `is_seated` says whether blocks come through consensus.
+    pub async fn vote(
+        &self,
+        network: &Network,
+        data: &Data,
+        is_seated: &watch::Sender<bool>,
+    ) -> Result<Infallible> {
+        let (mut heights, mut joined, mut first_tip) = (self.life.heights(), None, None);
+        let mut logged = (None, self.env.host.elapsed());
+        // The height, and since when the node has been at it.
+        let mut idle = (None, self.env.host.elapsed());
+        loop {
+            let height = self.life.state().map(|state| state.height());
+            let tenure = height.map(|height| data.epochs().after(height).clone());
+            if let Some(tenure) = tenure.filter(|tenure| Some(tenure.committee.term()) > joined) {
+                (joined, first_tip) = (Some(tenure.committee.term()), None);
+                let voter = self.join(network, data, &tenure).await?;
+                is_seated.send_if_modified(|was| std::mem::replace(was, voter.is_some()) != *was);
+            }
+            let voter = self.voting.voter();
+            if let Some(voter) = voter {
+                let status = voter.status();
+                first_tip = first_tip.or(status.tip);
+                self.heed(&voter, status, first_tip, data);
+                let is_stuck =
+                    height == idle.0 && self.env.host.elapsed() >= idle.1 + 2 * self.env.block_time();
+                if is_stuck || height != idle.0 {
+                    idle = (height, self.env.host.elapsed());
+                }
+                if let Some(height) = height.filter(|_| is_stuck) {
+                    end_by_handover(&voter, data, height);
+                }
+            }
+            // A wait that is over within a moment is part of any start.
+            let wait = self.life.status().wait().cloned();
+            if wait != logged.0 && self.env.host.elapsed() >= logged.1 + LOG_PAUSE {
+                wait.iter().for_each(|wait| tracing::warn!("{wait}"));
+                logged = (wait, self.env.host.elapsed());
+            }
+            self.env.host.timeout(self.env.tick(), heights.changed()).await;
+        }
+    }
+
+    async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<Option<Voter>> {
+        let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
+        self.voting.rereads_record();
+        self.files.forget_given_up_votes(network, data.epochs()).await?;
+        if tenure.recovery().is_some() {
+            self.voting.forget_voters();
+        }
+        self.pool.empty_after_loss(&data.epochs());
+        let has_seat = self.env.identity.is_some_and(|identity| committee.has(&identity));
+        if tenure.handover.is_some() {
+            let (validators, from) = (committee.members().len(), committee.first_height());
+            tracing::info!(
+                epoch,
+                recoveries = committee.term().recoveries,
+                from,
+                validators,
+                has_seat,
+                "in a new term"
+            );
+        }
+        self.clock.set_committee(committee);
+        self.voting.joins(committee);
+        let voter = if has_seat {
+            let app = self.driver.in_epoch(epoch);
+            let last_height = app.clone();
+            let seat = Seat {
+                committee: committee.clone(),
+                start: start(data, tenure)?,
+                last_height: Arc::new(move || last_height.last_height()),
+                kept: self.files.kept_blocks(tenure),
+                is_named: self.testifier.is_named(tenure),
+            };
+            network.vote(Arc::new(app), seat).await.map_err(|error| Error::Fault(error.to_string()))?
+        } else {
+            network.leave();
+            network.follow(committee);
+            None
+        };
+        let idle = if has_seat { Part::LaterRecord } else { Part::None };
+        self.voting.joined(voter.clone().map_or(idle, Part::Voter));
+        if voter.is_none() {
+            self.life.tell(Event::Unseated);
+            self.life.tell(Event::Waits((!has_seat).then_some(Wait::NoSeat)));
+            self.life.wake();
+        }
+        Ok(voter)
+    }
+
+    fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
+        self.life.tell(Event::HeardFinal(status.tip.unwrap_or(0)));
+        let wait = status.wait.clone();
+        self.voting.reported(status);
+        self.life.tell(Event::Waits(wait));
+        let (status, state) = self.life.snapshot();
+        let is_level = status.is_caught_up() && first_tip.is_some_and(|tip| status.height() >= tip);
+        if is_level {
+            self.life.tell(Event::Rejoined);
+        }
+        let end = state.zip(self.voting.committee()).map(|(state, committee)| end_of(&committee, &state));
+        if self.voting.take_fetched()
+            && let Some(Sealed { header, seal }) = data.sealed()
+        {
+            voter.raise_floor(header, seal);
+        }
+        // A node that is fetching a state cannot say that a change is off.
+        if let Some(end) = end {
+            voter.expect_end(end);
+        }
+        if is_level {
+            voter.caught_up();
+        }
+    }
+}
+
+/// Gives consensus the seal in the next handover. Its block may be in no history that is left, and nobody who knows of
+/// the handover votes for it again.
+fn end_by_handover(voter: &Voter, data: &Data, height: Height) {
+    let epochs = data.epochs();
+    if let Some(Handover::Epoch { last, .. }) = epochs.handovers().find(|it| it.last().height > height) {
+        voter.deliver_if_voted_for(&last.header, &last.seal);
+    }
+}
+
+/// The last height of the committee's epoch, if a change is pending. It is zero once the state has left that epoch.
+fn end_of(committee: &Committee, state: &State) -> Option<Height> {
+    if state.epoch().number > committee.term().epoch {
+        return Some(0);
+    }
+    Some(state.system().pending_roster()?.height - 1).filter(|end| *end > state.height())
+}
+
+fn start(data: &Data, tenure: &Tenure) -> Result<StartingPoint> {
+    match data.sealed().filter(|sealed| tenure.committee.verify(&sealed.header, &sealed.seal)) {
+        Some(Sealed { header, seal }) => Ok(StartingPoint::Sealed(header, seal)),
+        None => Ok(StartingPoint::Anchor(match tenure.handover.as_ref().map(Handover::last) {
+            Some(last) => last.clone(),
+            None => data.history().header(0)?.ok_or(Error::Fault("no block has a seal".into()))?,
+        })),
+    }
+}

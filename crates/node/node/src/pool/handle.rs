@@ -1,0 +1,183 @@
+//! The way to the pool's owner.
+
+use super::{
+    intake::Intake,
+    messages::Messages,
+    offer::Cursor,
+    outcomes::{OUTCOME_BYTES, Outcomes},
+    owner::{Gauges, Owner},
+    statuses::{Progress, Statuses},
+};
+use crate::{blocks::News, health::TransactionStatus, priority::on_idle_cores};
+use parking_lot::Mutex;
+use std::{
+    future::{pending, poll_fn},
+    mem,
+    sync::{Arc, Weak},
+    task::Poll,
+};
+use stepwise_chain::Epochs;
+use stepwise_engine::{Signatures, State};
+use stepwise_types::{Hash, Height, Transaction};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
+
+/// Fewer signatures than this are checked in a few milliseconds anyway.
+const FORESEEN_SIGNATURES: usize = 1024;
+
+/// Work for the owner.
+pub type Job = Box<dyn FnOnce(&mut Owner) + Send>;
+
+/// Only [`Self::status`] can block its thread.
+///
+/// Whoever uses the pool first takes in the news of blocks that has come. So no job and no answer is older than a
+/// state that the node has served, although a commit never calls the pool.
+pub struct Pool {
+    pub intake: Intake,
+    messages: Arc<Messages>,
+    /// It is held while a piece of news is taken in, which keeps their order.
+    news: Mutex<mpsc::UnboundedReceiver<News>>,
+    /// Unbounded, but short: each loop waits for its job's answer before it sends another, and a block brings two.
+    jobs: mpsc::UnboundedSender<Job>,
+    mailbox: Mutex<mpsc::UnboundedReceiver<Job>>,
+    gauges: watch::Sender<Gauges>,
+    /// The last loss after which the pool was emptied.
+    emptied: Mutex<Option<Hash>>,
+    pub(super) statuses: Arc<Statuses>,
+    /// Told when peers have sent a whole batch.
+    pub(super) batch_due: Arc<Notify>,
+    pub(super) salt: [u8; 16],
+}
+
+impl Pool {
+    pub fn new(messages: Arc<Messages>, news: mpsc::UnboundedReceiver<News>, salt: [u8; 16]) -> Self {
+        let (jobs, mailbox) = mpsc::unbounded_channel();
+        Self {
+            intake: Intake::default(),
+            messages,
+            news: Mutex::new(news),
+            jobs,
+            mailbox: Mutex::new(mailbox),
+            gauges: watch::Sender::default(),
+            emptied: Mutex::default(),
+            statuses: Arc::new(Statuses::new(Outcomes::new(salt, OUTCOME_BYTES))),
+            batch_due: Arc::default(),
+            salt,
+        }
+    }
+
+    pub fn gauges(&self) -> Gauges {
+        *self.gauges.borrow()
+    }
+
+    /// The transactions that a block might take now.
+    pub fn waiting(&self) -> usize {
+        let gauges = self.gauges();
+        gauges.transactions + gauges.unchecked
+    }
+
+    /// What had become of a transaction by the block at `served`.
+    pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
+        self.take_news();
+        self.statuses.lock().status(id, served)
+    }
+
+    /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
+    /// also gives the cursor for those that arrive later.
+    pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
+        self.ask(move |owner| owner.offer(cursor)).await
+    }
+
+    /// Moves to a state whose blocks were not seen one by one, before it is served.
+    pub fn jump(&self, state: State, outcomes: Outcomes, calls_per_block: usize) {
+        self.take_news();
+        self.statuses.note(state.height(), Progress::Jump(outcomes));
+        self.tell(move |owner| owner.jump(state, calls_per_block));
+    }
+
+    /// Drops the transactions and messages that waited when the operators accepted a loss. In the lost blocks a payment
+    /// may have expired and been signed afresh, and a motion may have been decided and undone.
+    pub fn empty_after_loss(&self, epochs: &Epochs) {
+        let loss = epochs.losses().last().map(|loss| loss.hash());
+        if mem::replace(&mut *self.emptied.lock(), loss) != loss {
+            self.tell(Owner::empty);
+            self.messages.empty();
+        }
+    }
+
+    /// Rests transactions that this node's own proposal could not run.
+    pub fn set_aside(&self, ids: Vec<Hash>) {
+        self.tell(move |owner| owner.queue.set_aside(&ids));
+    }
+
+    /// Has the owner do `work`, after all that it was told before. It is done even if the future is dropped.
+    pub fn ask<T: Send + 'static, F: FnOnce(&mut Owner) -> T + Send + 'static>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        self.take_news();
+        let answered = self.send(work);
+        async {
+            // Only the end of the run drops a job, and that drops the caller too.
+            let Ok(output) = answered.await else { return pending().await };
+            output
+        }
+    }
+
+    /// Waits for jobs, and gives all that have come.
+    pub(super) async fn next_jobs(&self) -> Vec<Job> {
+        poll_fn(|context| {
+            let (mut news, mut jobs) = (self.news.lock(), Vec::new());
+            while let Poll::Ready(Some(news)) = news.poll_recv(context) {
+                self.take_in(news);
+            }
+            self.mailbox.lock().poll_recv_many(context, &mut jobs, usize::MAX).map(|_| jobs)
+        })
+        .await
+    }
+
+    fn take_news(&self) {
+        let mut news = self.news.lock();
+        while let Ok(news) = news.try_recv() {
+            self.take_in(news);
+        }
+    }
+
+    fn take_in(&self, news: News) {
+        match news {
+            News::Coming { count, .. } if count < FORESEEN_SIGNATURES => {}
+            News::Coming { signatures, count } => {
+                drop(self.send(move |owner| foresee(owner, signatures, count)))
+            }
+            News::Final { state, receipts, calls_per_block } => {
+                self.statuses.note(state.height(), Progress::Block(receipts.clone()));
+                drop(self.send(move |owner| owner.finalized(state, &receipts, calls_per_block)));
+            }
+        }
+    }
+
+    fn tell(&self, work: impl FnOnce(&mut Owner) + Send + 'static) {
+        drop(self.ask(work));
+    }
+
+    fn send<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Owner) -> T + Send + 'static,
+    ) -> oneshot::Receiver<T> {
+        let ((answer, answered), gauges) = (oneshot::channel(), self.gauges.clone());
+        let job = move |owner: &mut Owner| {
+            let output = work(owner);
+            gauges.send_replace(owner.gauges());
+            // The caller may have stopped waiting.
+            let _ = answer.send(output);
+        };
+        self.jobs.send(Box::new(job)).expect("the pool holds the mailbox");
+        answered
+    }
+}
+
+/// Passes those of a block's signatures that the pool has checked, and has idle cores start on the others.
+fn foresee(owner: &Owner, signatures: Weak<Signatures>, count: usize) {
+    // Clients' oldest come first, so a long backlog need not be looked through.
+    signatures.upgrade().inspect(|it| it.recognize(owner.queue.transactions().take(2 * count)));
+    on_idle_cores(move || drop(signatures.upgrade().inspect(|it| it.check_ahead())));
+}

@@ -1,0 +1,175 @@
+//! Which protocols the other validators' binaries have.
+//!
+//! A validator stops at a protocol that it lacks, and a release before 0.5.0 already at the motion. Such a release sends
+//! no advert. So the motion is taken only once every validator's advert has the protocol.
+
+use crate::env::Env;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_consensus::Link;
+use stepwise_engine::State;
+use stepwise_types::{Epoch, Protocol, PublicKey, encode};
+
+/// Adverts share the governance link. As the length of a batch this is too large, so older releases drop them.
+const TAG: [u8; 4] = [0xff; 4];
+
+/// The protocols that are kept of one advert.
+const MAX_PROTOCOLS: usize = 64;
+
+/// A connected peer that has been silent for this many periods has gone back to an older release.
+const SILENT_PERIODS: u32 = 3;
+
+/// Tells peers which protocols this binary has, and remembers what they say.
+pub struct Protocols {
+    env: Arc<Env>,
+    adverts: Mutex<Adverts>,
+}
+
+impl Protocols {
+    pub fn new(env: Arc<Env>) -> Self {
+        Self { env, adverts: Mutex::default() }
+    }
+
+    /// The validators, and the newcomers of a pending change, that have not said that they have `protocol`. A follower
+    /// cannot tell.
+    pub fn lacking(&self, state: &State, protocol: Protocol) -> Option<BTreeSet<PublicKey>> {
+        self.env
+            .identity
+            .map(|_| rosters(state).flat_map(|epoch| self.lacking_among(&epoch, protocol)).collect())
+    }
+
+    /// The validators of `epoch` that have not said that they have `protocol`.
+    pub fn lacking_among(&self, epoch: &Epoch, protocol: Protocol) -> BTreeSet<PublicKey> {
+        let adverts = self.adverts.lock();
+        let has = |key: &PublicKey| {
+            if Some(*key) == self.env.identity {
+                protocol.rules().is_ok()
+            } else {
+                adverts.has(key, protocol)
+            }
+        };
+        epoch.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect()
+    }
+
+    /// Takes a message from the governance link if it is an advert.
+    pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
+        self.adverts.lock().hear(peer, message, self.env.host.elapsed())
+    }
+
+    /// Tells each peer which protocols this binary has. A large network repeats that less often.
+    pub async fn advertise(&self, link: &Link) -> Infallible {
+        loop {
+            let connected = link.peers();
+            let period = self.env.block_time() * (2 + connected.len() as u32 / 20);
+            let due = self.adverts.lock().due(&connected, self.env.host.elapsed(), period);
+            for peer in due {
+                link.send(peer, Adverts::own().into());
+            }
+            self.env.host.sleep(self.env.block_time() / 4).await;
+        }
+    }
+}
+
+/// The epoch of the next block, and the one that a pending change would start.
+pub fn rosters(state: &State) -> impl Iterator<Item = Arc<Epoch>> {
+    let next = state.system().proposed_epoch().filter(|next| next.number > state.epoch().number);
+    [state.epoch().clone()].into_iter().chain(next.map(Arc::new))
+}
+
+struct Peer {
+    protocols: Vec<Protocol>,
+    /// When it last advertised.
+    since: Duration,
+}
+
+/// What this node has heard and told.
+#[derive(Default)]
+struct Adverts {
+    heard: BTreeMap<PublicKey, Peer>,
+    told: BTreeMap<PublicKey, Duration>,
+}
+
+impl Adverts {
+    /// This binary's advert.
+    fn own() -> Vec<u8> {
+        encode(&(TAG, Protocol::known()))
+    }
+
+    /// Takes a message if it is an advert.
+    fn hear(&mut self, peer: PublicKey, message: &[u8], now: Duration) -> bool {
+        let Some(list) = message.strip_prefix(&TAG) else { return false };
+        let mut protocols: Vec<Protocol> = borsh::from_slice(list).unwrap_or_default();
+        protocols.truncate(MAX_PROTOCOLS);
+        protocols.shrink_to_fit();
+        self.heard.insert(peer, Peer { protocols, since: now });
+        true
+    }
+
+    /// Forgets those who are silent, or away and so may return with any release. Gives the peers to tell now:
+    /// newly connected ones, and each once a period. `connected` is sorted.
+    fn due(&mut self, connected: &[PublicKey], now: Duration, period: Duration) -> Vec<PublicKey> {
+        let is_connected = |key: &PublicKey| connected.binary_search(key).is_ok();
+        self.heard.retain(|key, peer| is_connected(key) && now < peer.since + period * SILENT_PERIODS);
+        self.told.retain(|key, told| is_connected(key) && now < *told + period);
+        let due: Vec<_> = connected.iter().filter(|key| !self.told.contains_key(key)).copied().collect();
+        self.told.extend(due.iter().map(|key| (*key, now)));
+        due
+    }
+
+    /// Whether a peer has said that it has `protocol`.
+    fn has(&self, peer: &PublicKey, protocol: Protocol) -> bool {
+        self.heard.get(peer).is_some_and(|peer| peer.protocols.contains(&protocol))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_advert_is_pinned() {
+        let [second, third, fourth] = [1, 2, 3].map(|row| Protocol::known()[row].fingerprint.0);
+        let list = [
+            &b"\x04\0\0\0"[..],
+            b"\x01\0\0\0",
+            &[0; 32],
+            b"\x02\0\0\0",
+            &second,
+            b"\x03\0\0\0",
+            &third,
+            b"\x04\0\0\0",
+            &fourth,
+        ]
+        .concat();
+        assert_eq!(Adverts::own(), [&[0xff; 4], &list[..]].concat());
+    }
+
+    #[test]
+    fn a_peer_that_is_away_or_silent_does_not_count() {
+        let (peer, seconds, mut adverts) = (PublicKey([1; 32]), Duration::from_secs, Adverts::default());
+        assert!(!adverts.hear(peer, b"\x01\0\0\0", seconds(0)));
+        assert!(adverts.hear(peer, &Adverts::own(), seconds(0)));
+        assert!(!adverts.has(&peer, Protocol { fingerprint: Default::default(), ..Protocol::newest() }));
+        for (connected, now, is_told, is_known) in [
+            (&[peer][..], 1, true, true),
+            (&[peer], 2, false, true),
+            (&[], 3, false, false),
+            (&[peer], 4, true, false),
+        ] {
+            let due = adverts.due(connected, seconds(now), seconds(10));
+            assert_eq!(
+                (!due.is_empty(), adverts.has(&peer, Protocol::newest())),
+                (is_told, is_known),
+                "{now}"
+            );
+        }
+        adverts.hear(peer, &Adverts::own(), seconds(5));
+        adverts.due(&[peer], seconds(35), seconds(10));
+        assert!(!adverts.has(&peer, Protocol::newest()));
+    }
+}

@@ -1,0 +1,13 @@
+//! A node's part in recovering a stopped chain: it testifies, and then takes the operators' word.
+
+mod adopt;
+mod files;
+mod losses;
+mod stranded;
+mod testimony;
+
+pub use adopt::Recoveries;
+pub use files::RecoveryFiles;
+pub use losses::Losses;
+pub use stranded::Stranded;
+pub use testimony::Testifier;

@@ -1,0 +1,218 @@
+//! What a node reports of the end of the chain, for the draft of a recovery.
+
+use super::files::RecoveryFiles;
+use crate::{
+    chain::{Chain, handed_over},
+    env::Env,
+    health::Unavailable,
+    life::Life,
+    voting::Voting,
+};
+use parking_lot::Mutex;
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering},
+};
+use stepwise_chain::{Sealed, Tenure};
+use stepwise_consensus::{NextRoster, Recovery, Testimony, Voter, Votes, Wait};
+use stepwise_types::{Block, Hash, Header, lag::stale_after};
+
+/// What a node holds above its last block. The fields are those of a [`Testimony`].
+#[derive(Default)]
+struct Branch {
+    view: u64,
+    held_view: u64,
+    blocks: Vec<Arc<Block>>,
+    lacks_kept: bool,
+}
+
+/// Gives testimony, and remembers what it has said in this process.
+pub struct Testifier {
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    voting: Arc<Voting>,
+    files: Arc<RecoveryFiles>,
+    /// As in [`Testimony::run`].
+    run: OnceLock<Hash>,
+    /// The last block that it has testified to, and [`Testimony::asked_ms`].
+    asked: Mutex<(Hash, u64)>,
+    recorded: Mutex<Option<Votes>>,
+    keeps_failing: AtomicBool,
+}
+
+impl Testifier {
+    pub fn new(
+        env: Arc<Env>,
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        voting: Arc<Voting>,
+        files: Arc<RecoveryFiles>,
+    ) -> Self {
+        Self {
+            env,
+            chain,
+            life,
+            voting,
+            files,
+            run: OnceLock::new(),
+            asked: Mutex::default(),
+            recorded: Mutex::default(),
+            keeps_failing: AtomicBool::new(false),
+        }
+    }
+
+    /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
+    /// read its consensus storage or halted.
+    pub async fn testify(self: &Arc<Self>) -> Result<Testimony, Unavailable> {
+        Ok(self.testify_with_vote().await?.0)
+    }
+
+    /// It comes with the highest view of the [`Votes`] that it rests on.
+    pub async fn testify_with_vote(self: &Arc<Self>) -> Result<(Testimony, u64), Unavailable> {
+        let data = self.chain.data().ok_or(Unavailable::Syncing)?;
+        let (voter, has_no_seat) = (self.voting.voter(), self.life.status().wait() == Some(&Wait::NoSeat));
+        let votes = match &voter {
+            _ if self.life.is_halted() => None,
+            Some(voter) => Some(voter.votes().await),
+            None => self.recorded.lock().clone(),
+        };
+        let is_unread = self.env.identity.is_some() && voter.is_none() && votes.is_none() && !has_no_seat;
+        let stays_unread =
+            self.voting.has_later_record() || matches!(self.life.serving(), Err(Unavailable::Halted(_)));
+        if is_unread && !stays_unread {
+            return Err(Unavailable::Syncing);
+        }
+        let sealed = data.sealed();
+        // A node may put its state aside to fetch a later one, and then learn that its epoch has ended. It takes none
+        // until a recovery names one, so it must testify from the state that is still on its disk.
+        let put_aside = || data.state().filter(|state| state.epoch().number < data.epochs().term().epoch);
+        let state = self.life.state();
+        let state = state.or_else(put_aside).ok_or(Unavailable::Syncing)?;
+        let (tenure, last) = (data.epochs().after(state.height()).clone(), state.header().clone());
+        let Tenure { committee, epoch, .. } = &*tenure;
+        // It is about to join the term, or to publish the block.
+        if votes.as_ref().is_some_and(|votes| votes.term != committee.term())
+            || sealed.as_ref().is_some_and(|sealed| sealed.header.height > last.height)
+        {
+            return Err(Unavailable::Syncing);
+        }
+        let sealed_view = sealed.and_then(|Sealed { header, seal }| committee.sealed_view(&header, &seal));
+        let (of, above, own) = (tenure.clone(), last.clone(), votes.clone());
+        let Branch { view, held_view, blocks, lacks_kept } = self
+            .env
+            .blocking(self, move |this| this.branch(&of, &above, sealed_view.unwrap_or(0), own))
+            .await;
+
+        let final_view = votes.as_ref().filter(|it| it.final_view > 0);
+        let final_view = final_view.map_or(0, |votes| committee.chain_view(votes.final_view));
+        // The validators of a later term may all be gone, and then no round of questions ends to note these.
+        let reached =
+            data.reached().map_or(0, |it| it.header.height).max(handed_over(data.epochs().latest()));
+        let heard = self.life.status().network_height().max(reached);
+        let known_height = heard.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
+        let is_level = known_height == last.height && final_view <= held_view;
+        let is_failing = self.is_failing();
+        let testimony = Testimony {
+            chain_id: self.env.chain_id,
+            identity: self.env.identity.filter(|identity| committee.has(identity)),
+            run: Some(*self.run.get_or_init(|| Hash(self.env.host.random()))),
+            epoch: epoch.number,
+            recoveries: committee.term().recoveries,
+            recovery: tenure.recovery().map(Recovery::hash),
+            term: Some(committee.id()),
+            cuts: data.epochs().cuts(),
+            validators: committee.members().len() as u32,
+            operators: epoch.operators.clone(),
+            next_roster: state.system().proposed_epoch().filter(|next| next.number > epoch.number).map(
+                |next| NextRoster {
+                    first_height: next.first_height,
+                    validators: next.validators.iter().map(|validator| validator.identity).collect(),
+                },
+            ),
+            notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
+            asked_ms: self.first_asked_at(&last),
+            is_stopped: self.is_stopped(is_level),
+            known_height,
+            knows_later_epoch: data.epochs().term().epoch > epoch.number,
+            may_know_more: is_unread
+                || final_view > sealed_view.unwrap_or(0)
+                || voter.as_ref().is_some_and(Voter::has_later_certificate),
+            is_failing,
+            is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
+                && view <= held_view
+                && !lacks_kept,
+            is_inherited: votes.as_ref().is_some_and(|votes| votes.is_inherited),
+            view,
+            final_view,
+            held_view,
+            blocks,
+            last,
+        };
+        Ok((testimony, votes.map_or(0, |votes| votes.view.max(votes.final_view))))
+    }
+
+    fn first_asked_at(&self, last: &Header) -> u64 {
+        let mut asked = self.asked.lock();
+        if asked.0 != last.hash() {
+            *asked = (last.hash(), self.env.host.now_ms());
+        }
+        asked.1
+    }
+
+    /// A node that knows of a later final block than its own first gets the time to fetch that.
+    fn is_stopped(&self, is_level: bool) -> bool {
+        let (status, now) = (self.life.status(), self.env.host.elapsed());
+        let is_idle = status.anchor().is_some_and(|it| now > it.seen + stale_after(self.env.block_time()));
+        let is_held_up = !matches!(status.wait(), None | Some(Wait::Briefly(_) | Wait::NoSeat));
+        is_idle || is_held_up && is_level
+    }
+
+    /// The blocks that this node voted to finalize, or those that its term has yet to keep if they go further.
+    fn branch(&self, tenure: &Tenure, last: &Header, sealed_view: u64, votes: Option<Votes>) -> Branch {
+        let mut branch = Branch { held_view: sealed_view, ..Branch::default() };
+        if let Some(Votes { view, is_whole, mut blocks, .. }) = votes.filter(|votes| votes.view > 0) {
+            branch.view = tenure.committee.chain_view(view);
+            blocks.retain(|block| block.header.height > last.height);
+            let follows = blocks.first().is_none_or(|first| first.header.parent == last.hash());
+            if branch.view > sealed_view && is_whole && follows {
+                (branch.held_view, branch.blocks) = (branch.view, blocks);
+            }
+        }
+        let Some(recovery) = tenure.recovery() else { return branch };
+        let kept_view = self.files.basis(tenure).map(|basis| basis.view);
+        if recovery.end() <= last.height + branch.blocks.len() as u64 {
+            branch.held_view = branch.held_view.max(kept_view.unwrap_or(0));
+            return branch;
+        }
+        // Without its basis, all that is known of a recovery is that it came after every earlier vote.
+        let kept_view = kept_view.unwrap_or(tenure.committee.chain_view(0));
+        branch.view = branch.view.max(kept_view);
+        let owed =
+            self.files.kept_blocks(tenure).into_iter().skip((last.height - recovery.last.height) as usize);
+        match owed.map(|(_, block)| block).collect() {
+            Some(blocks) => Branch { held_view: branch.held_view.max(kept_view), blocks, ..branch },
+            None => Branch { held_view: sealed_view, blocks: Vec::new(), lacks_kept: true, ..branch },
+        }
+    }
+
+    /// Whether the recovery that begins a term was drafted on the word of this very process.
+    pub fn is_named(&self, tenure: &Tenure) -> bool {
+        self.files.basis(tenure).zip(self.run.get()).is_some_and(|(basis, run)| basis.names(run))
+    }
+
+    /// Notes whether consensus has failed in so many runs that the vote record is read without it.
+    pub fn set_keeps_failing(&self, keeps_failing: bool) {
+        self.keeps_failing.store(keeps_failing, Ordering::SeqCst);
+    }
+
+    /// Gives what the vote record says while consensus cannot start, or takes that back.
+    pub fn set_recorded(&self, votes: Option<Votes>) {
+        *self.recorded.lock() = votes;
+    }
+
+    /// See [`Testimony::is_failing`].
+    fn is_failing(&self) -> bool {
+        !self.keeps_failing.load(Ordering::SeqCst) && self.life.status().is_obstructed()
+    }
+}

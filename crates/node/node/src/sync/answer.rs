@@ -1,0 +1,81 @@
+//! Answers other nodes, whether or not this one serves clients.
+
+use crate::{
+    blocks::Jobs,
+    chain::Chain,
+    env::Env,
+    life::{Life, Status},
+    membership::Leave,
+    recovery::RecoveryFiles,
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use stepwise_chain::{History, Request, Response, Server, UNLINKED};
+use stepwise_lifecycle::Halt;
+
+/// Answers peers' requests.
+pub struct Answerer {
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    jobs: Arc<Jobs>,
+    files: Arc<RecoveryFiles>,
+    leave: Arc<Leave>,
+    /// The blocks of damaged data, while the node waits for peers that can replace its state.
+    salvaged: Mutex<Option<History>>,
+}
+
+impl Answerer {
+    pub fn new(
+        env: Arc<Env>,
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        jobs: Arc<Jobs>,
+        files: Arc<RecoveryFiles>,
+        leave: Arc<Leave>,
+    ) -> Self {
+        Self { env, chain, life, jobs, files, leave, salvaged: Mutex::default() }
+    }
+
+    pub async fn answer(self: &Arc<Self>, request: Request) -> Response {
+        if may_mislead(&self.life.status()) {
+            return Response::Unavailable;
+        }
+        if request.is_bulk() {
+            self.jobs.between_blocks(self.env.short_patience()).await;
+        }
+        let answer = move |this: &Arc<Self>| match request {
+            Request::Stays => Response::Stays(this.leave.stays()),
+            Request::Proposal(part, index) => this.files.proposal_piece(part, index),
+            request => this.answer_from_data(&request).unwrap_or(Response::Unavailable),
+        };
+        self.env.blocking(self, answer).await
+    }
+
+    fn answer_from_data(&self, request: &Request) -> Option<Response> {
+        let is_damaged = matches!(self.life.status().halt(), Some(Halt::Fault { damaged: true, .. }));
+        let Some(server) = self.chain.server().filter(|_| !is_damaged) else {
+            let history = self.salvaged.lock().clone()?;
+            return Server::answer_from(&history, request).ok();
+        };
+        server.answer(request, self.env.host.now()).map_err(|error| self.life.fault(error)).ok()
+    }
+
+    /// Gives peers the blocks of unopened data during `wait`. They may need those to reach this node's height.
+    pub async fn serving_history<T>(&self, wait: impl Future<Output = T>) -> T {
+        let history =
+            self.env.on_disk(|storage| History::open_read_only(storage.disks.history.clone())).await;
+        *self.salvaged.lock() = history.ok();
+        let result = wait.await;
+        *self.salvaged.lock() = None;
+        result
+    }
+}
+
+/// Whether the node's blocks may be those of a branch that was given up, and would lead new nodes astray. One that could
+/// not link its peers' state to its own cannot tell.
+fn may_mislead(status: &Status) -> bool {
+    let is_unlinked = |halt: &Halt| matches!(halt, Halt::Fault { reason, .. } if reason.contains(UNLINKED));
+    status.halt().is_some_and(|halt| halt.is_given_up() || is_unlinked(halt))
+        || status.earlier_halt().is_some_and(is_unlinked)
+}

@@ -1,0 +1,115 @@
+//! Chooses the faster way through missed blocks: running them, or taking the state after them.
+
+use crate::{env::Env, life::Life};
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, Peers, Result};
+use stepwise_types::{Header, Height};
+
+/// A backlog is always run if that takes under this many block times, or under this long.
+const SHORT_BLOCKS: u32 = 5;
+const SHORT: Duration = Duration::from_secs(30);
+
+/// A download is followed by warming, and by staging for the blocks that came meanwhile.
+const SETTLING_BLOCKS: u32 = 2;
+
+/// What a block costs beyond its weight, which counts about nanoseconds.
+const BLOCK_WEIGHT: u64 = 20_000_000;
+
+/// How long a replay runs before it first looks ahead, and between later looks.
+const FIRST_LOOK: Duration = Duration::from_secs(1);
+const NEXT_LOOK: Duration = Duration::from_secs(10);
+
+/// What one replay has measured.
+#[derive(Default)]
+pub struct Replay {
+    /// Since when it has been timed. Its first block is left out, which waits for connections and warm caches.
+    since: Option<Duration>,
+    /// The blocks since then, and their weight.
+    blocks: u32,
+    weight: u64,
+    has_looked: bool,
+    /// What a download would take, once that has been tried.
+    download: Option<Duration>,
+}
+
+fn weight(header: &Header) -> u64 {
+    header.weight.saturating_add(BLOCK_WEIGHT)
+}
+
+/// Times a replay against a download.
+pub struct Backlog {
+    pub env: Arc<Env>,
+    pub life: Arc<Life>,
+}
+
+impl Backlog {
+    /// Notes a block that was just replayed, and gives the tip if taking the peers' state is now faster than going on.
+    pub async fn tip_to_skip_to(
+        &self,
+        replay: &mut Replay,
+        last: &Header,
+        data: &Data,
+        peers: &Peers,
+    ) -> Result<Option<Height>> {
+        let now = self.env.host.elapsed();
+        let Some(spent) = replay.since.map(|since| now.saturating_sub(since)) else {
+            replay.since = Some(now);
+            return Ok(None);
+        };
+        (replay.blocks, replay.weight) = (replay.blocks + 1, replay.weight.saturating_add(weight(last)));
+        let is_due = replay.blocks > 1 && spent >= if replay.has_looked { NEXT_LOOK } else { FIRST_LOOK };
+        if !is_due || !self.may_skip() || data.may_have_twin() {
+            return Ok(None);
+        }
+        let verdict = self.compare_ways(replay, spent, last, data, peers).await;
+        *replay = Replay {
+            since: Some(self.env.host.elapsed()),
+            has_looked: true,
+            download: replay.download,
+            ..Replay::default()
+        };
+        match verdict {
+            Err(Error::Retry(_) | Error::Pruned(_)) => Ok(None),
+            verdict => verdict,
+        }
+    }
+
+    /// A follower is there to run every block, and so is a node that keeps archives. A validator skips only after
+    /// its start: later it may have fallen behind by being too slow, which skipping would hide and not cure.
+    fn may_skip(&self) -> bool {
+        self.env.identity.is_some()
+            && self.env.storage.options.archive.is_none()
+            && !self.life.status().has_caught_up()
+    }
+
+    async fn compare_ways(
+        &self,
+        replay: &mut Replay,
+        spent: Duration,
+        last: &Header,
+        data: &Data,
+        peers: &Peers,
+    ) -> Result<Option<Height>> {
+        let tip = peers.tip(1).await?.sealed.map_or(0, |sealed| sealed.header.height);
+        let behind = tip.max(self.life.status().network_height()).saturating_sub(last.height);
+        if behind <= Height::from(SHORT_BLOCKS) {
+            return Ok(None);
+        }
+        // The coming blocks may hold a migration, where those so far held none.
+        let coming = peers.headers(last).await?;
+        let sum: u128 = coming.iter().map(|(header, _)| u128::from(weight(header))).sum();
+        let left = sum * u128::from(behind) / coming.len().max(1) as u128;
+        let replaying: u128 = spent.as_millis() * left / u128::from(replay.weight);
+        let replaying = Duration::from_millis(replaying.try_into().unwrap_or(u64::MAX));
+        if replaying <= SHORT.max(SHORT_BLOCKS * self.env.block_time()) {
+            return Ok(None);
+        }
+        let download = match replay.download {
+            Some(download) => download,
+            None => *replay.download.insert(peers.time_sync(data).await?),
+        };
+        let (replay_s, download_s) = (replaying.as_secs(), download.as_secs());
+        tracing::info!(behind, replay_s, download_s, "timed both ways to catch up");
+        Ok((download + SETTLING_BLOCKS * self.env.block_time() < replaying).then_some(last.height + behind))
+    }
+}

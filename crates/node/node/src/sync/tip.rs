@@ -1,0 +1,114 @@
+//! Finds out how far the chain is.
+
+use crate::{
+    chain::{Chain, handed_over},
+    env::Env,
+    life::{Event, Life},
+    recovery::Losses,
+};
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use stepwise_chain::{Data, Peers, Sealed};
+use stepwise_types::{
+    Height,
+    lag::{stale_after, tip_period},
+    quorum,
+};
+
+/// Asks peers how far the chain is, and tells the lifecycle.
+pub struct Tips {
+    pub env: Arc<Env>,
+    pub chain: Arc<Chain>,
+    pub life: Arc<Life>,
+    pub losses: Arc<Losses>,
+}
+
+impl Tips {
+    /// The highest sealed height that enough peers show now, and the time at which they were asked. It starts no
+    /// round of questions after `patience`.
+    pub async fn fresh(self: &Arc<Self>, peers: &Peers, patience: Duration) -> Option<(Height, Duration)> {
+        let deadline = self.env.host.elapsed() + patience;
+        loop {
+            let asked = self.env.host.elapsed();
+            if let Ok(tip) = self.ask(peers).await {
+                return Some((tip, asked));
+            }
+            self.env.host.sleep(self.life.retry_pause()).await;
+            if self.env.host.elapsed() >= deadline {
+                return None;
+            }
+        }
+    }
+
+    /// One round, which fails with what the node waits for. A validator needs a quorum of the latest term, with
+    /// itself. A follower has to trust an upstream node that says it is up to date.
+    pub async fn ask(self: &Arc<Self>, peers: &Peers) -> Result<Height, String> {
+        let (asked, latest) = (self.env.host.elapsed(), peers.epochs().latest().clone());
+        let (term, validators) = (latest.committee.term(), latest.committee.members().len());
+        let enough = if self.env.identity.is_some() { quorum(validators) - 1 } else { 1 };
+        self.life.tell(Event::HeardFinal(handed_over(&latest)));
+        self.losses.forget_lost(peers);
+        let wait = |reason: String| match self.env.identity {
+            Some(_) => format!(
+                "{enough} other validators, of the {validators} in epoch {}, must say how far the chain is: {reason}",
+                term.epoch
+            ),
+            None => format!("an upstream node that is up to date must say how far the chain is: {reason}"),
+        };
+        let tip = peers.tip(enough).await.map_err(|error| wait(error.to_string()))?;
+        // A recovery may have given up a block that was shown before it.
+        if peers.epochs().latest().committee.id() != latest.committee.id() {
+            return Err(wait("a new term has begun".to_owned()));
+        }
+        let height = self.env.blocking(self, move |this| this.weigh_tip(tip.sealed)).await;
+        self.life.tell(Event::HeardFinal(height));
+        if tip.answers < enough {
+            return Err(wait(format!("only {} did", tip.answers)));
+        }
+        self.life.tell(Event::TipShown { asked, tip: height });
+        Ok(height)
+    }
+
+    /// The height of the peers' tip, or of a later block that this node has held or that ended a term. It halts if
+    /// the tip contradicts its own history.
+    fn weigh_tip(&self, shown: Option<Sealed>) -> Height {
+        let data = self.chain.data();
+        if let Some((data, shown)) = data.zip(shown.as_ref())
+            && let Err(error) = data.check_agrees(&shown.header)
+        {
+            self.life.stop_for(error);
+        }
+        let own = data.and_then(Data::reached);
+        let heights = shown.into_iter().chain(own).map(|sealed| sealed.header.height);
+        heights.chain(data.map(|data| handed_over(data.epochs().latest()))).max().unwrap_or(0)
+    }
+
+    /// Keeps asking how far the chain is, and says so if nobody tells. The blocks that come cannot, and nor can
+    /// consensus: on a slow disk or link, both fall behind.
+    pub async fn watch(self: &Arc<Self>, peers: &Peers) -> Infallible {
+        let block_time = self.env.block_time();
+        let period = if self.env.identity.is_some() { tip_period(block_time) } else { block_time };
+        let (mut asked, mut quiet_since) = (self.env.host.elapsed(), self.env.host.elapsed());
+        loop {
+            self.env.host.sleep((asked + period).saturating_sub(self.env.host.elapsed())).await;
+            asked = self.env.host.elapsed();
+            while let Err(wait) = self.ask(peers).await {
+                if self.env.host.elapsed() > quiet_since + stale_after(block_time) {
+                    tracing::warn!("waiting: {wait}");
+                    quiet_since = self.env.host.elapsed();
+                }
+                self.env.host.sleep(self.life.retry_pause().max(period / 5)).await;
+            }
+            quiet_since = self.env.host.elapsed();
+        }
+    }
+
+    /// Keeps a follower from waiting on an upstream node that is itself waiting, while another has blocks.
+    pub async fn survey_upstream(&self, peers: &Peers, count: usize) -> Infallible {
+        if count > 1 {
+            while peers.survey().await.map_err(|error| self.life.stop_for(error)).is_ok() {
+                self.env.host.sleep(self.env.block_time()).await;
+            }
+        }
+        std::future::pending().await
+    }
+}

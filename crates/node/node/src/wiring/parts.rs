@@ -1,0 +1,157 @@
+//! Builds a node's parts. Each gets handles only to parts that were built before it, so they form no circle.
+
+use crate::{
+    blocks::{Commits, Finalizer, Heads, Jobs, Warmth, WorkLog},
+    chain::Chain,
+    clock::Clock,
+    driver::{Driver, Leader, Sweeper},
+    env::Env,
+    gossip::{Forwarder, Relay, Reports},
+    life::Life,
+    membership::{Cure, Laggards, Leave, Preparation, Roster, Seating},
+    pool::{Keeper, Messages, Pool},
+    protocols::Protocols,
+    recovery::{Losses, Recoveries, RecoveryFiles, Stranded, Testifier},
+    run::{Damage, Runner},
+    sync::{Answerer, Backlog, CatchUp, Opener, Tips},
+    voting::Voting,
+};
+use std::sync::Arc;
+use tokio::sync::mpsc;
+
+/// Builds a shared part from clones of these handles.
+macro_rules! part {
+    ($part:ident { $($handle:ident),+ $(,)? }) => { Arc::new($part { $($handle: $handle.clone()),+ }) };
+    ($part:ident::new($($handle:ident),+)) => { Arc::new($part::new($($handle.clone()),+)) };
+}
+
+/// The parts that have a task, or that the facade uses. No part is given this.
+pub struct Parts {
+    pub env: Arc<Env>,
+    pub chain: Arc<Chain>,
+    pub life: Arc<Life>,
+    pub voting: Arc<Voting>,
+    pub protocols: Arc<Protocols>,
+    pub clock: Arc<Clock>,
+    pub work: Arc<WorkLog>,
+    pub jobs: Arc<Jobs>,
+    pub messages: Arc<Messages>,
+    pub pool: Arc<Pool>,
+    pub keeper: Arc<Keeper>,
+    pub driver: Arc<Driver>,
+    pub sweeper: Arc<Sweeper>,
+    pub forwarder: Arc<Forwarder>,
+    pub relay: Arc<Relay>,
+    pub reports: Arc<Reports>,
+    pub testifier: Arc<Testifier>,
+    pub recoveries: Arc<Recoveries>,
+    pub stranded: Arc<Stranded>,
+    pub laggards: Arc<Laggards>,
+    pub leave: Arc<Leave>,
+    pub preparation: Arc<Preparation>,
+    pub roster: Arc<Roster>,
+    pub cure: Arc<Cure>,
+    pub seating: Arc<Seating>,
+    pub tips: Arc<Tips>,
+    pub catch_up: Arc<CatchUp>,
+    pub answerer: Arc<Answerer>,
+    pub runner: Arc<Runner>,
+}
+
+impl Parts {
+    pub fn new(env: Env) -> Self {
+        let env = Arc::new(env);
+        let chain = Arc::new(Chain::new(&env.genesis));
+        let life = part!(Life::new(env, chain));
+        let voting = part!(Voting::new(env, life));
+        let protocols = part!(Protocols::new(env));
+        let clock = part!(Clock::new(env, life, voting));
+
+        let heads = part!(Heads::new(life));
+        let work = part!(WorkLog::new(env, life));
+        let (news, news_for_pool) = mpsc::unbounded_channel();
+        let commits = part!(Commits::new(env, chain, life, work, news));
+        let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
+        let warmth = part!(Warmth::new(env, chain, life, jobs));
+        let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
+
+        let messages = part!(Messages::new(chain, life, voting, protocols, heads));
+        let pool = Arc::new(Pool::new(messages.clone(), news_for_pool, env.host.random()));
+        let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
+
+        let leader = part!(Leader { env, chain, life, clock, heads, jobs, messages, pool });
+        let epoch = None;
+        let driver =
+            part!(Driver { epoch, env, chain, life, voting, clock, heads, jobs, warmth, finalizer, leader });
+        let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
+        let forwarder = part!(Forwarder { env, voting, protocols, clock, heads, jobs, messages, pool });
+        let relay = part!(Relay { env, chain, heads, messages, pool });
+        let reports = part!(Reports { env, voting, clock, jobs });
+
+        let files = part!(RecoveryFiles { env });
+        let losses = part!(Losses::new(life, pool));
+        let testifier = part!(Testifier::new(env, chain, life, voting, files));
+        let recoveries = part!(Recoveries { env, chain, life, voting, files, losses, testifier });
+        let stranded = part!(Stranded { env, chain, voting, files });
+
+        let laggards = part!(Laggards::new(env, life, voting));
+        let leave = part!(Leave::new(env, chain, life, voting, protocols, laggards));
+        let preparation = part!(Preparation { env, life, protocols, messages, leave });
+        let roster = part!(Roster { env, life, voting, messages, preparation });
+        let cure = part!(Cure { env, life, clock, testifier });
+        let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });
+
+        let tips = part!(Tips { env, chain, life, losses });
+        let opener = part!(Opener { env, chain, life, heads, jobs, pool });
+        let backlog = part!(Backlog { env, life });
+        let catch_up = part!(CatchUp {
+            env,
+            life,
+            voting,
+            heads,
+            jobs,
+            finalizer,
+            pool,
+            recoveries,
+            stranded,
+            tips,
+            opener,
+            backlog
+        });
+        let answerer = part!(Answerer::new(env, chain, life, jobs, files, leave));
+
+        let damage = part!(Damage { env, life, tips });
+        let runner = part!(Runner { env, chain, life, voting, commits, warmth, opener, answerer, damage });
+        Self {
+            env,
+            chain,
+            life,
+            voting,
+            protocols,
+            clock,
+            work,
+            jobs,
+            messages,
+            pool,
+            keeper,
+            driver,
+            sweeper,
+            forwarder,
+            relay,
+            reports,
+            testifier,
+            recoveries,
+            stranded,
+            laggards,
+            leave,
+            preparation,
+            roster,
+            cure,
+            seating,
+            tips,
+            catch_up,
+            answerer,
+            runner,
+        }
+    }
+}

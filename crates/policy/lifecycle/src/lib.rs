@@ -1,0 +1,34 @@
+//! Whether a node may answer clients. It has no clock, thread, disk or socket.
+//!
+//! A node tells its [`Lifecycle`] of each [`Event`]. The lifecycle holds the node's [`Phase`], and publishes it in an
+//! immutable [`Status`].
+//!
+//! ```text
+//! Opening ──► Syncing ◄──► Serving ──► Stale ──► Syncing
+//!    │           ▲            ▲
+//!    └──────► Rejoining ◄─────┘        any phase ──► Halted
+//! ```
+//!
+//! A node serves only while all of these are true:
+//!
+//! 1. It has not halted, and nothing obstructs it.
+//! 2. If it is a validator, it has rejoined consensus, and consensus waits for nobody.
+//! 3. It holds a state, has caught up, and has not fallen far behind a block that is known to be final.
+//! 4. It has lately caught up or committed a block.
+//! 5. It has reached a tip that enough peers showed lately. A flow of blocks proves nothing, since they may be old.
+//! 6. A new block has followed the chain's last recovery.
+//!
+//! The right to serve is a lease: a status holds the times at which 4 and 5 end. So a process that was paused cannot
+//! serve from an old status, even before any of its tasks has run again.
+
+#![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
+mod event;
+mod halt;
+mod lifecycle;
+mod status;
+
+pub use event::Event;
+pub use halt::{GIVEN_UP, Halt, TWO_HISTORIES};
+pub use lifecycle::Lifecycle;
+pub use status::{Anchor, Phase, Status, may_be_in_reach};
