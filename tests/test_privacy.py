@@ -1,8 +1,9 @@
 """Other users of a machine cannot read the ledger from its files."""
 
 import os
+import subprocess
 
-from harness import RUNTIMES, Devnet
+from harness import PROGRAM, RUNTIMES, Devnet
 
 
 def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
@@ -15,4 +16,5 @@ def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
         # As an earlier release left it.
         network.homes[0].chmod(0o705)
         network.run("devnet", "up", "--dir=net")
+    subprocess.run(["sh", "-c", '"$0" export --snapshot=snapshot >rows', PROGRAM], cwd=tmp_path, check=True)
     assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o077] == []

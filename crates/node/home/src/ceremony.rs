@@ -14,7 +14,7 @@ use stepwise_types::{Genesis, Hash, Names, Params, PublicKey, SecretKey, Signatu
 /// Everything that is wrong with a card or a charter, one fault a line.
 #[derive(Debug, thiserror::Error)]
 #[error("{}", .0.join("\n"))]
-pub struct CeremonyError(Vec<String>);
+pub struct CeremonyError(pub Vec<String>);
 
 fn fault(reason: impl ToString) -> CeremonyError {
     CeremonyError(vec![reason.to_string()])

@@ -23,6 +23,10 @@ pub struct Config {
     /// The `host:port` of a validator that has moved, which it tells its peers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub address: Option<String>,
+    /// The URL of the node that holds a validator's mark. By default its own machine's memory does.
+    pub witness: Option<String>,
+    /// That node's key. By default the validator keeps to the key that first answered at the URL.
+    pub witness_key: Option<PublicKey>,
     /// The URLs of the nodes that a follower reads from and relays to.
     pub upstream: Vec<String>,
     /// Whether to keep the state before each migration, and its blocks, for an audit.
@@ -69,6 +73,8 @@ impl Default for Config {
             api_hosts: Vec::new(),
             listen: ([127, 0, 0, 1], 7701).into(),
             address: None,
+            witness: None,
+            witness_key: None,
             upstream: Vec::new(),
             archive: false,
             history_gib: Retention::default().max_bytes >> 30,

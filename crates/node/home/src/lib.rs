@@ -9,6 +9,7 @@ mod lock;
 mod memory;
 mod names;
 mod provenance;
+mod witness;
 
 pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
@@ -16,6 +17,7 @@ pub use founding::{Site, found, split_address};
 pub use keys::{read_keys, write_new_keys};
 pub use lock::{Lock, running_chains, running_pid};
 pub use provenance::{Findings, MAX_AGE};
+pub use witness::{WitnessHome, witness_key};
 
 use keys::{KEYS, write_keys};
 use std::{
@@ -29,7 +31,7 @@ use std::{
 use stepwise_chain::{Data, Disks, Options, Retention, Snapshot, Storage};
 use stepwise_consensus::Keys;
 use stepwise_engine::Runtimes;
-use stepwise_state::OsDisk;
+use stepwise_state::{Disk, OsDisk};
 use stepwise_types::{Genesis, PublicKey};
 
 /// The folder of a validator's home in which consensus keeps its votes and recent blocks.
@@ -146,6 +148,14 @@ impl Home {
         Data::open(disks, &self.genesis, runtimes, options).map_err(at(&self.dir))
     }
 
+    /// Replaces the settings on disk.
+    pub fn configure(&mut self, config: Config) -> Result<(), HomeError> {
+        let text = toml::to_string(&config).map_err(at(&self.dir))?;
+        OsDisk::new(&self.dir).replace(CONFIG, text.as_bytes()).map_err(at(&self.dir))?;
+        self.config = config;
+        Ok(())
+    }
+
     /// The folder.
     pub fn dir(&self) -> &Path {
         &self.dir
@@ -198,6 +208,12 @@ impl Home {
         let Some(keys) = &self.keys else {
             if self.config.upstream.is_empty() {
                 return refuse(CONFIG, format!("a home without {KEYS} is a follower, and needs `upstream`"));
+            }
+            if self.config.witness.is_some() {
+                return refuse(
+                    CONFIG,
+                    "`witness` is for validators. A node needs no setting to be one".to_owned(),
+                );
             }
             return Ok(());
         };

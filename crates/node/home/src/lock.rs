@@ -32,7 +32,13 @@ impl Home {
 
     /// Claims the home for this process.
     pub fn lock(&self) -> Result<Lock, HomeError> {
-        let path = self.dir.join(FILE);
+        Lock::take(&self.dir)
+    }
+}
+
+impl Lock {
+    pub(crate) fn take(dir: &Path) -> Result<Self, HomeError> {
+        let path = dir.join(FILE);
         // A fixed width overwrites in place, which a full disk allows.
         let line = format!("{:<10}\n", process::id());
         // A node that starts again keeps its id, and its disk may take no writes for now.
@@ -52,7 +58,7 @@ impl Home {
                 Err(TryLockError::Error(error)) => return Err(HomeError::new(&path, error)),
             }
         }
-        Err(HomeError::new(&self.dir, "another process is using this home"))
+        Err(HomeError::new(dir, "another process is using this home"))
     }
 }
 

@@ -28,6 +28,11 @@ pub trait Witness: Send + Sync {
         expected: Option<&'a Mark>,
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>>;
+
+    /// Whether it is another node, so that the mark outlasts a reboot of the validator's machine.
+    fn is_remote(&self) -> bool {
+        false
+    }
 }
 
 /// Gives an empty witness the first mark. The caller has just made the key, or has erased the only such mark.

@@ -1,7 +1,12 @@
 //! What operators' commands decide and do. The `cli` crate only parses their options and prints their results.
 
 pub mod blocks;
+pub mod ceremony;
+pub mod deploy;
+pub mod files;
+pub mod founding;
 pub mod machine;
+pub mod marks;
 pub mod processes;
 pub mod seeding;
 pub mod upgrade;

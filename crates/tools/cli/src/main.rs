@@ -6,7 +6,6 @@
 mod arguments;
 mod client;
 mod devnet;
-mod files;
 mod founding;
 mod histories;
 mod memory;
@@ -28,6 +27,7 @@ use std::{
     process::ExitCode,
     thread,
 };
+use stepwise_admin::files;
 
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 refused or failed, 2 bad usage, 3 a check did not hold, 4 try again, 5 the node has halted";
 

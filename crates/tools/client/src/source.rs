@@ -6,6 +6,11 @@ use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_types::encode;
 
 impl Client {
+    /// Sends a message to the node as a witness. `stepwise_witness` writes it, and checks the answer.
+    pub async fn witness(&self, request: Vec<u8>) -> Result<bytes::Bytes, Error> {
+        self.send(self.post_bytes("/v1/witness", "application/octet-stream", request)).await
+    }
+
     /// Asks what a peer would. Nothing in the answer is checked: `stepwise_chain::Peers` does that.
     pub async fn sync(&self, request: &Request) -> Result<Response, Error> {
         let answer =

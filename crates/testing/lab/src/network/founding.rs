@@ -154,7 +154,13 @@ fn found(
     let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     let operators = operators.iter().map(SecretKey::public).collect();
-    let homes = homes::found(&accounts, params, operators, &sites, &Config { threads, ..Config::default() })?;
+    let homes = stepwise_admin::founding::found(
+        &accounts,
+        params,
+        operators,
+        &sites,
+        &Config { threads, ..Config::default() },
+    )?;
     eprintln!("Copying the state to {validators} validators");
     seed(&Vec::from_iter(&homes), &snapshot)?;
 

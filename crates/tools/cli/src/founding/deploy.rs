@@ -1,21 +1,19 @@
 //! `stepwise deploy`: one party's network on many machines.
 
-use super::terms::Founding;
-use crate::output::Output;
-use anyhow::{Context, Result, bail, ensure};
+use crate::output::{Exit, Output};
+use anyhow::{Result, ensure};
+use futures::{StreamExt, stream};
 use serde_json::json;
-use std::{
-    env, fs,
-    net::Ipv6Addr,
-    path::{Path, PathBuf},
+use std::{env, path::PathBuf};
+use stepwise_admin::{
+    deploy::{self, URLS},
+    files::read_list,
+    founding::Founding,
+    machine::Machine,
 };
-use stepwise_admin::machine::Machine;
-use stepwise_client::files::{MAX_FILE_BYTES, read_text};
-use stepwise_home::Config;
+use stepwise_client::Client;
 use stepwise_offline::{Profile, Recipe};
-
-/// Several times the largest network that has been run.
-const MAX_VALIDATORS: usize = 4096;
+use stepwise_witness::{Delivery, Memory, deliver_first_mark};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,6 +33,17 @@ pub enum Command {
     },
     /// Start this machine's validators. Those with no state are seeded, or else fetch it from their peers
     Up(Up),
+    /// Hand running validators their first marks, from the machine and the user that made their keys
+    ///
+    /// A validator that runs there needs no such step. Each mark is given once, and the command may be repeated.
+    Found {
+        /// The folder that `deploy init` wrote. Only its urls.txt is read
+        #[arg(long, value_name = "DIR", required_unless_present = "node", conflicts_with = "node")]
+        dir: Option<PathBuf>,
+        /// The validators' APIs
+        #[arg(long, value_delimiter = ',', value_name = "URL")]
+        node: Vec<Client>,
+    },
     /// Stop this machine's validators, and keep their data
     Down {
         /// This host's folder
@@ -67,7 +76,23 @@ pub struct Up {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Init { hosts, peer_port, out, founding } => init(&hosts, peer_port, &out, &founding, output),
+        Command::Init { hosts, peer_port, out, founding } => {
+            let (chain_id, urls) = deploy::init(&hosts, peer_port, &out, &founding)?;
+            let text = format!(
+                "chain {chain_id}\n{} validators. {} lists their APIs.\n\
+                 Move each host's folder to that host, since it holds private keys, and run `stepwise deploy up` there.\n\
+                 Then run `stepwise deploy found --dir {}` here, before this machine reboots.",
+                urls.len(),
+                out.join(URLS).display(),
+                out.display()
+            );
+            output.print(&json!({ "chain_id": chain_id, "urls": urls }), text)
+        }
+        Command::Found { dir: None, node } => found(&node, output).await,
+        Command::Found { dir: Some(dir), .. } => {
+            let urls = read_list(&dir.join(URLS))?;
+            found(&urls.iter().map(|(url, _)| url.parse()).collect::<Result<Vec<_>, _>>()?, output).await
+        }
         Command::Up(arguments) => up(arguments, output).await,
         Command::Down { dir } => {
             let stopped = Machine::open(&dir)?.stop()?;
@@ -76,33 +101,28 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     }
 }
 
-fn init(hosts: &Path, peer_port: u16, out: &Path, founding: &Founding, output: Output) -> Result<()> {
-    let text = read_text(hosts, MAX_FILE_BYTES)?;
-    let machines = parse_hosts(&text).with_context(|| hosts.display().to_string())?;
-    let addresses: Vec<String> = machines
-        .iter()
-        .flat_map(|(host, count)| {
-            (0..*count).map(move |it| format!("{host}:{}", usize::from(peer_port) + it))
-        })
-        .collect();
-    let sites = founding.sites(&addresses, |index, host| out.join(host).join(format!("node{index}")))?;
-    let shared = machines.iter().any(|(_, count)| *count > 1);
-    let threads = if shared { founding.terms.cores as usize } else { 0 };
-    let chain_id = founding.found(&sites, &Config { threads, ..Config::default() })?[0].genesis().chain_id();
-
-    let hosts = machines.iter().flat_map(|(host, count)| std::iter::repeat_n(host, *count));
-    let urls: Vec<_> =
-        hosts.zip(&sites).map(|(host, it)| format!("http://{host}:{}", it.api.port())).collect();
-    let list = out.join("urls.txt");
-    fs::write(&list, urls.join("\n") + "\n")?;
-    let text = format!(
-        "chain {chain_id}\n{} validators on {} hosts. {} lists their APIs.\n\
-         Move each host's folder to that host, since it holds private keys, and run `stepwise deploy up` there.",
-        sites.len(),
-        machines.len(),
-        list.display()
-    );
-    output.print(&json!({ "chain_id": chain_id, "urls": urls }), text)
+async fn found(nodes: &[Client], output: Output) -> Result<()> {
+    let memory = Memory::own()?;
+    let results: Vec<_> =
+        stream::iter(nodes).map(|it| deliver_first_mark(&memory, it)).buffered(64).collect().await;
+    let (mut rows, mut lines) = (Vec::new(), Vec::new());
+    for (node, result) in nodes.iter().zip(&results) {
+        let detail = match result {
+            Ok(Delivery::Delivered) => "took its first mark".to_owned(),
+            Ok(Delivery::NotNeeded) => "has a mark already".to_owned(),
+            Ok(Delivery::Missing) => "has no mark, and this machine has none to give it".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        lines.push(format!("{}  {detail}", node.url()));
+        rows.push(json!({ "api": node.url(), "first_mark": result.as_ref().ok(), "detail": detail }));
+    }
+    output.print(&json!({ "nodes": rows }), lines.join("\n"))?;
+    ensure!(results.iter().all(Result::is_ok), Exit::Retryable("not every validator answered".to_owned()));
+    let missing = "a first mark is missing: another machine or user made the key, this machine has rebooted since, or \
+                   the mark was given before. Such a validator joins by itself once over two-thirds have marks. If \
+                   too few do and the chain has not begun, found it again with new keys";
+    ensure!(!results.contains(&Ok(Delivery::Missing)), Exit::CheckFailed(missing.to_owned()));
+    Ok(())
 }
 
 async fn up(arguments: Up, output: Output) -> Result<()> {
@@ -121,55 +141,4 @@ async fn up(arguments: Up, output: Output) -> Result<()> {
         machine.nodes.iter().map(|it| format!("\n  {}  {}", it.api, it.log().display())).collect();
     let text = format!("{} validators are {state}.{nodes}", machine.nodes.len());
     output.print(&json!({ "nodes": machine.nodes }), text)
-}
-
-/// Each host, as it is written in a URL, with its number of validators.
-fn parse_hosts(text: &str) -> Result<Vec<(String, usize)>> {
-    let mut hosts: Vec<(String, usize)> = Vec::new();
-    let mut total = 0;
-    for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
-        let content = line.split('#').next().unwrap_or_default();
-        let words: Vec<&str> = content.split([' ', '\t', ',', ';']).filter(|word| !word.is_empty()).collect();
-        let (name, count) = match words[..] {
-            [] => continue,
-            [name] => (name, Some(1)),
-            [name, count] => (name, count.parse().ok().filter(|count| (1..=MAX_VALIDATORS).contains(count))),
-            _ => bail!("line {number}: expected a host and at most one number, not {line:?}"),
-        };
-        let count =
-            count.with_context(|| format!("line {number}: {line:?} has no usable number of validators"))?;
-        let is_name = name.starts_with(|it: char| it.is_ascii_alphanumeric())
-            && name.chars().all(|it| it.is_ascii_alphanumeric() || ".-_".contains(it));
-        let host = match name.trim_matches(['[', ']']).parse::<Ipv6Addr>() {
-            Ok(address) => format!("[{address}]"),
-            Err(_) if is_name => name.to_ascii_lowercase(),
-            Err(_) => bail!("line {number}: {name:?} is not a host name or address; ports are options"),
-        };
-        ensure!(hosts.iter().all(|(other, _)| *other != host), "line {number}: {host} is listed twice");
-        total += count;
-        ensure!(total <= MAX_VALIDATORS, "line {number}: more than {MAX_VALIDATORS} validators");
-        hosts.push((host, count));
-    }
-    Ok(hosts)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::parse_hosts;
-
-    #[test]
-    fn a_list_as_people_save_it_gives_the_clean_one() {
-        let clean = parse_hosts("a.example 2\n10.0.0.1\n::1 3\n").unwrap();
-        assert_eq!(clean, [("a.example".into(), 2), ("10.0.0.1".into(), 1), ("[::1]".into(), 3)]);
-        let saved = "\u{feff}# east\r\nA.Example;2\r\n\r\n 10.0.0.1,\r\n[::1]\t3 # spare\r\n";
-        assert_eq!(parse_hosts(saved).unwrap(), clean);
-    }
-
-    #[test]
-    fn a_bad_line_is_named() {
-        for bad in ["host count", "a 0", "a 5000", "../b", "b:7701", "b 1 2", "A", "b 4096"] {
-            let error = parse_hosts(&format!("a\n{bad}\n")).unwrap_err().to_string();
-            assert!(error.starts_with("line 2: "), "{bad}: {error}");
-        }
-    }
 }

@@ -1,21 +1,21 @@
 //! The subcommands of `node` that write a home.
 
-use super::terms::Founding;
 use crate::{
     arguments::{NodeUrls, served_genesis},
     files::read_json,
     output::Output,
 };
-use anyhow::Context;
 use serde_json::json;
 use std::{net::SocketAddr, path::PathBuf};
-use stepwise_chain::Snapshot;
-use stepwise_client::{
-    Client,
-    files::{MAX_FILE_BYTES, read_text},
+use stepwise_admin::{
+    ceremony::{self, Seat},
+    founding::Founding,
+    marks::{self, LastWitness},
 };
+use stepwise_chain::Snapshot;
+use stepwise_client::Client;
 use stepwise_engine::Runtimes;
-use stepwise_home::{Card, Charter, Config, Home, read_keys, split_address};
+use stepwise_home::{Config, Home, WitnessHome, witness_key};
 use stepwise_types::Hash;
 
 #[derive(clap::Subcommand)]
@@ -31,16 +31,34 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         genesis: PathBuf,
     },
-    /// Say that a stopped validator's home holds its latest votes, although it was copied or made again
+    /// Say that a validator's home holds its latest votes, after its witness has lost its mark
     ///
-    /// It is for a home that was moved, or whose chain has never begun. Vouching for a backup can revert final payments.
+    /// It is needed only if over a third of the validators have lost their marks at once. The node may be running.
+    /// Never vouch for a backup or a disk image: that can revert final payments.
     Vouch {
         /// The node's folder
-        #[arg(long, value_name = "DIR")]
+        #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
+        home: PathBuf,
+        #[command(flatten)]
+        last_witness: LastWitness,
+    },
+    /// Erase a stopped validator's mark from its last witness, so that a home left behind cannot vote
+    Release {
+        /// The node's folder
+        #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
         home: PathBuf,
     },
+    /// Write the home of a node that is only a witness. It holds validators' marks, and no ledger
+    Witness {
+        /// The folder to write
+        #[arg(long, value_name = "DIR")]
+        home: PathBuf,
+        /// Where it listens for validators
+        #[arg(long, value_name = "IP:PORT")]
+        api: SocketAddr,
+    },
     /// Write the home of a validator that a motion adds, or has added, to a running chain
-    Join(Join),
+    Join(Box<Join>),
     /// Write the home of a follower, which serves clients and does not vote
     Follow(Follow),
     /// Give a home the names on a charter's cards, which it shows from its next start
@@ -87,12 +105,8 @@ pub struct Follow {
 
 #[derive(clap::Args)]
 pub struct Join {
-    /// The folder to write
-    #[arg(long, value_name = "DIR")]
-    home: PathBuf,
-    /// The folder that `ceremony card` wrote
-    #[arg(long, value_name = "DIR")]
-    keys: PathBuf,
+    #[command(flatten)]
+    seat: Seat,
     /// The validators' addresses: a file with a [peers] table, such as any validator's config.toml
     #[arg(long, value_name = "FILE")]
     peers: PathBuf,
@@ -101,27 +115,37 @@ pub struct Join {
     chain_id: Hash,
     #[command(flatten)]
     nodes: NodeUrls,
-    /// Where the HTTP API listens
-    #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
-    api: SocketAddr,
 }
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let homes = match command {
         Command::Init(arguments) => init(arguments)?,
         Command::Follow(arguments) => vec![follow(arguments).await?],
-        Command::Join(arguments) => vec![join(arguments).await?],
-        Command::Vouch { home } => {
+        Command::Join(arguments) => vec![join(*arguments).await?],
+        Command::Vouch { home, last_witness } => {
             let home = Home::open(&home)?;
-            home.vouch()?;
+            marks::vouch(&home, &last_witness).await?;
             vec![home]
         }
+        Command::Release { home } => {
+            let receipt = marks::release(&Home::open(&home)?).await?;
+            let text = format!(
+                "The mark is erased. To vouch for a copy of this home that was made earlier, give --receipt {receipt}"
+            );
+            return output.print(&json!({ "receipt": receipt }), text);
+        }
+        Command::Witness { home, api } => {
+            let key = witness_key(&WitnessHome::create(&home, api)?.dir)?.public();
+            let text = format!(
+                "witness key {key}\nStart it with `stepwise node --home {}`, and set `witness` to its URL in the \
+                 validator's config.toml.",
+                home.display()
+            );
+            return output.print(&json!({ "home": home, "api": api, "witness_key": key }), text);
+        }
         Command::Names { home, charter } => {
-            let (home, charter) = (Home::open(&home)?, read_json::<Charter>(&charter, "a charter")?);
-            charter.cards.iter().try_for_each(Card::check)?;
-            let is_of_this_chain = |card: &Card| home.genesis().validators.contains(&card.validator);
-            anyhow::ensure!(charter.cards.iter().all(is_of_this_chain), "the charter is another chain's");
-            home.add_names(&charter.names())?;
+            let home = Home::open(&home)?;
+            ceremony::add_names(&home, &read_json(&charter, "a charter")?)?;
             vec![home]
         }
         Command::Seed { home, genesis } => {
@@ -145,18 +169,10 @@ fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
     founding.found(&sites, &Config::default())
 }
 
-async fn join(Join { home, keys, peers, chain_id, nodes, api }: Join) -> anyhow::Result<Home> {
-    let card: Card = read_json(&keys.join(super::ceremony::CARD), "a card")?;
-    let listed = Config::parse(&read_text(&peers, MAX_FILE_BYTES)?).map_err(anyhow::Error::msg);
-    let mut listed = listed.with_context(|| peers.display().to_string())?.peers;
-    anyhow::ensure!(!listed.is_empty(), "{} has no [peers]", peers.display());
-    let (_, listen) = split_address(&card.address).map_err(anyhow::Error::msg)?;
-    listed.insert(card.validator.identity, card.address);
-    let genesis = served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?;
-    let config = Config { api, listen, peers: listed, ..Config::default() };
-    let home = Home::create(&home, &config, &genesis, Some(&read_keys(&keys)?))?;
-    // It may be the second home of these keys, so it has to earn its birthmarks from the running chain.
-    home.note_join(&keys)?;
+async fn join(Join { seat, peers, chain_id, nodes }: Join) -> anyhow::Result<Home> {
+    let home =
+        seat.join_running(&served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?, &peers)?;
+    super::ceremony::ask_for_witness(&seat);
     Ok(home)
 }
 

@@ -3,7 +3,6 @@
 mod ceremony;
 mod deploy;
 pub mod homes;
-mod terms;
 
 use crate::output::Output;
 

@@ -120,6 +120,7 @@ async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
     host.spawn("birthmarks", marks.clone().keep_fresh(host.clone()));
     host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
     let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
+    let network = network.with_witness(Arc::new(stepwise_witness::Custody::open(home)?));
     Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
 }
 

@@ -25,10 +25,12 @@ pub fn read_list(path: &Path) -> Result<Vec<(String, usize)>> {
     Ok(lines.filter(|(line, _)| !line.is_empty()).collect())
 }
 
+/// Reads a `genesis.json`.
 pub fn read_genesis(path: &Path) -> Result<Genesis> {
     read_json(path, "a genesis document")
 }
 
+/// Reads a file that should be `what`, such as "a card".
 pub fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     serde_json::from_str(&read_text(path, MAX_FILE_BYTES)?)
         .with_context(|| format!("{} is not {what}", path.display()))

@@ -1,16 +1,19 @@
 //! The options and steps that `node init`, `deploy init` and `ceremony` share.
 
 use crate::files::read_list;
+use crate::seeding::open_genesis;
 use anyhow::{Context, ensure};
 use std::{
     net::SocketAddr,
     path::{Path, PathBuf},
     time::Duration,
 };
-use stepwise_admin::seeding::open_genesis;
+use stepwise_client::Client;
 use stepwise_home::{self as home, Config, Home, Site};
-use stepwise_types::{Params, PublicKey};
+use stepwise_types::{Genesis, Params, PublicKey};
+use stepwise_witness::{Memory, note_new_key};
 
+/// What one party needs to found a whole network.
 #[derive(clap::Args)]
 pub struct Founding {
     /// The genesis folder with the first accounts
@@ -22,6 +25,10 @@ pub struct Founding {
     /// Where each node's HTTP API listens. A host's second node takes the next port, and so on
     #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
     api: SocketAddr,
+    /// Nodes on other machines that hold the validators' marks, so that a power cut needs no person. They are used in turn
+    #[arg(long = "witness", value_delimiter = ',', value_name = "URL")]
+    witnesses: Vec<Client>,
+    /// The network's parameters
     #[command(flatten)]
     pub terms: Terms,
 }
@@ -41,6 +48,7 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// The parameters.
     pub fn params(&self) -> anyhow::Result<Params> {
         let block_times = Duration::from_millis(100)..=Duration::from_secs(600);
         ensure!(block_times.contains(&self.block_time), "the block time must be from 100ms to 10min");
@@ -60,13 +68,20 @@ impl Founding {
     pub fn found(&self, sites: &[Site], template: &Config) -> anyhow::Result<Vec<Home>> {
         let params = self.terms.params()?;
         let snapshot = open_genesis(&self.genesis)?;
-        Ok(home::found(
+        let mut homes = found(
             snapshot.genesis(),
             params.adopting(snapshot.genesis()),
             read_operators(&self.operators)?,
             sites,
             template,
-        )?)
+        )?;
+        for (home, witness) in homes.iter_mut().zip(self.witnesses.iter().cycle()) {
+            home.configure(Config {
+                witness: Some(witness.secret_url().to_owned()),
+                ..home.config().clone()
+            })?;
+        }
+        Ok(homes)
     }
 
     /// A site for each `HOST:PORT`. `home` names a validator's folder from its number and its host.
@@ -90,6 +105,20 @@ impl Founding {
         }
         Ok(sites)
     }
+}
+
+/// Writes a home with new keys for each site, and keeps their first marks in this machine's memory.
+pub fn found(
+    accounts: &Genesis,
+    params: Params,
+    operators: Vec<PublicKey>,
+    sites: &[Site],
+    template: &Config,
+) -> anyhow::Result<Vec<Home>> {
+    let memory = Memory::own()?;
+    let homes = home::found(accounts, params, operators, sites, template)?;
+    homes.iter().filter_map(Home::keys).try_for_each(|keys| note_new_key(&memory, &keys.identity))?;
+    Ok(homes)
 }
 
 fn read_operators(path: &Path) -> anyhow::Result<Vec<PublicKey>> {

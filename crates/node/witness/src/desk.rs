@@ -1,0 +1,138 @@
+//! A node's end of `POST /v1/witness`. It needs no ledger, so it answers whatever state its node is in.
+
+use crate::{
+    Custody, Memory,
+    slot::Slot,
+    wire::{Answer, Ask, Claim, Keep, Outcome, Reply, Request},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use stepwise_signer::Mark;
+use stepwise_types::{
+    Hash, PublicKey, SecretKey,
+    api::{Cause, Problem},
+    encode,
+};
+
+/// Beyond this many marks, a witness takes only those of its own chain's validators. The route bounds each one's size.
+pub const OPEN_SLOTS: usize = 64;
+
+type IsValidator = Box<dyn Fn(Hash, PublicKey) -> bool + Send + Sync>;
+
+/// Keeps other validators' marks, and takes the first mark of the node's own validator.
+pub struct Desk {
+    home: PathBuf,
+    memory: Memory,
+    is_validator: IsValidator,
+    custody: Option<Arc<Custody>>,
+    /// Opened by the first request, since most nodes are nobody's witness.
+    keeper: Mutex<Option<Keeper>>,
+}
+
+struct Keeper {
+    key: SecretKey,
+    /// What the names of this witness's files start with.
+    prefix: String,
+    /// The challenge for a mark that this process has not yet written.
+    first_challenge: Hash,
+    /// Each mark and its next challenge, by the name of its file. The files only serve the next process, so a folder
+    /// that is cleared under this one loses nothing.
+    marks: BTreeMap<String, (Option<Mark>, Hash)>,
+}
+
+fn refusal(cause: Cause, reason: impl Display) -> Problem {
+    Problem::new(cause, reason.to_string())
+}
+
+fn failure(reason: impl Display) -> Problem {
+    refusal(Cause::Busy, reason)
+}
+
+impl Desk {
+    /// The desk of the node in `home`. `is_validator` says whether it knows a key to have a seat on a chain.
+    pub fn new(
+        home: &Path,
+        memory: Memory,
+        custody: Option<Arc<Custody>>,
+        is_validator: impl Fn(Hash, PublicKey) -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            home: home.to_owned(),
+            memory,
+            is_validator: Box::new(is_validator),
+            custody,
+            keeper: Mutex::default(),
+        }
+    }
+
+    /// Answers the body of a request.
+    pub fn answer(&self, body: &[u8]) -> Result<Vec<u8>, Problem> {
+        let request: Request = borsh::from_slice(body).map_err(|error| refusal(Cause::Malformed, error))?;
+        let custody =
+            || self.custody.as_ref().ok_or_else(|| refusal(Cause::NotFound, "this node is no validator"));
+        let (answer, key) = match request.ask {
+            Ask::Keep(keep, signature) if Claim::Keep(&keep).is_signed(&keep.owner.identity, &signature) => {
+                self.keep(&keep)?
+            }
+            Ask::Keep(..) => {
+                return Err(refusal(Cause::BadSignature, "the mark's owner did not sign the request"));
+            }
+            Ask::Greet => custody()?.greeting(),
+            Ask::Found(deed) => {
+                custody()?.accept(&deed).map_err(failure)?;
+                custody()?.greeting()
+            }
+        };
+        Ok(encode(&Reply::new(body, answer, &key)))
+    }
+
+    fn keep(&self, keep: &Keep) -> Result<(Answer, SecretKey), Problem> {
+        let mut keeper = self.keeper.lock();
+        let keeper = match &mut *keeper {
+            Some(keeper) => keeper,
+            closed => closed.insert(self.open()?),
+        };
+        let name = format!("{}{}", keeper.prefix, keep.owner);
+        let has_room = keeper.marks.contains_key(&name) || keeper.marks.len() < OPEN_SLOTS;
+        let (held, mut challenge) =
+            keeper.marks.get(&name).cloned().unwrap_or((None, keeper.first_challenge));
+        let outcome = match &keep.swap {
+            None => Outcome::Holds(held),
+            Some(_) if keep.challenge != challenge => Outcome::Outdated,
+            Some(swap) if !swap.applies_to(&held) => Outcome::Conflict,
+            Some(_) if !has_room && !(self.is_validator)(keep.owner.chain_id, keep.owner.identity) => {
+                return Err(failure("this witness has room only for the validators of its own chain"));
+            }
+            Some(swap) => {
+                if let Err(error) = self.slot(&name).put(swap.new.as_ref())
+                    && !matches!(self.memory.path().try_exists(), Ok(false))
+                {
+                    return Err(failure(error));
+                }
+                challenge = Hash(rand::random());
+                keeper.marks.insert(name, (swap.new.clone(), challenge));
+                Outcome::Swapped
+            }
+        };
+        Ok((Answer::Kept { outcome, challenge }, keeper.key.clone()))
+    }
+
+    fn slot(&self, name: &str) -> Slot {
+        Slot { memory: self.memory.clone(), name: name.to_owned() }
+    }
+
+    fn open(&self) -> Result<Keeper, Problem> {
+        let key = stepwise_home::witness_key(&self.home).map_err(failure)?;
+        let (prefix, first_challenge) = (format!("by-{}-", key.public()), Hash(rand::random()));
+        let names = self.memory.names().map_err(failure)?.into_iter();
+        let load = |name: String| self.slot(&name).read().map(|mark| (name, (mark, first_challenge)));
+        let marks = names.filter(|name| name.starts_with(&prefix) && !name.contains('.')).map(load);
+        let marks = marks.collect::<Result<_, _>>().map_err(failure)?;
+        Ok(Keeper { key, prefix, first_challenge, marks })
+    }
+}

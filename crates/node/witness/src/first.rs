@@ -1,0 +1,93 @@
+//! The first mark, which says that a key has signed nothing on a chain.
+//!
+//! That is a fact only when the key is made, before its chain has an id. So the machine that makes a key keeps a
+//! *ticket* in its memory, and gives one first mark for each chain: to a node there, or over the network.
+
+use crate::{
+    Memory,
+    slot::{Owner, Slot, Swap},
+    unusable,
+    wire::{self, Answer, Ask, Claim, Deed},
+};
+use std::path::Path;
+use stepwise_client::Client;
+use stepwise_home::Home;
+use stepwise_signer::{Mark, WitnessError};
+use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
+
+fn ticket(identity: PublicKey) -> String {
+    format!("new-{identity}")
+}
+
+/// Notes that this key has only just been made.
+pub fn note_new_key(memory: &Memory, identity: &SecretKey) -> Result<(), WitnessError> {
+    // The validator's key will leave this machine, so it appoints another to speak for the ticket.
+    let notary = SecretKey::from_seed(rand::random());
+    let bytes = encode(&(notary.reveal_seed(), Claim::Notary(notary.public()).sign(identity)));
+    memory.with(|folder| folder.write(&ticket(identity.public()), &bytes)).map_err(unusable)
+}
+
+/// Gives the first mark for a chain to `run`, unless another has had it. The same run may ask again.
+pub(crate) fn spend(memory: &Memory, owner: Owner, run: Hash) -> Result<Option<Deed>, WitnessError> {
+    let (ticket, spent) = (ticket(owner.identity), format!("spent-{owner}"));
+    let Some(bytes) = memory.with(|folder| folder.read(&ticket)).map_err(unusable)? else { return Ok(None) };
+    let (seed, appointment): ([u8; 32], Signature) = borsh::from_slice(&bytes).map_err(unusable)?;
+    let is_first = memory.locked(&ticket, |folder| match folder.read(&spent)? {
+        Some(receiver) => Ok(receiver == run.0),
+        None => folder.write(&spent, &run.0).map(|()| true),
+    });
+    let notary = SecretKey::from_seed(seed);
+    let signature = Claim::Unused { owner, run }.sign(&notary);
+    Ok(is_first.map_err(unusable)?.then(|| Deed { notary: notary.public(), appointment, signature }))
+}
+
+/// Moves the first mark from the memory that has the ticket to a slot on the same machine, if that is empty.
+pub(crate) fn redeem(from: &Memory, owner: Owner, slot: &Slot) -> Result<(), WitnessError> {
+    let is_empty = slot.read()?.is_none();
+    match spend(from, owner, Hash(rand::random()))? {
+        Some(_) if is_empty => slot.swap(&Swap::new(None, Some(&Mark::first()))),
+        _ => Ok(()),
+    }
+}
+
+/// Gives the first mark to the user of a new home, if another user of this machine made its keys, in the folder `keys`.
+/// It says whether this machine made the keys or holds their mark.
+pub fn pass_first_mark(keys: &Path, home: &Home) -> Result<bool, WitnessError> {
+    let Some(identity) = home.identity() else { return Ok(false) };
+    let owner = Owner { chain_id: home.genesis().chain_id(), identity };
+    let has_ticket =
+        |memory: &Memory| memory.with(|it| it.read(&ticket(identity))).is_ok_and(|it| it.is_some());
+    let maker = Memory::of(keys).map_err(unusable)?;
+    let slot = Slot::own(Memory::of(home.dir()).map_err(unusable)?, owner);
+    if maker.user() != slot.memory.user() && has_ticket(&maker) {
+        redeem(&maker, owner, &slot)?;
+    }
+    Ok(has_ticket(&slot.memory) || slot.read().is_ok_and(|mark| mark.is_some()))
+}
+
+/// What became of an offer of the first mark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Delivery {
+    /// The validator has taken it.
+    Delivered,
+    /// The validator has a mark already.
+    NotNeeded,
+    /// This machine has none: it did not make the key, has rebooted, or gave the mark to an earlier run.
+    Missing,
+}
+
+/// Hands the first mark from the machine that made a key to the running validator behind `client`.
+pub async fn deliver_first_mark(memory: &Memory, client: &Client) -> Result<Delivery, WitnessError> {
+    let greeting = wire::exchange(client, Ask::Greet).await?;
+    let Answer::Validator { chain_id, run, lacks_mark } = greeting.answer else {
+        return Err(wire::improper(client));
+    };
+    if !lacks_mark {
+        return Ok(Delivery::NotNeeded);
+    }
+    match spend(memory, Owner { chain_id, identity: greeting.signer }, run)? {
+        Some(deed) => wire::exchange(client, Ask::Found(deed)).await.map(|_| Delivery::Delivered),
+        None => Ok(Delivery::Missing),
+    }
+}

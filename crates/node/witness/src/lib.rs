@@ -1,0 +1,30 @@
+//! Holds a validator's mark in memory: its own machine's, or another node's. What a mark means is the signer's concern.
+//!
+//! One rule runs through the crate: **a mark is moved, and never copied.** Whoever passes one on erases it first, so
+//! a failure on the way can lose it, which costs a join, but cannot leave two.
+//!
+//! A validator reaches its witness through its [`Custody`]. Every node answers others at its [`Desk`].
+
+mod custody;
+mod desk;
+mod first;
+mod memory;
+mod remote;
+mod slot;
+mod trail;
+mod wire;
+
+pub use custody::Custody;
+pub use desk::Desk;
+pub use first::{Delivery, deliver_first_mark, note_new_key, pass_first_mark};
+pub use memory::{MEMORY_VARIABLE, Memory};
+
+use std::fmt::Display;
+use stepwise_signer::WitnessError;
+
+fn unusable(reason: impl Display) -> WitnessError {
+    WitnessError::Unreachable(reason.to_string())
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,74 @@
+//! A validator's end of the talk with a remote witness.
+
+use crate::{
+    slot::{Owner, Swap},
+    unusable,
+    wire::{self, Answer, Ask, Claim, Keep, Outcome},
+};
+use std::time::Duration;
+use stepwise_client::Client;
+use stepwise_signer::{Mark, WitnessError};
+use stepwise_types::{Hash, PublicKey, SecretKey};
+
+/// Enough to connect across the world, with TLS.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Remote {
+    pub client: Client,
+    /// The witness's key. Unless it is known beforehand, the first reply settles it.
+    pub key: Option<PublicKey>,
+    owner: Owner,
+    identity: SecretKey,
+    challenge: Hash,
+}
+
+impl Remote {
+    pub fn new(
+        url: &str,
+        key: Option<PublicKey>,
+        owner: Owner,
+        identity: SecretKey,
+    ) -> Result<Self, WitnessError> {
+        let client = Client::new(url).map_err(unusable)?.with_timeout(TIMEOUT);
+        Ok(Self { client, key, owner, identity, challenge: Hash::default() })
+    }
+
+    pub async fn read(&mut self) -> Result<Option<Mark>, WitnessError> {
+        match self.ask(None).await? {
+            Outcome::Holds(mark) => Ok(mark),
+            _ => Err(wire::improper(&self.client)),
+        }
+    }
+
+    /// It takes one round trip, or two if the witness has restarted or a reply was lost.
+    pub async fn swap(&mut self, swap: &Swap) -> Result<(), WitnessError> {
+        for _ in 0..2 {
+            match self.ask(Some(swap.clone())).await? {
+                Outcome::Swapped => return Ok(()),
+                Outcome::Conflict => return Err(WitnessError::Conflict),
+                Outcome::Outdated => {}
+                Outcome::Holds(_) => return Err(wire::improper(&self.client)),
+            }
+        }
+        Err(unusable(format_args!("another process is writing this key's mark at {}", self.client.url())))
+    }
+
+    async fn ask(&mut self, swap: Option<Swap>) -> Result<Outcome, WitnessError> {
+        let keep = Keep { owner: self.owner, challenge: self.challenge, swap };
+        let signature = Claim::Keep(&keep).sign(&self.identity);
+        let reply = wire::exchange(&self.client, Ask::Keep(keep, signature)).await?;
+        let Answer::Kept { outcome, challenge } = reply.answer else {
+            return Err(wire::improper(&self.client));
+        };
+        if *self.key.get_or_insert(reply.signer) != reply.signer {
+            return Err(unusable(format_args!(
+                "another node than this validator's witness answers at {}. If you have replaced the witness, set \
+                 `witness_key = \"{}\"` in config.toml",
+                self.client.url(),
+                reply.signer
+            )));
+        }
+        self.challenge = challenge;
+        Ok(outcome)
+    }
+}

@@ -1,0 +1,83 @@
+//! One mark in a machine's memory.
+
+use crate::{Memory, memory::Folder, unusable};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{fmt, io};
+use stepwise_signer::{Mark, WitnessError};
+use stepwise_types::{Hash, PublicKey, encode};
+
+/// Whose mark it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Owner {
+    pub chain_id: Hash,
+    pub identity: PublicKey,
+}
+
+impl fmt::Display for Owner {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-on-{}", self.identity, self.chain_id)
+    }
+}
+
+/// A compare and swap. The expected mark is named by its hash, so that only one crosses the network.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Swap {
+    expected: Hash,
+    pub new: Option<Mark>,
+}
+
+impl Swap {
+    pub fn new(expected: Option<&Mark>, new: Option<&Mark>) -> Self {
+        Self { expected: Hash::of(&encode(&expected)), new: new.cloned() }
+    }
+
+    pub fn applies_to(&self, held: &Option<Mark>) -> bool {
+        held.is_none() || *held == self.new || Hash::of(&encode(held)) == self.expected
+    }
+}
+
+/// The file for one mark.
+pub struct Slot {
+    pub memory: Memory,
+    pub name: String,
+}
+
+impl Slot {
+    /// Where a validator that has no remote witness keeps its mark.
+    pub fn own(memory: Memory, owner: Owner) -> Self {
+        Self { memory, name: format!("mark-{owner}") }
+    }
+
+    pub fn read(&self) -> Result<Option<Mark>, WitnessError> {
+        self.memory.with(|folder| self.read_in(folder)).map_err(unusable)
+    }
+
+    pub fn swap(&self, swap: &Swap) -> Result<(), WitnessError> {
+        let swapped =
+            self.memory.locked(&self.name, |folder| match swap.applies_to(&self.read_in(folder)?) {
+                true => self.put_in(folder, swap.new.as_ref()).map(|()| true),
+                false => Ok(false),
+            });
+        if swapped.map_err(unusable)? { Ok(()) } else { Err(WitnessError::Conflict) }
+    }
+
+    /// Erases the mark, and gives it. Of several callers, only one gets it.
+    pub fn take(&self) -> Result<Option<Mark>, WitnessError> {
+        let take =
+            |folder: &Folder| self.read_in(folder).and_then(|mark| folder.remove(&self.name).map(|()| mark));
+        self.memory.locked(&self.name, take).map_err(unusable)
+    }
+
+    /// Replaces the mark, for a caller that is the only writer.
+    pub fn put(&self, mark: Option<&Mark>) -> Result<(), WitnessError> {
+        self.memory.with(|folder| self.put_in(folder, mark)).map_err(unusable)
+    }
+
+    fn put_in(&self, folder: &Folder, mark: Option<&Mark>) -> io::Result<()> {
+        mark.map_or_else(|| folder.remove(&self.name), |mark| folder.write(&self.name, &encode(mark)))
+    }
+
+    fn read_in(&self, folder: &Folder) -> io::Result<Option<Mark>> {
+        folder.read(&self.name)?.map(|bytes| borsh::from_slice(&bytes)).transpose()
+    }
+}

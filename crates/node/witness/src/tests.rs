@@ -1,0 +1,241 @@
+//! Validators and witnesses on made-up machines, which talk over real HTTP.
+
+use crate::{
+    desk::OPEN_SLOTS,
+    remote::Remote,
+    slot::{Owner, Swap},
+    *,
+};
+use axum::{body::Bytes, http::StatusCode, routing::post};
+use parking_lot::Mutex;
+use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
+use stepwise_client::Client;
+use stepwise_home::{Config, Home, Site};
+use stepwise_signer::{Mark, Witness};
+use stepwise_types::{Genesis, Hash, Params, SecretKey};
+use tempfile::{TempDir, tempdir};
+
+/// A machine's memory. A new one stands for a reboot.
+struct Machine(TempDir);
+
+impl Machine {
+    fn new() -> Self {
+        Self(tempdir().unwrap())
+    }
+
+    fn memory(&self) -> Memory {
+        Memory::at(self.0.path()).unwrap()
+    }
+
+    /// Makes a validator's keys and home here.
+    fn found(&self) -> Home {
+        let params = Params::for_devnet(Duration::from_secs(1), 1);
+        let (hash, keys) =
+            (Hash::default(), [1, 2].map(|it| SecretKey::from_seed([it; 32]).public()).to_vec());
+        let accounts = Genesis {
+            ledger_root: hash,
+            code_hash: hash,
+            members: keys.clone(),
+            operators: Vec::new(),
+            validators: Vec::new(),
+            params,
+        };
+        let Config { api, listen, .. } = Config::default();
+        let site = |it| Site {
+            home: self.0.path().join(format!("node{it}")),
+            api,
+            listen,
+            address: format!("a:{it}"),
+        };
+        let homes =
+            stepwise_home::found(&accounts, params, keys, &[1, 2, 3, 4].map(site), &Config::default());
+        let home = homes.unwrap().remove(0);
+        note_new_key(&self.memory(), &home.keys().unwrap().identity).unwrap();
+        home
+    }
+
+    /// Starts a process in a home.
+    fn run(&self, home: &Home) -> Arc<Custody> {
+        Arc::new(Custody::open_in(home, self.memory()).unwrap())
+    }
+
+    fn desk(&self, home: &TempDir) -> Desk {
+        Desk::new(home.path(), self.memory(), None, |chain_id, _| chain_id == Hash([7; 32]))
+    }
+}
+
+/// A URL, what answers there, and what an eavesdropper has seen.
+struct Address {
+    desk: Desk,
+    seen: Vec<(Bytes, Vec<u8>)>,
+    /// Takes the place of the next reply.
+    forged: Option<Vec<u8>>,
+}
+
+async fn serve(desk: Desk) -> (Client, Arc<Mutex<Address>>) {
+    let address = Arc::new(Mutex::new(Address { desk, seen: Vec::new(), forged: None }));
+    let shared = address.clone();
+    let answer = async move |body: Bytes| {
+        let mut address = shared.lock();
+        let reply = address.desk.answer(&body).map_err(|_| StatusCode::BAD_REQUEST)?;
+        address.seen.push((body, reply.clone()));
+        Ok::<_, StatusCode>(address.forged.take().unwrap_or(reply))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/v1/witness", post(answer))).into_future());
+    (client, address)
+}
+
+fn witnessed(mut home: Home, client: &Client) -> Home {
+    home.configure(Config { witness: Some(client.url().to_owned()), ..home.config().clone() }).unwrap();
+    home
+}
+
+fn mark(number: u32) -> Mark {
+    Mark { number, ..Mark::first() }
+}
+
+async fn advance(custody: &Custody, number: u32) {
+    let held = custody.read().await.unwrap();
+    custody.swap(held.as_ref(), Some(&mark(number))).await.unwrap();
+}
+
+async fn refusal(custody: &Custody) -> String {
+    custody.read().await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn a_mark_outlasts_its_process_but_no_reboot_and_the_first_never_returns() {
+    let machine = Machine::new();
+    let home = machine.found();
+    assert_eq!(Machine::new().run(&home).read().await, Ok(None));
+    assert_eq!(machine.run(&home).read().await, Ok(Some(Mark::first())));
+    advance(&machine.run(&home), 1).await;
+    assert_eq!(machine.run(&home).read().await, Ok(Some(mark(1))));
+    let late = machine.run(&home).swap(Some(&Mark::first()), Some(&mark(2))).await;
+    assert_eq!(late, Err(WitnessError::Conflict));
+    machine.run(&home).release().await.unwrap();
+    assert_eq!(machine.run(&home).read().await, Ok(None));
+}
+
+#[tokio::test]
+async fn a_missing_or_shared_memory_folder_is_refused() {
+    let machine = Machine::new();
+    let home = machine.found();
+    let gone = Machine::new().run(&home);
+    assert!(refusal(&gone).await.contains(MEMORY_VARIABLE));
+    assert!(gone.swap(None, Some(&mark(1))).await.is_err());
+    fs::set_permissions(machine.memory().path(), fs::Permissions::from_mode(0o777)).unwrap();
+    assert!(refusal(&machine.run(&home)).await.contains("another user"));
+}
+
+#[tokio::test]
+async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let (client, address) = serve(far.desk(&folder)).await;
+    let plain = machine.found();
+    advance(&machine.run(&plain), 1).await;
+    let home = witnessed(plain.clone(), &client);
+    let running = machine.run(&home);
+    assert_eq!(running.read().await, Ok(Some(mark(1))));
+    assert_eq!(machine.run(&plain).read().await, Ok(None), "no copy stays behind");
+
+    address.lock().desk = far.desk(&folder);
+    running.swap(Some(&mark(1)), Some(&mark(2))).await.unwrap();
+    address.lock().desk = far.desk(&folder);
+    let rebooted = Machine::new();
+    assert_eq!(rebooted.run(&home).read().await, Ok(Some(mark(2))));
+    drop(far);
+    advance(&running, 3).await;
+    assert_eq!(rebooted.run(&home).read().await, Ok(Some(mark(3))), "its process needs no folder");
+
+    let far = Machine::new();
+    address.lock().desk = far.desk(&folder);
+    assert_eq!(machine.run(&home).read().await, Ok(None));
+    running.swap(Some(&mark(3)), Some(&mark(4))).await.unwrap();
+
+    let back = machine.run(&plain);
+    assert!(back.check_released(None).await.unwrap_err().to_string().contains("node release"));
+    let receipt = machine.run(&plain).release().await.unwrap();
+    assert_eq!(machine.run(&home).read().await, Ok(None));
+    assert!(back.check_released(Some("00")).await.is_err());
+    assert_eq!(back.check_released(Some(&receipt)).await, Ok(()));
+    assert_eq!(machine.run(&plain).check_released(None).await, Ok(()));
+}
+
+#[tokio::test]
+async fn neither_end_takes_a_replay_or_a_stranger() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let (client, address) = serve(far.desk(&folder)).await;
+    let home = witnessed(machine.found(), &client);
+    advance(&machine.run(&home), 1).await;
+    machine.run(&home).release().await.unwrap();
+    let seen = address.lock().seen.clone();
+    for restarts in [false, true] {
+        if restarts {
+            address.lock().desk = far.desk(&folder);
+        }
+        for (request, reply) in &seen {
+            address.lock().desk.answer(request).unwrap();
+            assert_eq!(machine.run(&home).read().await, Ok(None));
+            address.lock().forged = Some(reply.clone());
+            assert!(refusal(&machine.run(&home)).await.contains("not made for the request"));
+            let mut altered = request.to_vec();
+            altered[40] ^= 1;
+            assert!(address.lock().desk.answer(&altered).is_err());
+        }
+    }
+    let other = tempdir().unwrap();
+    address.lock().desk = far.desk(&other);
+    assert!(refusal(&machine.run(&home)).await.contains("witness_key"));
+    let (mut home, key) = (home, stepwise_home::witness_key(other.path()).unwrap().public());
+    home.configure(Config { witness_key: Some(key), ..home.config().clone() }).unwrap();
+    assert_eq!(machine.run(&home).read().await, Ok(None));
+}
+
+#[tokio::test]
+async fn strangers_get_bounded_room_and_cannot_keep_out_a_validator() {
+    let (far, folder) = (Machine::new(), tempdir().unwrap());
+    let (client, address) = serve(far.desk(&folder)).await;
+    let store = async |chain: u8, seed: u8| {
+        let key = SecretKey::from_seed([seed; 32]);
+        let owner = Owner { chain_id: Hash([chain; 32]), identity: key.public() };
+        Remote::new(client.url(), None, owner, key)
+            .unwrap()
+            .swap(&Swap::new(None, Some(&mark(1))))
+            .await
+            .is_ok()
+    };
+    for seed in 0..OPEN_SLOTS as u8 {
+        assert!(store(0, seed).await);
+    }
+    address.lock().desk = far.desk(&folder);
+    assert_eq!([store(0, 200).await, store(0, 0).await, store(7, 200).await], [false, true, true]);
+}
+
+#[tokio::test]
+async fn the_first_mark_is_handed_over_once() {
+    let (maker, machines) = (Machine::new(), [Machine::new(), Machine::new()]);
+    let (home, memory) = (maker.found(), maker.memory());
+    let start = async |machine: &Machine| {
+        let custody = machine.run(&home);
+        let (client, address) =
+            serve(Desk::new(home.dir(), machine.memory(), Some(custody.clone()), |_, _| false)).await;
+        (custody, client, address)
+    };
+    let (first, client, address) = start(&machines[0]).await;
+    assert_eq!(deliver_first_mark(&machines[1].memory(), &client).await, Ok(Delivery::Missing));
+    assert_eq!(deliver_first_mark(&memory, &client).await, Ok(Delivery::Delivered));
+    let deed = address.lock().seen.pop().unwrap().0;
+    assert_eq!(deliver_first_mark(&memory, &client).await, Ok(Delivery::NotNeeded));
+    assert_eq!(first.read().await, Ok(Some(Mark::first())));
+    first.swap(Some(&Mark::first()), None).await.unwrap();
+    address.lock().desk.answer(&deed).unwrap();
+    assert_eq!(first.read().await, Ok(None));
+
+    let (second, client, address) = start(&machines[1]).await;
+    assert_eq!(deliver_first_mark(&memory, &client).await, Ok(Delivery::Missing));
+    assert!(address.lock().desk.answer(&deed).is_err());
+    assert_eq!((second.read().await, maker.run(&home).read().await), (Ok(None), Ok(None)));
+}

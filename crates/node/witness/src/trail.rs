@@ -1,0 +1,75 @@
+//! `witness.json`: where a home's mark was last kept. It pins a remote witness's key, and lets `node vouch` notice
+//! that another machine may still hold the mark. It is no evidence of any vote.
+
+use crate::unusable;
+use serde::{Deserialize, Serialize};
+use std::{fs, io::ErrorKind, path::Path};
+use stepwise_signer::WitnessError;
+use stepwise_state::{Disk, OsDisk};
+use stepwise_types::{Hash, PublicKey};
+
+const FILE: &str = "witness.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trail {
+    pub holder: Holder,
+    /// Drawn when the mark comes to the holder, so that a receipt serves once.
+    pub stay: Hash,
+    pub is_released: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holder {
+    /// A hash of the machine's id and the user's.
+    Machine(Hash),
+    Node {
+        url: String,
+        key: PublicKey,
+    },
+}
+
+impl Holder {
+    /// Machines without an id, as containers often are, cannot be told apart.
+    pub fn this_machine(user: u32) -> Self {
+        let id = fs::read("/etc/machine-id").unwrap_or_default();
+        Self::Machine(Hash::of_parts(&[b"stepwise-machine", &id, &user.to_be_bytes()]))
+    }
+
+    /// A node is the same under any URL.
+    pub fn is(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Node { key, .. }, Self::Node { key: other, .. }) => key == other,
+            _ => self == other,
+        }
+    }
+}
+
+impl Trail {
+    pub fn begin(holder: Holder) -> Self {
+        Self { holder, stay: Hash(rand::random()), is_released: false }
+    }
+
+    /// A damaged file counts as a missing one, since a damaged disk must need no person.
+    pub fn read(home: &Path) -> Result<Option<Self>, WitnessError> {
+        match fs::read(home.join(FILE)) {
+            Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(named(home, error)),
+            Err(_) => Ok(None),
+        }
+    }
+
+    pub fn write(self, home: &Path) -> Result<Self, WitnessError> {
+        let text = serde_json::to_vec_pretty(&self).map_err(unusable)?;
+        OsDisk::new(home).replace(FILE, &text).map(|()| self).map_err(|error| named(home, error))
+    }
+
+    /// Shows a copy of the home that `node release` was run. It guards against a slip, and is no secret.
+    pub fn receipt(&self) -> String {
+        format!("{:.16}", Hash::of(&self.stay.0))
+    }
+}
+
+fn named(home: &Path, error: std::io::Error) -> WitnessError {
+    unusable(format_args!("{}: {error}", home.join(FILE).display()))
+}
