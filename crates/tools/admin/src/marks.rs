@@ -6,7 +6,7 @@ use stepwise_signer::{Past, Witness};
 use stepwise_witness::Custody;
 
 /// Why the witness that last held a moved home's mark holds it no longer.
-#[derive(Default, clap::Args)]
+#[derive(clap::Args)]
 #[group(multiple = false)]
 pub struct LastWitness {
     /// What `node release` printed, for a home that has moved or changed its witness
@@ -15,6 +15,11 @@ pub struct LastWitness {
     /// Say instead that the machine which last held the mark has rebooted since, or no longer exists
     #[arg(long)]
     last_witness_is_gone: bool,
+}
+
+impl LastWitness {
+    /// For a network that has only ever had one machine at a time.
+    pub const GONE: Self = Self { receipt: None, last_witness_is_gone: true };
 }
 
 /// Whether the validator's witness holds a mark that bounds its votes.

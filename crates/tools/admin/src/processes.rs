@@ -34,7 +34,7 @@ pub enum Lifetime {
 }
 
 /// The nodes that one call started. Dropping it kills them, unless they are detached and ready.
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Processes(Vec<(usize, Child)>);
 
 impl Processes {
@@ -118,7 +118,7 @@ impl Drop for Processes {
     }
 }
 
-/// A validator whose home is on this machine.
+/// A validator, or its witness, whose home is on this machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Validator {
     /// What `stepwise node --home` takes.

@@ -33,7 +33,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The node that never loses data, so that it has every block for the offline migration. In a soak it
 /// is hit only by faults that hit all, so that its memory shows a trend.
-pub const WITNESS: usize = 0;
+pub const ARCHIVIST: usize = 0;
 
 /// What faults need that is made before the load starts.
 pub struct Rig {
@@ -152,7 +152,7 @@ impl<'a> Cluster<'a> {
     }
 
     /// The node that leads after the one that proposed `height`, if any says that it did. A soak
-    /// spares the witness.
+    /// spares the archivist.
     pub async fn leader_after(&self, height: Height) -> Option<usize> {
         let has_led = async |&node: &usize| {
             let block = self.clients[node].block(height, Duration::from_secs(1)).await;
@@ -160,21 +160,21 @@ impl<'a> Cluster<'a> {
         };
         let turns = &self.rig.turns;
         let turn = join_all(turns.iter().map(has_led)).await.into_iter().position(|has_led| has_led)?;
-        Some(turns[(turn + 1) % turns.len()]).filter(|&node| !(self.rig.is_soak && node == WITNESS))
+        Some(turns[(turn + 1) % turns.len()]).filter(|&node| !(self.rig.is_soak && node == ARCHIVIST))
     }
 
     /// Draws the nodes that a fault hits. For a split, they are one of the halves.
     pub fn victims(&self, kind: Kind, random: &mut ChaCha8Rng) -> Vec<usize> {
         let all = 0..self.clients.len();
         let count = match (kind, &self.rig.backup) {
-            (Kind::KillAll, _) => return all.collect(),
+            (Kind::KillAll | Kind::PowerCut, _) => return all.collect(),
             (Kind::Restore, Some((node, _))) => return vec![*node],
             (Kind::Split, _) => all.len() / 2,
-            (Kind::KillF | Kind::Isolate | Kind::OneWay, _) => self.tolerated(),
+            (Kind::KillF | Kind::Reboot | Kind::Isolate | Kind::OneWay, _) => self.tolerated(),
             _ => 1,
         };
-        let spares_witness = self.rig.is_soak || kind.loses_data();
-        let mut nodes: Vec<usize> = all.filter(|&node| !(spares_witness && node == WITNESS)).collect();
+        let spares_archivist = self.rig.is_soak || kind.loses_data();
+        let mut nodes: Vec<usize> = all.filter(|&node| !(spares_archivist && node == ARCHIVIST)).collect();
         nodes.shuffle(random);
         nodes.truncate(count);
         nodes.sort_unstable();
@@ -195,6 +195,9 @@ impl<'a> Cluster<'a> {
             processes.set_paused(victims[0], true)?;
         } else {
             processes.kill(|node| victims.contains(&node));
+        }
+        if kind.reboots() {
+            victims.iter().try_for_each(|&node| self.scene.devnet.reboot(node))?;
         }
         Ok(())
     }

@@ -30,11 +30,15 @@ pub enum Kind {
     Restore,
     /// Kill one validator, and restart it with a damaged page.
     Damage,
+    /// Reboot the machines of as many as may fail, which erases their memory.
+    Reboot,
+    /// Reboot every validator's machine. Without remote witnesses, all must stay silent until operators vouch.
+    PowerCut,
 }
 
 impl Kind {
     pub(super) fn stops_chain(self) -> bool {
-        matches!(self, Self::KillAll | Self::Split)
+        matches!(self, Self::KillAll | Self::PowerCut | Self::Split)
     }
 
     pub(super) fn cuts_wires(self) -> bool {
@@ -45,10 +49,14 @@ impl Kind {
         matches!(self, Self::Empty | Self::Restore | Self::Damage)
     }
 
-    /// Whether it may land before the last fault's victims are back. A validator that has lost its votes
+    pub(super) fn reboots(self) -> bool {
+        matches!(self, Self::Reboot | Self::PowerCut)
+    }
+
+    /// Whether it may land before the last fault's victims are back. A validator that has lost its votes or mark
     /// counts among the f, and the coming leader is known only while views succeed.
     pub(super) fn may_overlap(self) -> bool {
-        !self.loses_data() && self != Self::Leader
+        !self.loses_data() && !self.reboots() && self != Self::Leader
     }
 }
 

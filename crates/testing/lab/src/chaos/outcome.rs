@@ -187,8 +187,8 @@ impl Findings {
         self.0.lock().problems.push((check, detail));
     }
 
-    pub fn sample(&self, witness: NodeStatus) {
-        self.0.lock().samples.push(witness);
+    pub fn sample(&self, archivist: NodeStatus) {
+        self.0.lock().samples.push(archivist);
     }
 
     /// The nodes that faults have hit since the last call, each with the first block that it may have been

@@ -5,16 +5,21 @@ use super::{
     cluster::{Cluster, POLL},
     strike::now_ms,
 };
-use crate::{record::Event, report::Check};
+use crate::{network::Validator, record::Event, report::Check};
 use anyhow::Result;
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, try_join_all};
 use std::time::Instant;
+use stepwise_admin::marks::{self, LastWitness};
+use stepwise_home::Home;
 use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Height,
     api::{Cause, Condition, NodeStatus},
 };
 use tokio::time::sleep;
+
+/// How long validators without marks are watched before operators vouch for them.
+const SILENT_BLOCKS: u32 = 4;
 
 /// How one node came back.
 struct Return {
@@ -29,8 +34,16 @@ impl Cluster<'_> {
     pub async fn recover(&self, kind: Kind, victims: &[usize]) -> Result<()> {
         let restarts = !kind.cuts_wires() && kind != Kind::Pause;
         let floor = if restarts { self.held_by_any_quorum().await } else { 0 };
-        let (healed, healed_ms) = (Instant::now(), now_ms());
+        let (mut healed, mut healed_ms) = (Instant::now(), now_ms());
         self.heal(kind, victims)?;
+        if kind == Kind::PowerCut && self.scene.devnet.witnesses.is_empty() {
+            self.expect("the nodes to ask for a person", self.check_silence()).await?;
+            (healed, healed_ms) = (Instant::now(), now_ms());
+            // The others must join by themselves.
+            let vouch =
+                async |node: &Validator| marks::vouch(&Home::open(&node.home)?, &LastWitness::GONE).await;
+            try_join_all(self.scene.devnet.nodes[self.tolerated()..].iter().map(vouch)).await?;
+        }
 
         let resumed = async {
             self.reach(|tip| tip.time_ms >= healed_ms).await;
@@ -70,6 +83,24 @@ impl Cluster<'_> {
             }
         };
         self.expect(&what, is_whole).await
+    }
+
+    /// Returns once every node has named the remedy for a few block times. None may serve or vote meanwhile.
+    async fn check_silence(&self) {
+        let mut since = Instant::now();
+        while since.elapsed() < self.block_time * SILENT_BLOCKS {
+            for (node, status) in self.statuses().await.into_iter().enumerate() {
+                if status.as_ref().is_some_and(|it| it.voting || it.condition == Condition::Serving) {
+                    let detail =
+                        format!("node {node} served or voted after a power cut, on the word of its disk");
+                    return self.findings.fail(Check::Finality, detail);
+                }
+                if !status.and_then(|it| it.reason).is_some_and(|reason| reason.contains("node vouch")) {
+                    since = Instant::now();
+                }
+            }
+            sleep(POLL).await;
+        }
     }
 
     /// A height that more than f running nodes hold. A restarted node hears of it from any quorum.

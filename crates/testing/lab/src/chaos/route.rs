@@ -6,7 +6,7 @@
 
 use super::{
     Aim, Kind, Options,
-    cluster::{Cluster, POLL, WITNESS},
+    cluster::{ARCHIVIST, Cluster, POLL},
     strike::Strike,
     sweep::Map,
 };
@@ -206,8 +206,8 @@ impl Route {
         }
         let inside_giant = status.and_then(|status| self.map.inside_giant(status));
         cluster.strike(Strike { kind, aim, is_brief: false, inside_giant }, &mut self.random).await?;
-        if let Ok(witness) = cluster.clients[WITNESS].node().await {
-            cluster.findings.sample(witness);
+        if let Ok(archivist) = cluster.clients[ARCHIVIST].node().await {
+            cluster.findings.sample(archivist);
         }
         Ok(())
     }

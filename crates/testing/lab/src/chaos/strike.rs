@@ -82,7 +82,7 @@ impl Cluster<'_> {
     /// Keeps a fault in place. With a quorum, the chain must reach `until` meanwhile.
     async fn hold(&self, kind: Kind, victims: &[usize], until: Height) -> Result<()> {
         match kind {
-            Kind::KillAll => sleep(self.block_time * 2).await,
+            Kind::KillAll | Kind::PowerCut => sleep(self.block_time * 2).await,
             Kind::Split => {
                 let (cut_ms, all) = (now_ms(), Vec::from_iter(0..self.clients.len()));
                 self.expect("the split to settle", self.check_stale(&all)).await?;

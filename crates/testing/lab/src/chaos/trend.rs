@@ -1,6 +1,6 @@
 //! Whether memory and speed stay flat over a long migration, as seen on the node that is not restarted.
 
-use super::cluster::WITNESS;
+use super::cluster::ARCHIVIST;
 use crate::report::{Report, Spread};
 use indicatif::HumanBytes;
 use serde::Serialize;
@@ -35,7 +35,8 @@ impl Soak {
         let stretches = blocks.chunks(blocks.len().div_ceil(STRETCHES).max(1)).map(|blocks| {
             let height = blocks[blocks.len() - 1].height;
             let weighed = blocks.iter().filter(|block| block.weight > 0);
-            let times = weighed.filter_map(|block| Some(block.work_ms[WITNESS]? * 1e6 / block.weight as f64));
+            let times =
+                weighed.filter_map(|block| Some(block.work_ms[ARCHIVIST]? * 1e6 / block.weight as f64));
             let sample = samples.iter().find(|sample| sample.applied_height >= height).or(samples.last());
             Stretch {
                 height,

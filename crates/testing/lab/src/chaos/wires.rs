@@ -7,7 +7,7 @@ use crate::network::Devnet;
 use anyhow::{Context, Result};
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     net::{Ipv4Addr, SocketAddr},
 };
 use stepwise_home::Home;
@@ -41,7 +41,7 @@ impl Wires {
                 let proxy = wires.add((from, to), wires.homes[to].config().listen).await?;
                 config.peers.insert(identity, proxy.to_string());
             }
-            write_config(home, &config)?;
+            home.clone().configure(config)?;
         }
         Ok(wires)
     }
@@ -69,12 +69,8 @@ impl Wires {
 impl Drop for Wires {
     fn drop(&mut self) {
         // Only a folder that is kept still has its homes.
-        self.homes.iter().for_each(|home| drop(write_config(home, home.config())));
+        self.homes.iter_mut().for_each(|home| drop(home.configure(home.config().clone())));
     }
-}
-
-fn write_config(home: &Home, config: &stepwise_home::Config) -> Result<()> {
-    Ok(fs::write(home.dir().join("config.toml"), toml::to_string(config)?)?)
 }
 
 async fn connect(

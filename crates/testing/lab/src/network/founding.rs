@@ -44,6 +44,9 @@ pub struct Plan {
     /// The protocol version to found the chain with, to practise a change of protocol [default: the newest]
     #[arg(long, value_name = "N", value_parser = known_protocol)]
     pub protocol: Option<Protocol>,
+    /// Give each validator a remote witness, which is a small process of its own
+    #[arg(long)]
+    pub witnesses: bool,
     /// The accounts to generate if there is no genesis folder.
     #[arg(skip)]
     pub recipe: Option<Recipe>,
@@ -77,6 +80,7 @@ impl Devnet {
             refuse("other cores")
         );
         ensure!(plan.protocol.is_none_or(|it| it == devnet.params.protocol), refuse("another protocol"));
+        ensure!(!plan.witnesses || !devnet.witnesses.is_empty(), refuse("no remote witnesses"));
         if let Some(genesis) = &plan.genesis {
             let founded_on = homes::Home::open(&devnet.nodes[0].home)?.genesis().ledger_root;
             ensure!(open_genesis(genesis)?.genesis().ledger_root == founded_on, refuse("another genesis"));
@@ -104,6 +108,7 @@ impl Devnet {
         let dir = dir.canonicalize()?;
         let mut folders: Vec<PathBuf> = (0..validators).map(|index| home(&dir, index)).collect();
         folders.extend([dir.join(OPERATORS), dir.join(KEYS), dir.join(ports::FOLDER)]);
+        folders.extend((0..validators).filter(|_| plan.witnesses).map(|index| witness_home(&dir, index)));
         folders.extend(plan.genesis.is_none().then(|| dir.join(GENESIS)));
         if let Some(taken) = folders.iter().find(|folder| folder.exists()) {
             anyhow::bail!("{} is in the way of a new devnet; use another folder", taken.display());
@@ -140,27 +145,35 @@ fn found(
     let mut known: BTreeSet<_> = members.iter().copied().collect();
     members.extend(member_keys.iter().map(SecretKey::public).filter(|key| known.insert(*key)));
 
-    let claims = ports::claim(dir, 2 * validators)?;
+    let claims = ports::claim(dir, (2 + usize::from(plan.witnesses)) * validators)?;
+    let (pairs, witness_ports) = claims.split_at(2 * validators);
     let site = |(index, pair): (usize, &[ports::Claim])| Site {
         home: home(dir, index),
         api: pair[0].address,
         listen: pair[1].address,
         address: pair[1].address.to_string(),
     };
-    let sites: Vec<Site> = claims.chunks(2).enumerate().map(site).collect();
+    let sites: Vec<Site> = pairs.chunks(2).enumerate().map(site).collect();
     let share = (std::thread::available_parallelism()?.get() / validators).max(1);
     let threads = plan.cores.map_or(share, usize::from);
     let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
     let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
     let operators = operators.iter().map(SecretKey::public).collect();
-    let homes = stepwise_admin::founding::found(
+    let mut homes = stepwise_admin::founding::found(
         &accounts,
         params,
         operators,
         &sites,
         &Config { threads, ..Config::default() },
     )?;
+    let mut witnesses = Vec::new();
+    for (index, (home, port)) in homes.iter_mut().zip(witness_ports).enumerate() {
+        let witness = homes::WitnessHome::create(&witness_home(dir, index), port.address)?;
+        let api = format!("http://{}", port.address);
+        home.configure(Config { witness: Some(api.clone()), ..home.config().clone() })?;
+        witnesses.push(Validator { home: witness.dir, api, pid: None, identity: None });
+    }
     eprintln!("Copying the state to {validators} validators");
     seed(&Vec::from_iter(&homes), &snapshot)?;
 
@@ -172,12 +185,18 @@ fn found(
         keys: dir.join(KEYS),
         operators: dir.join(OPERATORS),
         nodes: homes.iter().map(Validator::new).collect(),
+        witnesses,
+        attached_witnesses: None,
         rival: None,
         dir: dir.to_owned(),
         _claims: claims,
     };
     devnet.save()?;
     Ok(devnet)
+}
+
+fn witness_home(dir: &Path, index: usize) -> PathBuf {
+    dir.join(format!("witness{index}"))
 }
 
 /// An imported genesis has no private keys, so a devnet on it gets one member of its own.

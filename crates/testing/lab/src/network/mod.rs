@@ -43,6 +43,11 @@ pub struct Devnet {
     pub operators: PathBuf,
     /// The validators.
     pub nodes: Vec<Validator>,
+    /// Each validator's remote witness, if they have them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub witnesses: Vec<Validator>,
+    #[serde(skip)]
+    attached_witnesses: Option<Processes>,
     /// While a validator is being replaced: its place, and the other node that may hold its seat.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rival: Option<(usize, Validator)>,
@@ -68,7 +73,12 @@ impl Devnet {
             .with_context(|| format!("cannot read {}", path.display()))?;
         ensure!(devnet.format == FORMAT, "{} has format {}, not {FORMAT}", path.display(), devnet.format);
         // The folder may have been moved or copied, and a copy must never stop the original's nodes.
-        for node in devnet.nodes.iter_mut().chain(devnet.rival.as_mut().map(|(_, node)| node)) {
+        for node in devnet
+            .nodes
+            .iter_mut()
+            .chain(&mut devnet.witnesses)
+            .chain(devnet.rival.as_mut().map(|(_, node)| node))
+        {
             node.home = dir.join(node.home.file_name().context("a node in devnet.json has no home")?);
             node.identity = node.identity.or_else(|| Home::open(&node.home).ok()?.identity());
         }

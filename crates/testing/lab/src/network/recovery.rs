@@ -64,6 +64,7 @@ impl Devnet {
             copy_settings(&self.key_backup(node), &node.home)?.mark_served()?;
         }
         ports::renew(&self.dir)?;
+        self.start_witnesses(program, Lifetime::Detached).await?;
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
         self.save()?;
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);

@@ -1,16 +1,23 @@
 //! Starts and stops a devnet's nodes.
 
 use super::{Devnet, ports};
-use anyhow::{Result, ensure};
-use std::path::Path;
-use stepwise_admin::processes::{Lifetime, Processes, running, stop};
+use anyhow::{Context, Result, ensure};
+use std::{path::Path, time::Duration};
+use stepwise_admin::{
+    marks::{self, LastWitness},
+    processes::{Lifetime, Processes, running, stop},
+};
 use stepwise_client::Client;
+use stepwise_home::{Home, running_pid};
+use stepwise_types::faults;
+use stepwise_witness::Memory;
 
 impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
     pub async fn start(&mut self, program: &Path, lifetime: Lifetime) -> Result<Processes> {
         self.back_up_keys()?;
         ports::renew(&self.dir)?;
+        self.start_witnesses(program, lifetime).await?;
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         if self.rival.is_some() {
@@ -29,6 +36,61 @@ impl Devnet {
         Ok(started)
     }
 
+    /// Brings up the witnesses, and fails if so many marks are lost that the validators would wait for a person.
+    /// With `vouch`, it says for each home that has lost its mark that it is the latest.
+    pub async fn secure_marks(&mut self, program: &Path, vouch: bool) -> Result<()> {
+        self.start_witnesses(program, Lifetime::Detached).await?;
+        let mut lost = 0;
+        for node in &self.nodes {
+            // A home that does not open is reported by its node.
+            let Ok(home) = Home::open(&node.home) else { continue };
+            if marks::has_mark(&home).await? {
+                continue;
+            }
+            if !vouch {
+                // One that runs may be of 0.6.0, which has no marks.
+                lost += usize::from(running_pid(&node.home)?.is_none());
+            } else if let Err(error) = marks::vouch(&home, &LastWitness::GONE).await {
+                eprintln!("Cannot vouch for {}: {error:#}", node.home.display());
+                lost += 1;
+            }
+        }
+        let dir = self.dir.display();
+        let remedy = match vouch {
+            true => format!("Run `stepwise devnet recover --dir {dir}`"),
+            false => format!(
+                "That follows a reboot. If no home has been restored from a backup, run `stepwise devnet up --dir \
+                 {dir} --vouch`"
+            ),
+        };
+        ensure!(
+            lost <= faults(self.nodes.len()),
+            "{lost} validators cannot show that their homes are their latest. {remedy}"
+        );
+        Ok(())
+    }
+
+    pub(super) async fn start_witnesses(&mut self, program: &Path, lifetime: Lifetime) -> Result<()> {
+        if self.witnesses.is_empty() {
+            return Ok(());
+        }
+        let mut started = Processes::start(&mut self.witnesses, program, lifetime)?;
+        started
+            .await_each(&self.witnesses, Duration::ZERO, async |_, client| Ok(client.ready().await?))
+            .await?;
+        match lifetime {
+            Lifetime::Detached => started.release(),
+            Lifetime::Attached => self.attached_witnesses = Some(started),
+        }
+        self.save()
+    }
+
+    /// Erases what a stopped validator's machine holds in memory, as a reboot does.
+    pub fn reboot(&self, index: usize) -> Result<()> {
+        let node = &self.nodes[index];
+        Ok(Memory::of(&node.home)?.forget(&node.identity.context("a devnet's node has no keys")?)?)
+    }
+
     /// The processes of the running nodes.
     pub fn running(&self) -> Result<Vec<u32>> {
         running(&self.nodes)
@@ -36,6 +98,7 @@ impl Devnet {
 
     /// Stops every running node, and says how many there were.
     pub fn stop(&self) -> Result<usize> {
-        stop(&Vec::from_iter(self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node)).cloned()))
+        let validators = self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node));
+        Ok(stop(&Vec::from_iter(validators.cloned()))? + stop(&self.witnesses)?)
     }
 }

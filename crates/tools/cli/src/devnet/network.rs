@@ -19,6 +19,9 @@ pub enum Command {
         folder: Folder,
         #[command(flatten)]
         plan: Plan,
+        /// Say that the homes are their validators' latest, which is needed after this machine has rebooted
+        #[arg(long)]
+        vouch: bool,
     },
     /// Stop the nodes, and keep their data
     Down(Folder),
@@ -80,7 +83,7 @@ pub struct Folder {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (folder, action, done) = match command {
-        Command::Up { folder, plan } => return up(&folder.dir, plan, output).await,
+        Command::Up { folder, plan, vouch } => return up(&folder.dir, plan, vouch, output).await,
         Command::Down(folder) => {
             let stopped = Devnet::open(&folder.dir)?.stop()?;
             return output.print(&json!({ "stopped": stopped }), format_args!("Stopped {stopped} nodes."));
@@ -125,8 +128,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print(&json!({ "height": height }), format_args!("{done} at height {height}."))
 }
 
-async fn up(dir: &Path, plan: Plan, output: Output) -> Result<()> {
+async fn up(dir: &Path, plan: Plan, vouch: bool, output: Output) -> Result<()> {
     let mut devnet = Devnet::open_or_create(dir, &plan)?;
+    devnet.secure_marks(&env::current_exe()?, vouch).await?;
     devnet.start(&env::current_exe()?, Lifetime::Detached).await?;
     let mut text = format!("{} validators are ready.\n", devnet.nodes.len());
     for node in &devnet.nodes {
