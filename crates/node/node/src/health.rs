@@ -15,6 +15,9 @@ pub enum Unavailable {
     /// It has heard of no finalized block for too long.
     #[error("the node has seen no finalized block for too long")]
     Stale,
+    /// It may be on a fork.
+    #[error("the node has been shown a final block that it does not hold")]
+    Disputed,
     /// It cannot know yet how far the chain got, or the chain cannot go on.
     #[error("{0}")]
     Waiting(Wait),

@@ -55,7 +55,7 @@ mod wiring;
 pub use blocks::Staging;
 pub use env::MIN_FREE_BYTES;
 pub use health::{Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable};
-pub use links::{Reply, Upstream, handovers_in};
+pub use links::{Reply, Upstream};
 pub use membership::Staying;
 pub use node::Node;
 pub use priority::give_way_to_blocks;

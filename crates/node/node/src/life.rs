@@ -52,6 +52,7 @@ impl Life {
             Phase::Opening | Phase::Syncing | Phase::Rejoining(None) => Err(Unavailable::Syncing),
             Phase::Rejoining(Some(wait)) => Err(Unavailable::Waiting(wait)),
             Phase::Stale => Err(Unavailable::Stale),
+            Phase::Disputed => Err(Unavailable::Disputed),
             Phase::Halted(halt) => Err(Unavailable::Halted(halt)),
         }
     }

@@ -60,6 +60,12 @@ impl Node {
         self.0.life.heights()
     }
 
+    /// Asks enough peers how far the chain is. Every block that was final before this call is at or below the answer, as
+    /// far as they know. There is none if too few answer.
+    pub fn ask_tip(&self) -> BoxFuture<'_, Option<Height>> {
+        self.0.tips.ask_now().boxed()
+    }
+
     /// The node's condition.
     pub fn health(&self) -> Health {
         let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;

@@ -140,8 +140,9 @@ impl Voting {
     /// Whether its votes help to finalize blocks. A node that is cut off or has fallen behind still signs,
     /// to no effect. One that signed before it first caught up would be at fault, and is not hidden.
     pub fn is_voting(&self) -> bool {
-        let status = self.life.status();
-        let has_effect = status.phase(self.env.host.elapsed(), None) == Phase::Serving
+        let (status, now) = (self.life.status(), self.env.host.elapsed());
+        let has_effect = matches!(status.phase(now, None), Phase::Serving | Phase::Disputed)
+            && status.keeps_up(now)
             && self.peers() + 1 >= quorum(self.life.validators());
         self.read(|status| status.signing)
             && status.halt().is_none()

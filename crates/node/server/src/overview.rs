@@ -85,7 +85,9 @@ fn without_notices(app: &App) -> api::NodeStatus {
             None => Condition::Serving,
             Some(Unavailable::Stale) => Condition::Stale,
             Some(Unavailable::Waiting(ref wait)) if wait.has_stopped() => Condition::Stale,
-            Some(Unavailable::Syncing | Unavailable::Waiting(_)) => Condition::Syncing,
+            Some(Unavailable::Syncing | Unavailable::Waiting(_) | Unavailable::Disputed) => {
+                Condition::Syncing
+            }
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
         reason: health.unavailable.as_ref().map(|reason| reason.to_string()),

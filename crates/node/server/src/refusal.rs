@@ -43,6 +43,7 @@ impl From<Unavailable> for Refusal {
             Unavailable::Stale => Problem::new(Cause::Stale, "it is cut off, or the network has no quorum"),
             Unavailable::Waiting(wait) if wait.has_stopped() => Problem::new(Cause::Stale, wait),
             Unavailable::Waiting(wait) => Problem::new(Cause::Syncing, wait),
+            Unavailable::Disputed => Problem::new(Cause::Syncing, unavailable),
             Unavailable::Halted(halt) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }
             }

@@ -47,6 +47,8 @@ pub enum Event<W> {
     Rejoined,
     /// Why consensus cannot go on, or that it can.
     Waits(Option<W>),
+    /// Whether the node has been shown a sealed block that it lacks, and cannot account for.
+    Disputed(bool),
     /// The run cannot go on for now. Unlike a halt, this may pass, and leaves no record.
     Obstructed(Halt),
     /// The obstacle has passed.

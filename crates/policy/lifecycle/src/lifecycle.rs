@@ -17,6 +17,7 @@ pub struct Lifecycle<W> {
     /// When enough peers were lately asked for their tip, and the highest that they showed.
     tips: VecDeque<(Duration, Height)>,
     is_rejoining: bool,
+    is_disputed: bool,
 }
 
 impl<W: Clone + PartialEq> Lifecycle<W> {
@@ -34,7 +35,7 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
             obstacle: None,
             halt: None,
         };
-        Self { status: Arc::new(status), tips: VecDeque::new(), is_rejoining: false }
+        Self { status: Arc::new(status), tips: VecDeque::new(), is_rejoining: false, is_disputed: false }
     }
 
     /// The status after the latest event.
@@ -98,6 +99,9 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
             Event::Unseated => self.is_rejoining = true,
             Event::Rejoined => return mem::take(&mut self.is_rejoining),
             Event::Waits(wait) => return mem::replace(&mut next.wait, wait) != next.wait,
+            Event::Disputed(is_disputed) => {
+                return mem::replace(&mut self.is_disputed, is_disputed) != is_disputed;
+            }
             Event::Obstructed(obstacle) => {
                 next.obstacle = Some(obstacle);
                 return true;
@@ -118,6 +122,7 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
             Some(halt) => Phase::Halted(halt.clone()),
             None if self.is_rejoining || status.wait.is_some() => Phase::Rejoining(status.wait.clone()),
             None if status.anchor.is_none() => Phase::Opening,
+            None if self.is_disputed => Phase::Disputed,
             None => status.phase_by_progress(now),
         }
     }

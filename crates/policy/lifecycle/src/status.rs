@@ -17,6 +17,8 @@ pub enum Phase<W> {
     Serving,
     /// It had caught up, but has seen no block for too long.
     Stale,
+    /// It may be on a fork, since it lacks a sealed block that it has been shown. It still votes.
+    Disputed,
     /// It neither votes nor serves.
     Halted(Halt),
 }

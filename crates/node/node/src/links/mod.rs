@@ -6,4 +6,4 @@ mod upstream;
 
 pub use decode::decode;
 pub use exchange::Exchange;
-pub use upstream::{Reply, Turns, Upstream, Vouching, handovers_in};
+pub use upstream::{Reply, Turns, Upstream, Vouching};

@@ -36,22 +36,6 @@ pub trait Upstream: Source {
 
     /// Hands over a governance message.
     fn govern(&self, message: Message) -> BoxFuture<'_, Result<(), SourceError>>;
-
-    /// The oldest of its handovers after a term. There are none only if it says so.
-    fn handovers(
-        &self,
-        Term { epoch, recoveries }: Term,
-    ) -> BoxFuture<'_, Result<Vec<Handover>, SourceError>> {
-        self.ask(Request::Handovers { epoch, recoveries }).map(|answer| handovers_in(answer?)).boxed()
-    }
-}
-
-/// Reads the answer to [`Request::Handovers`].
-pub fn handovers_in(answer: Response) -> Result<Vec<Handover>, SourceError> {
-    match answer {
-        Response::Handovers(handovers) => Ok(handovers),
-        _ => Err(SourceError("it did not give its handovers".to_owned())),
-    }
 }
 
 /// What an upstream node did with a transaction.
@@ -238,7 +222,10 @@ impl<'a> Turns<'a> {
         };
         let mut term = Term { epoch: 0, recoveries: 0 };
         loop {
-            let handovers = self.upstream[index].handovers(term).await?;
+            let request = Request::Handovers { epoch: term.epoch, recoveries: term.recoveries };
+            let Response::Handovers(handovers) = self.upstream[index].ask(request).await? else {
+                return Err(SourceError("it did not give its handovers".to_owned()));
+            };
             let Some(last) = handovers.last().map(Handover::term) else { return Ok(()) };
             let mut recoveries = handovers.iter().filter_map(Handover::recovery).map(|it| &it.recovery);
             if last <= term

@@ -4,13 +4,7 @@ use crate::{clock::Clock, env::Env, life::Life, recovery::Testifier};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Result};
 use stepwise_consensus::{Discard, Network};
-
-/// How long a validator that keeps failing waits for a recovery before it tries again. That grows with each failure.
-const RECOVERY_WAIT: Duration = Duration::from_secs(120);
-const MAX_RECOVERY_WAIT: Duration = Duration::from_secs(480);
-
-/// After this many failures in a row, a validator of a stalled chain testifies from its vote record alone.
-const FAILURES_TO_TESTIFY: u32 = 3;
+use stepwise_lifecycle::{FailedRuns, Suspect};
 
 /// What a validator does before it joins consensus again, after runs that consensus has ended.
 pub struct Cure {
@@ -24,20 +18,19 @@ impl Cure {
     /// Discards nothing until the chain has moved without this validator. The panics may have a cause
     /// that all validators share, and the chain could never restart if all of them discarded.
     pub async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
-        let keeps_failing = failed_runs >= FAILURES_TO_TESTIFY;
-        self.testifier.set_keeps_failing(keeps_failing);
-        let what = match failed_runs {
-            0..2 => return Ok(()),
-            2..4 => Discard::Blocks,
-            4.. => Discard::Everything,
+        let failed_runs = FailedRuns(failed_runs);
+        self.testifier.set_keeps_failing(failed_runs.recovery_wait().is_some());
+        let what = match failed_runs.suspect() {
+            None => return Ok(()),
+            Some(Suspect::Blocks) => Discard::Blocks,
+            Some(Suspect::Everything) => Discard::Everything,
         };
         let stalled = async {
             while !self.life.status().is_stale(self.env.host.elapsed()) {
                 self.env.host.sleep(self.env.tick()).await;
             }
             tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
-            if keeps_failing {
-                let wait = RECOVERY_WAIT.saturating_mul(failed_runs - 2).min(MAX_RECOVERY_WAIT);
+            if let Some(wait) = failed_runs.recovery_wait() {
                 self.await_recovery(network, data, wait).await;
             }
         };

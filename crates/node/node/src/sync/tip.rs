@@ -6,7 +6,11 @@ use crate::{
     life::{Event, Life},
     recovery::Losses,
 };
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use stepwise_chain::{Data, Peers, Sealed};
 use stepwise_types::{
     Height,
@@ -16,13 +20,24 @@ use stepwise_types::{
 
 /// Asks peers how far the chain is, and tells the lifecycle.
 pub struct Tips {
-    pub env: Arc<Env>,
-    pub chain: Arc<Chain>,
-    pub life: Arc<Life>,
-    pub losses: Arc<Losses>,
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    losses: Arc<Losses>,
+    /// The peers that it watches.
+    peers: OnceLock<Peers>,
 }
 
 impl Tips {
+    pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, losses: Arc<Losses>) -> Self {
+        Self { env, chain, life, losses, peers: OnceLock::new() }
+    }
+
+    /// One round with the peers that it watches, if it does and enough answer.
+    pub async fn ask_now(self: &Arc<Self>) -> Option<Height> {
+        self.ask(self.peers.get()?).await.ok()
+    }
+
     /// The highest sealed height that enough peers show now, and the time at which they were asked. It starts no
     /// round of questions after `patience`.
     pub async fn fresh(self: &Arc<Self>, peers: &Peers, patience: Duration) -> Option<(Height, Duration)> {
@@ -85,6 +100,7 @@ impl Tips {
     /// Keeps asking how far the chain is, and says so if nobody tells. The blocks that come cannot, and nor can
     /// consensus: on a slow disk or link, both fall behind.
     pub async fn watch(self: &Arc<Self>, peers: &Peers) -> Infallible {
+        self.peers.get_or_init(|| peers.clone());
         let block_time = self.env.block_time();
         let period = if self.env.identity.is_some() { tip_period(block_time) } else { block_time };
         let (mut asked, mut quiet_since) = (self.env.host.elapsed(), self.env.host.elapsed());

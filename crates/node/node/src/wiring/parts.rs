@@ -101,7 +101,7 @@ impl Parts {
         let cure = part!(Cure { env, life, clock, testifier });
         let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });
 
-        let tips = part!(Tips { env, chain, life, losses });
+        let tips = part!(Tips::new(env, chain, life, losses));
         let opener = part!(Opener { env, chain, life, heads, jobs, pool });
         let backlog = part!(Backlog { env, life });
         let catch_up = part!(CatchUp {

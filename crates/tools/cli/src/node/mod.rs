@@ -1,16 +1,12 @@
-//! `stepwise node`: the process around a validator or a follower.
+//! `stepwise node`: runs a validator or a follower, or looks after one.
 
-mod log;
-mod marks;
 mod may_stop;
-mod process;
 mod ready;
-mod restart;
 mod settings;
-mod upstream;
 
 use crate::{block_on, founding::homes, output::Output};
 use anyhow::Context;
+use serde_json::json;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -45,7 +41,9 @@ pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
         Some(Task::Setup(command)) => block_on(homes::run(command, output)),
         None => {
             let home = node.settings.open(&node.home.context("--home is required")?)?;
-            process::run(home, node.stop_with_stdin, output)
+            stepwise_daemon::run(home, node.stop_with_stdin, &|height| {
+                output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))
+            })
         }
     }
 }

@@ -1,10 +1,9 @@
 //! A follower's upstream node, over HTTP.
 
 use futures::{FutureExt, future::BoxFuture};
-use stepwise_chain::{Handover, Request, Response, Source, SourceError};
+use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_client::Client;
-use stepwise_consensus::Term;
-use stepwise_node::{Reply, Upstream, handovers_in};
+use stepwise_node::{Reply, Upstream};
 use stepwise_types::{
     Transaction,
     api::{Cause, Problem},
@@ -46,21 +45,6 @@ impl Upstream for Http {
             match self.0.govern(&message).await {
                 Err(error) if error.is_retryable() => Err(SourceError(error.to_string())),
                 _ => Ok(()),
-            }
-        }
-        .boxed()
-    }
-
-    fn handovers(
-        &self,
-        Term { epoch, recoveries }: Term,
-    ) -> BoxFuture<'_, Result<Vec<Handover>, SourceError>> {
-        async move {
-            match self.0.sync(&Request::Handovers { epoch, recoveries }).await {
-                Ok(answer) => handovers_in(answer),
-                // A node of 0.4.0 cannot read the question, and has only the first term.
-                Err(error) if error.is(Cause::Malformed) => Ok(Vec::new()),
-                Err(error) => Err(SourceError(error.to_string())),
             }
         }
         .boxed()

@@ -1,16 +1,16 @@
 //! The process around a node: threads, logs, the API and signals.
 
-use super::{log, marks::Marks, restart, upstream::Http};
-use crate::output::Output;
+use crate::{log, marks::Marks, restart, upstream::Http};
 use anyhow::Context;
 use sd_notify::NotifyState;
-use serde_json::json;
 use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
 use stepwise_client::Client;
 use stepwise_consensus::Network;
 use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
+use stepwise_lifecycle::FailedRuns;
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
+use stepwise_types::Height;
 use tokio::{
     net::TcpListener,
     runtime,
@@ -21,13 +21,17 @@ use tokio::{
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
-pub fn run(home: Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
+/// Says at which height the node has stopped.
+type Farewell<'a> = &'a dyn Fn(Height) -> anyhow::Result<()>;
+
+/// Runs the node in `home` until a signal stops it, and then ends the process. It returns only with an error.
+pub fn run(home: Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Result<()> {
     let _lock = home.lock()?;
     log::start(home.config().log_json == Some(true))?;
-    restart::persevere(|| serve(&home, stop_with_stdin, output)).inspect_err(|_| end_soon(1))
+    restart::persevere(|| serve(&home, stop_with_stdin, farewell)).inspect_err(|_| end_soon(1))
 }
 
-fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<()> {
+fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Result<()> {
     if let Err(error) = home.close_to_others().and(home.check_keys_are_private()) {
         tracing::warn!("{error}");
     }
@@ -67,12 +71,12 @@ fn serve(home: &Home, stop_with_stdin: bool, output: Output) -> anyhow::Result<(
         tokio::select! {
             () = stopped => {}
             result = server => result?.context("the HTTP server stopped")?,
-            _ = runner => return Err(restart::now(0)).context("starting again after a fault"),
+            _ = runner => return Err(restart::now(FailedRuns(0))).context("starting again after a fault"),
         }
         tracing::info!("stopped");
         end_soon(0);
         let height = *node.heights().borrow();
-        output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))?;
+        farewell(height)?;
         // Every answer and vote was durable before it left, so there is nothing to flush or wait for.
         process::exit(0)
     })
@@ -121,7 +125,7 @@ async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
     host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
     let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
     let network = network.with_witness(Arc::new(stepwise_witness::Custody::open(home)?));
-    Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::panics() })))
+    Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::failed_runs().0 })))
 }
 
 fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {

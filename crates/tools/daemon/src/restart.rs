@@ -1,6 +1,6 @@
 //! Starting again in the same process, so that recovery needs no supervisor.
 
-use super::log;
+use crate::log;
 use std::{
     backtrace::{Backtrace, BacktraceStatus},
     env,
@@ -17,6 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_home::Home;
+use stepwise_lifecycle::{FailedRun, FailedRuns};
 use stepwise_node::{MIN_FREE_BYTES, Node};
 use stepwise_state::{Disk, OsDisk};
 
@@ -29,21 +30,14 @@ const FAILED_START: &str = "STEPWISE_FAILED_START";
 /// Tells the next run how many milliseconds are left of a leave to stop.
 const LEAVE: &str = "STEPWISE_LEAVE_MS";
 
-/// A run that lasts this long ends the row.
-const HEALTHY_RUN: Duration = Duration::from_secs(600);
-
-/// After this many in a row, a node discards consensus's recent blocks. More cost it its vote record.
-const PANICS_FOR_BLOCKS: u32 = 2;
-
 /// Whether this run has voted, which shows that its vote record can be read.
 static HAS_VOTED: AtomicBool = AtomicBool::new(false);
 
 /// The node that this run has started.
 static NODE: OnceLock<Node> = OnceLock::new();
 
-/// The pause before starting again grows by this with each panic in a row, up to a minute.
+/// The pause after a run that could not start.
 const PAUSE: Duration = Duration::from_secs(2);
-const MAX_PAUSE: Duration = Duration::from_secs(60);
 
 /// A panic is a bug, and aborts. But consensus also panics when its storage is full or damaged, so a
 /// panic there starts the node again.
@@ -65,13 +59,13 @@ pub fn on_panic(home: &Home) {
             if !is_full {
                 report(panic);
             }
-            let run = Run {
+            let run = FailedRun {
                 time: started.elapsed(),
                 has_voted: HAS_VOTED.load(Relaxed),
                 has_failing_disk: is_full || try_writing(&folder).is_err(),
             };
-            let in_a_row = run.in_a_row(panics());
-            thread::sleep(PAUSE.saturating_mul(in_a_row.max(1)).min(MAX_PAUSE));
+            let in_a_row = failed_runs().after(run);
+            thread::sleep(in_a_row.pause());
             tracing::error!(error = %now(in_a_row), "could not start again");
         } else {
             report(panic);
@@ -106,26 +100,6 @@ pub async fn watch_votes(node: Node) {
     }
 }
 
-/// A run that consensus has ended.
-struct Run {
-    time: Duration,
-    has_voted: bool,
-    /// Whether the disk is full or takes no writes, which explains a panic without any damage.
-    has_failing_disk: bool,
-}
-
-impl Run {
-    /// The panics in a row that speak for damaged storage, after `earlier` ones.
-    fn in_a_row(&self, earlier: u32) -> u32 {
-        match self {
-            Self { has_failing_disk: true, .. } => 0,
-            Self { time, .. } if *time >= HEALTHY_RUN => 1,
-            Self { has_voted: true, .. } => earlier.saturating_add(1).min(PANICS_FOR_BLOCKS),
-            Self { .. } => earlier.saturating_add(1),
-        }
-    }
-}
-
 /// Writes and syncs a file that has no name.
 fn try_writing(folder: &Path) -> io::Result<()> {
     let mut file = tempfile::tempfile_in(folder)?;
@@ -149,8 +123,8 @@ fn report(panic: &PanicHookInfo) {
 }
 
 /// How many runs in a row consensus has ended before this one.
-pub fn panics() -> u32 {
-    env::var(PANICS).ok().and_then(|count| count.parse().ok()).unwrap_or(0)
+pub fn failed_runs() -> FailedRuns {
+    FailedRuns(env::var(PANICS).ok().and_then(|count| count.parse().ok()).unwrap_or(0))
 }
 
 /// Runs `serve`. If the node has started itself again and that fails, it goes on trying: nobody is there to read why,
@@ -163,18 +137,18 @@ pub fn persevere(serve: impl FnOnce() -> anyhow::Result<()>) -> anyhow::Result<(
     match serve() {
         Err(error) if env::var_os(PANICS).is_some() => {
             tracing::error!("halted: it could not start ({error:#})");
-            Err(replace(panics(), true).into())
+            Err(replace(failed_runs(), true).into())
         }
         served => served,
     }
 }
 
 /// Replaces this process with a new run of the same command, under the same process id.
-pub fn now(panics: u32) -> io::Error {
+pub fn now(panics: FailedRuns) -> io::Error {
     replace(panics, false)
 }
 
-fn replace(panics: u32, has_failed_start: bool) -> io::Error {
+fn replace(FailedRuns(panics): FailedRuns, has_failed_start: bool) -> io::Error {
     tracing::info!("starting again");
     log::flush();
     let mut arguments = env::args_os();
@@ -185,19 +159,5 @@ fn replace(panics: u32, has_failed_start: bool) -> io::Error {
     match NODE.get() {
         Some(node) => node.pass_on_leave(|left| command.env(LEAVE, left.as_millis().to_string()).exec()),
         None => command.exec(),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_runs_that_fail_on_a_working_disk_before_they_vote_add_up_to_a_lost_vote_record() {
-        let after_ten = |has_voted, has_failing_disk| {
-            let run = Run { time: Duration::from_secs(60), has_voted, has_failing_disk };
-            (0..10).fold(0, |earlier, _| run.in_a_row(earlier))
-        };
-        assert_eq!([after_ten(false, false), after_ten(true, false), after_ten(false, true)], [10, 2, 0]);
     }
 }
