@@ -1,7 +1,7 @@
 //! Makes finalized blocks durable, and only then lets clients see them.
 
 use super::{
-    news::{News, NewsSender},
+    news::{News, NewsFeed},
     work::WorkLog,
 };
 use crate::{chain::Chain, env::Env, life::Life};
@@ -18,7 +18,7 @@ pub struct Commits {
     chain: Arc<Chain>,
     life: Arc<Life>,
     work: Arc<WorkLog>,
-    news: NewsSender,
+    news: Arc<NewsFeed>,
     /// This node's own result of the finalized block that it could not reproduce.
     disputed: Mutex<Option<State>>,
 }
@@ -29,7 +29,7 @@ impl Commits {
         chain: Arc<Chain>,
         life: Arc<Life>,
         work: Arc<WorkLog>,
-        news: NewsSender,
+        news: Arc<NewsFeed>,
     ) -> Self {
         Self { env, chain, life, work, news, disputed: Mutex::default() }
     }
@@ -56,8 +56,7 @@ impl Commits {
     fn publish(&self, commit: &Commit<'_>) {
         let Applied { state, receipts, .. } = commit.applied;
         let calls_per_block = commit.calls_per_block as usize;
-        // Nobody need listen.
-        let _ = self.news.send(News::Final {
+        self.news.publish(News::Final {
             state: state.clone(),
             receipts: Arc::from(&**receipts),
             calls_per_block,

@@ -3,7 +3,7 @@
 use super::{
     commit::Commits,
     head::Heads,
-    news::{News, NewsSender},
+    news::{News, NewsFeed},
     work::WorkLog,
 };
 use crate::{
@@ -57,7 +57,7 @@ pub struct Jobs {
     heads: Arc<Heads>,
     work: Arc<WorkLog>,
     commits: Arc<Commits>,
-    news: NewsSender,
+    news: Arc<NewsFeed>,
     /// It is never held over work, a wait or another lock, so any thread may take it.
     owned: Mutex<Owned>,
     /// A job on a block holds it for writing, and staging waits to read it.
@@ -73,7 +73,7 @@ impl Jobs {
         heads: Arc<Heads>,
         work: Arc<WorkLog>,
         commits: Arc<Commits>,
-        news: NewsSender,
+        news: Arc<NewsFeed>,
     ) -> Self {
         Self {
             owned: Mutex::new(Owned::new(&env)),
@@ -225,8 +225,7 @@ impl Machine for OnNode<'_> {
 
     fn foresee(&self, signatures: &Arc<Signatures>) {
         let coming = News::Coming { signatures: Arc::downgrade(signatures), count: signatures.count() };
-        // Nobody need listen.
-        let _ = self.jobs.news.send(coming);
+        self.jobs.news.publish(coming);
     }
 
     /// A disk that fails here is for the next commit to find.

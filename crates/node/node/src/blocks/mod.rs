@@ -12,6 +12,6 @@ pub use commit::Commits;
 pub use finalize::Finalizer;
 pub use head::{Head, Heads};
 pub use jobs::{Jobs, Staging};
-pub use news::News;
+pub use news::{News, NewsFeed};
 pub use warm::Warmth;
 pub use work::WorkLog;

@@ -8,18 +8,21 @@ use super::{
     owner::{Gauges, Owner},
     statuses::{Progress, Statuses},
 };
-use crate::{blocks::News, health::TransactionStatus, priority::on_idle_cores};
-use parking_lot::Mutex;
+use crate::{
+    blocks::{News, NewsFeed},
+    health::TransactionStatus,
+    priority::on_idle_cores,
+};
+use parking_lot::{Mutex, MutexGuard};
 use std::{
-    future::{pending, poll_fn},
+    future::pending,
     mem,
     sync::{Arc, Weak},
-    task::Poll,
 };
 use stepwise_chain::Epochs;
 use stepwise_engine::{Signatures, State};
 use stepwise_types::{Hash, Height, Transaction};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 
 /// Fewer signatures than this are checked in a few milliseconds anyway.
 const FORESEEN_SIGNATURES: usize = 1024;
@@ -34,11 +37,9 @@ pub type Job = Box<dyn FnOnce(&mut Owner) + Send>;
 pub struct Pool {
     pub intake: Intake,
     messages: Arc<Messages>,
-    /// It is held while a piece of news is taken in, which keeps their order.
-    news: Mutex<mpsc::UnboundedReceiver<News>>,
+    news: Arc<NewsFeed>,
     /// Unbounded, but short: each loop waits for its job's answer before it sends another, and a block brings two.
-    jobs: mpsc::UnboundedSender<Job>,
-    mailbox: Mutex<mpsc::UnboundedReceiver<Job>>,
+    jobs: Mutex<Vec<Job>>,
     gauges: watch::Sender<Gauges>,
     /// The last loss after which the pool was emptied.
     emptied: Mutex<Option<Hash>>,
@@ -49,14 +50,12 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(messages: Arc<Messages>, news: mpsc::UnboundedReceiver<News>, salt: [u8; 16]) -> Self {
-        let (jobs, mailbox) = mpsc::unbounded_channel();
+    pub fn new(messages: Arc<Messages>, news: Arc<NewsFeed>, salt: [u8; 16]) -> Self {
         Self {
             intake: Intake::default(),
             messages,
-            news: Mutex::new(news),
-            jobs,
-            mailbox: Mutex::new(mailbox),
+            news,
+            jobs: Mutex::default(),
             gauges: watch::Sender::default(),
             emptied: Mutex::default(),
             statuses: Arc::new(Statuses::new(Outcomes::new(salt, OUTCOME_BYTES))),
@@ -77,7 +76,7 @@ impl Pool {
 
     /// What had become of a transaction by the block at `served`.
     pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
-        self.take_news();
+        drop(self.take_news());
         self.statuses.lock().status(id, served)
     }
 
@@ -89,7 +88,7 @@ impl Pool {
 
     /// Moves to a state whose blocks were not seen one by one, before it is served.
     pub fn jump(&self, state: State, outcomes: Outcomes, calls_per_block: usize) {
-        self.take_news();
+        drop(self.take_news());
         self.statuses.note(state.height(), Progress::Jump(outcomes));
         self.tell(move |owner| owner.jump(state, calls_per_block));
     }
@@ -114,8 +113,9 @@ impl Pool {
         &self,
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
-        self.take_news();
-        let answered = self.send(work);
+        let (job, answered) = self.job(work);
+        self.take_news().push(job);
+        self.news.ring();
         async {
             // Only the end of the run drops a job, and that drops the caller too.
             let Ok(output) = answered.await else { return pending().await };
@@ -125,44 +125,43 @@ impl Pool {
 
     /// Waits for jobs, and gives all that have come.
     pub(super) async fn next_jobs(&self) -> Vec<Job> {
-        poll_fn(|context| {
-            let (mut news, mut jobs) = (self.news.lock(), Vec::new());
-            while let Poll::Ready(Some(news)) = news.poll_recv(context) {
-                self.take_in(news);
+        loop {
+            let jobs = mem::take(&mut *self.take_news());
+            if !jobs.is_empty() {
+                return jobs;
             }
-            self.mailbox.lock().poll_recv_many(context, &mut jobs, usize::MAX).map(|_| jobs)
-        })
-        .await
-    }
-
-    fn take_news(&self) {
-        let mut news = self.news.lock();
-        while let Ok(news) = news.try_recv() {
-            self.take_in(news);
+            self.news.rung().await;
         }
     }
 
-    fn take_in(&self, news: News) {
-        match news {
-            News::Coming { count, .. } if count < FORESEEN_SIGNATURES => {}
-            News::Coming { signatures, count } => {
-                drop(self.send(move |owner| foresee(owner, signatures, count)))
-            }
-            News::Final { state, receipts, calls_per_block } => {
-                self.statuses.note(state.height(), Progress::Block(receipts.clone()));
-                drop(self.send(move |owner| owner.finalized(state, &receipts, calls_per_block)));
-            }
+    /// Turns the news that has come into jobs, and gives all jobs. Their lock keeps the news in order.
+    fn take_news(&self) -> MutexGuard<'_, Vec<Job>> {
+        let mut jobs = self.jobs.lock();
+        for news in self.news.take() {
+            let (job, _) = match news {
+                News::Coming { count, .. } if count < FORESEEN_SIGNATURES => continue,
+                News::Coming { signatures, count } => {
+                    self.job(move |owner| foresee(owner, signatures, count))
+                }
+                News::Final { state, receipts, calls_per_block } => {
+                    self.statuses.note(state.height(), Progress::Block(receipts.clone()));
+                    self.job(move |owner| owner.finalized(state, &receipts, calls_per_block))
+                }
+            };
+            jobs.push(job);
         }
+        jobs
     }
 
     fn tell(&self, work: impl FnOnce(&mut Owner) + Send + 'static) {
         drop(self.ask(work));
     }
 
-    fn send<T: Send + 'static>(
+    /// A job that does `work`, and the way to its answer.
+    fn job<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Owner) -> T + Send + 'static,
-    ) -> oneshot::Receiver<T> {
+    ) -> (Job, oneshot::Receiver<T>) {
         let ((answer, answered), gauges) = (oneshot::channel(), self.gauges.clone());
         let job = move |owner: &mut Owner| {
             let output = work(owner);
@@ -170,8 +169,7 @@ impl Pool {
             // The caller may have stopped waiting.
             let _ = answer.send(output);
         };
-        self.jobs.send(Box::new(job)).expect("the pool holds the mailbox");
-        answered
+        (Box::new(job), answered)
     }
 }
 

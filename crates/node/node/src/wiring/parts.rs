@@ -1,7 +1,7 @@
 //! Builds a node's parts. Each gets handles only to parts that were built before it, so they form no circle.
 
 use crate::{
-    blocks::{Commits, Finalizer, Heads, Jobs, Warmth, WorkLog},
+    blocks::{Commits, Finalizer, Heads, Jobs, NewsFeed, Warmth, WorkLog},
     chain::Chain,
     clock::Clock,
     driver::{Driver, Leader, Sweeper},
@@ -17,7 +17,6 @@ use crate::{
     voting::Voting,
 };
 use std::sync::Arc;
-use tokio::sync::mpsc;
 
 /// Builds a shared part from clones of these handles.
 macro_rules! part {
@@ -69,14 +68,14 @@ impl Parts {
 
         let heads = part!(Heads::new(life));
         let work = part!(WorkLog::new(env, life));
-        let (news, news_for_pool) = mpsc::unbounded_channel();
+        let news = Arc::new(NewsFeed::default());
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));
         let warmth = part!(Warmth::new(env, chain, life, jobs));
         let finalizer = part!(Finalizer::new(env, chain, life, commits, jobs, warmth));
 
         let messages = part!(Messages::new(chain, life, voting, protocols, heads));
-        let pool = Arc::new(Pool::new(messages.clone(), news_for_pool, env.host.random()));
+        let pool = Arc::new(Pool::new(messages.clone(), news, env.host.random()));
         let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
 
         let leader = part!(Leader { env, chain, life, clock, heads, jobs, messages, pool });
