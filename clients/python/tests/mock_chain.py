@@ -29,9 +29,10 @@ class MockNode(ThreadingHTTPServer):
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.ran = ran  # The chain: each id's height.
         self.chain_id, self.height, self.first_block = CHAIN_ID, 200, 1
-        self.cut_off = self.forgetful = self.drops_headers = self.keeps_alive = False
+        self.cut_off = self.forgetful = self.drops_headers = self.keeps_alive = self.advances = False
         self.row = {"account": "ann", "owner": "22" * 32, "balance": str(2**64 + 1), "new": 1}
         self.faults, self.requests, self.connections = {}, [], 0
+        self.checkpoint, self.shown = None, []
         self.closed = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.01,)).start()
 
@@ -53,6 +54,7 @@ class MockNode(ThreadingHTTPServer):
     def answer(self, path, parameters, body):
         match path.split("/")[2:]:
             case ["status"]:
+                self.height += self.advances
                 status = self.whole_status or {"layout": 1, "migration": {"phase": "none"}}
                 return (
                     200,
@@ -100,6 +102,7 @@ class Handler(BaseHTTPRequestHandler):
         node, url = self.server, urlsplit(self.path)
         body = self.rfile.read(int(self.headers.get("Content-Length", 0))).decode()
         node.requests.append((time.monotonic(), f"{self.command} {url.path}", body))
+        node.shown.append(self.headers["Stepwise-Seen"])
         fault = node.fault(f"{self.command} {url.path}")
         if fault is SILENT:
             node.closed.wait()
@@ -116,6 +119,8 @@ class Handler(BaseHTTPRequestHandler):
         self.send_response(status)
         if not node.drops_headers:
             self.send_header("Stepwise-Chain", node.chain_id)
+            if node.checkpoint:
+                self.send_header("Stepwise-Seen", node.checkpoint)
         for name, value in ({"Content-Length": str(len(data))} | headers).items():
             self.send_header(name, value)
         self.end_headers()

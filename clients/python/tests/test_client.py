@@ -5,12 +5,13 @@ import multiprocessing
 import pickle
 import re
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from decimal import Decimal
 
 import pytest
 import urllib3
-from harness import HANG_SECONDS, ROOT
+from harness import HANG_SECONDS, ROOT, eventually
 from mock_chain import CHAIN_ID, LOST, SILENT, MockNode, problem
 from stepwise_client import (
     Client,
@@ -418,6 +419,105 @@ def test_a_client_reads_on_after_the_feed_names_a_loss(nodes):
     for node in nodes:
         node.faults.clear()
     assert client.feed(151).caught_up and client.account("ann").height == 200
+
+
+def learn_of_a_loss(client, nodes):
+    problem = {"type": "urn:stepwise:malformed", "detail": "a recovery gave up the blocks after 150"}
+    for node in nodes:
+        node.faults["GET /v1/feed"] = (400, problem, {})
+    with pytest.raises(Refused):
+        client.feed("901.0")
+
+
+@pytest.mark.parametrize("lost_height", [0, 900])
+def test_a_client_reads_its_own_payment_after_a_loss_though_the_node_that_showed_it_is_down(
+    nodes, lost_height
+):
+    client = connect(nodes, min_height=lost_height, timeout=3)
+    nodes[1].height = 190
+    assert client.settle(payment()) == Succeeded(200)
+    nodes[0].faults[""] = LOST
+    learn_of_a_loss(client, nodes)
+    with pytest.raises(Unavailable):
+        client.account("ann")
+    nodes[0].faults.clear()
+
+    def height_of_a_read():
+        with suppress(Unavailable):
+            return client.account("ann").height
+
+    assert eventually("a read", height_of_a_read) == 200
+
+
+def test_a_loss_does_not_hide_a_payment_that_another_thread_settles_meanwhile(nodes):
+    client, answer = connect(nodes[:1], min_height=900), nodes[0].answer
+    client.sign(KEY, "{}")
+
+    def pays_before_the_status_arrives(*request):
+        old, nodes[0].answer = answer(*request), answer
+        nodes[0].height = 201
+        client.settle(payment())
+        return old
+
+    nodes[0].answer = pays_before_the_status_arrives
+    learn_of_a_loss(client, nodes)
+    assert client.height == 201
+
+
+@pytest.mark.parametrize("lie", ["failed", "expired", "succeeded"])
+@pytest.mark.parametrize("expires", [150, 250])
+def test_one_liar_of_two_cannot_fake_an_outcome(nodes, lie, expires):
+    sent = payment(expires)
+    nodes[0].ran[sent.id] = 140
+    said = {"id": sent.id, "status": lie, "height": 60, "error": "no"}
+    nodes[0].faults = {"GET /v1/transactions": (200, said, {}), "GET /v1/blocks": (200, {"results": []}, {})}
+    assert isinstance(connect(nodes).settle(sent, timeout=1), Unknown)
+
+
+def test_one_of_two_cannot_fake_a_success_while_the_other_sees_blocks(nodes):
+    nodes[0].faults["GET /v1/transactions"] = (200, {"status": "succeeded", "height": 9000}, {})
+    nodes[0].cut_off = nodes[1].cut_off = nodes[1].advances = True
+    assert isinstance(connect(nodes).settle(payment(10**6), timeout=1), Unknown)
+
+
+@pytest.mark.parametrize(("said", "outcome"), [("succeeded", Succeeded), ("failed", Unknown)])
+def test_only_a_success_counts_while_one_of_two_is_down(nodes, said, outcome):
+    nodes[0].faults["GET /v1/transactions"] = (200, {"status": said, "height": 200, "error": "no"}, {})
+    nodes[1].faults[""] = LOST
+    seconds = HANG_SECONDS if outcome is Succeeded else 1
+    assert isinstance(connect(nodes).settle(payment(), timeout=seconds), outcome)
+
+
+@pytest.mark.parametrize("nodes", [2, 3], indirect=True)
+def test_one_node_cannot_fake_the_feed(nodes):
+    call = {
+        "height": 5,
+        "index": 0,
+        "time_ms": 1,
+        "id": "44" * 32,
+        "signer": None,
+        "call": "{}",
+        "error": None,
+    }
+    page = {"calls": [call | {"status": "succeeded"}], "next": "201.0", "complete_height": 200, "height": 200}
+    nodes[0].faults["GET /v1/feed"] = (200, page, {})
+    if len(nodes) == 3:
+        assert connect(nodes).feed(5).calls == []
+    else:
+        with pytest.raises(Unavailable):
+            connect(nodes, timeout=1).feed(5)
+
+
+def test_every_node_is_shown_the_latest_block_that_any_gave(nodes):
+    nodes[0].checkpoint = checkpoint = f"200-{'ab' * 32}-0123"
+    client = connect(nodes)
+    client.account("ann")
+    nodes[0].faults[""] = LOST
+    for reader in (client, connect(nodes[1:], seen=client.seen)):
+        reader.account("ann")
+        assert nodes[1].shown[-1] == checkpoint
+    with pytest.raises(ValueError, match="checkpoint"):
+        connect(nodes, seen="200-ab")
 
 
 def test_holds_are_paged_to_the_end(nodes):

@@ -11,6 +11,7 @@ from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
 from .calls import digits
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
+from .seen import NOTHING_SEEN
 from .signing import Key, Transaction
 
 LIFETIME_BLOCKS = 50
@@ -25,10 +26,11 @@ class Client:
     """Talks to the nodes of one chain. Threads and forked processes may share it.
 
     A read raises Unavailable after `timeout` seconds. A node that is silent for `patience` seconds is
-    left for the next. No read is older than `min_height`. `http` can carry certificates.
+    left for the next. No read is older than `min_height`, or from a history that lacks the block `seen`.
+    `http` can carry certificates.
 
-    It checks no validator's signature. A payment's outcome counts once `witnesses` nodes agree on it: by
-    default more than a third of `urls`. A read believes the node that answers.
+    It checks no validator's signature. A payment's outcome and a page of the feed count once `witnesses` nodes agree:
+    by default more than a third of `urls`, and both of two. A read believes the node that answers.
     """
 
     def __init__(
@@ -39,13 +41,20 @@ class Client:
         timeout: float = 60,
         patience: float = 5,
         min_height: int = 0,
+        seen: str = NOTHING_SEEN,
         http: urllib3.PoolManager | None = None,
         witnesses: int | None = None,
     ) -> None:
         self.chain_id = bytes.fromhex(chain_id).hex()
         self._timeout = timeout
         self._nodes = Nodes(
-            urls, self.chain_id, patience, min_height, http or urllib3.PoolManager(maxsize=32), witnesses
+            urls,
+            self.chain_id,
+            patience,
+            min_height,
+            seen,
+            http or urllib3.PoolManager(maxsize=32),
+            witnesses,
         )
 
     @property
@@ -53,8 +62,14 @@ class Client:
         """The highest block that this client has heard of. Pass it to a successor as `min_height`."""
         return self._nodes.height
 
+    @property
+    def seen(self) -> str:
+        """The latest block that this process has been shown, with its seal. Pass it to a successor as `seen`."""
+        return self._nodes.seen
+
     def status(self) -> Status:
         """Gives the chain's state."""
+        self._nodes.forget_lost_heights(self._deadline())
         return self._ask_current(STATUS, Status.parse, self._deadline())
 
     def sign(self, key: Key, call: str) -> Transaction:
@@ -126,25 +141,32 @@ class Client:
             fields["after"] = after
         raise KeyError(account)
 
-    def feed(self, cursor: int | str, limit: int = 1000, wait: float = 0) -> FeedPage:
+    def feed(
+        self, cursor: int | str, limit: int = 1000, wait: float = 0, *, past_corrections: bool = False
+    ) -> FeedPage:
         """Gives the finalized calls from a height, or from the `next` of an earlier page.
 
-        If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one.
+        If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one. A correction
+        changes records by no call that the feed lists, so it raises Refused there, unless told to go `past_corrections`.
         """
+        heights = []
 
-        def parse(body: Json) -> FeedPage:
-            calls = [FeedCall.parse(call) for call in body["calls"]]
-            self._nodes.saw(body["height"])
-            complete = body["complete_height"]
-            return FeedPage(calls, body["next"], complete, caught_up=complete >= self.height)
+        def parse(body: Json) -> tuple[list[FeedCall], str, int]:
+            heights.append(int(body["height"]))
+            return [FeedCall.parse(call) for call in body["calls"]], body["next"], body["complete_height"]
 
         request = Request("/v1/feed", {"from": cursor, "limit": limit}, wait=wait)
+        if past_corrections:
+            request.parameters["past_corrections"] = "true"
+        self._nodes.forget_lost_heights(self._deadline())
         try:
-            return self._nodes.ask(request, parse, self._deadline() + wait)
+            calls, following, complete = self._nodes.concur(request, parse, self._deadline() + wait)
         except Refused as refusal:
             if loss := re.search(r"a recovery gave up the blocks after (\d{1,19})", refusal.detail):
                 self._nodes.gave_up_after(int(loss[1]), self._deadline())
             raise
+        self._nodes.saw(min(complete, max(heights)))
+        return FeedPage(calls, following, complete, caught_up=complete >= max(self.height, *heights))
 
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout
@@ -166,6 +188,7 @@ class Client:
         def parse_read(body: Json) -> Read[T]:
             return Read(body["height"], None if body["result"] is None else parse(body["result"]))
 
+        self._nodes.forget_lost_heights(self._deadline())
         request = Request("/v1/query", {"min_height": self.height}, json.dumps(query))
         return self._ask_current(request, parse_read, self._deadline())
 
@@ -194,10 +217,10 @@ class Client:
 
         request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
         said: list[Outcome] = []
-        for outcome in self._nodes.each(request, parse, deadline):
+        for outcome in self._nodes.each(request, parse, deadline, _forbids_signing_afresh):
             if outcome and not isinstance(outcome, Refused):
                 said.append(outcome)
-                if said.count(outcome) >= self._nodes.witnesses:
+                if said.count(outcome) >= self._nodes.deciding:
                     return outcome
             elif wait and not said:
                 break
@@ -213,30 +236,30 @@ class Client:
         wanted = transaction.id
         gone = None
 
-        def find(block: Json) -> Outcome | None:
+        def find(block: Json) -> list[Outcome | None]:
             if block.get("stale"):
                 raise Behind("its blocks may have been given up")
-            return next(
-                (self._outcome(result) for result in block["results"] if result["id"] == wanted), None
-            )
+            return [self._outcome(result) for result in block["results"] if result["id"] == wanted]
 
         # A block that few nodes have may wait for one that is down, so those come last.
         doubtful = []
         for height in range(max(transaction.expires - WINDOW_BLOCKS, 1), transaction.expires + 1):
             request = Request(f"/v1/blocks/{height}/results")
             said = []
-            for answer in self._nodes.each(request, find, deadline):
+            for answer in self._nodes.each(
+                request, find, deadline, lambda it: any(map(_forbids_signing_afresh, it))
+            ):
                 said.append(answer)
-                if not isinstance(answer, Refused) and said.count(answer) >= self._nodes.witnesses:
-                    if answer:
-                        return answer
+                if not isinstance(answer, Refused) and said.count(answer) >= self._nodes.deciding:
+                    if answer and answer[0]:
+                        return answer[0]
                     break
             else:
                 doubtful.append((height, request))
         for height, request in doubtful:
             try:
-                if outcome := self._nodes.ask(request, find, deadline, self._nodes.witnesses):
-                    return outcome
+                if (found := self._nodes.ask(request, find, deadline, self._nodes.deciding)) and found[0]:
+                    return found[0]
             except Pruned:
                 gone = height
         return Expired() if gone is None else Unknown(f"it may have run in block {gone}, which no node has")
@@ -251,3 +274,7 @@ class Client:
             if body["status"] == "succeeded"
             else Failed(body["height"], body["error"])
         )
+
+
+def _forbids_signing_afresh(outcome: Outcome | None) -> bool:
+    return isinstance(outcome, Succeeded)

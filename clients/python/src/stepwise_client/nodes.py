@@ -12,16 +12,22 @@ from urllib.parse import urlencode
 import urllib3
 
 from .answers import Json, T
-from .seen import SeenHeight
+from .seen import SEEN_HEADER, SeenHeight, checkpoint_height
 
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
 ABOUT_THE_REQUEST = {
     PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "not-found", "pool-full")
 }
+ABOUT_THE_NODE = {PROBLEM + name for name in ("wrong-host", "other-history")}
 REST_SECONDS = 1.0
 # Nodes that are up to date differ by no more than this.
 CLOSE_BLOCKS = 2
+# A node is stuck once it has shown no new block for the longer of these.
+STUCK_BLOCKS, STUCK_SECONDS = 5, 5.0
+PAUSE_SECONDS = 0.1
+# The answers that are kept for each node, for a slower one to match.
+REMEMBERED = 8
 
 
 class Unavailable(Exception):
@@ -77,12 +83,14 @@ class _Node:
     chain_checked: bool = False
     rests_until: float = 0
     trouble: str = "not asked"
+    stuck_at: int | None = None
 
 
 class Nodes:
     """Keeps to one node until it fails.
 
-    `witnesses` is how many nodes must agree where one's lie could cost money.
+    `witnesses` is how many nodes must agree where one's lie could cost money. Of two nodes that is one by default,
+    which could be the liar. So an outcome or a page of the feed takes `deciding` nodes, which is then both.
     """
 
     def __init__(
@@ -91,16 +99,20 @@ class Nodes:
         chain_id: str,
         patience: float,
         height: int,
+        seen: str,
         http: urllib3.PoolManager,
         witnesses: int | None,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give a list of URLs, each starting with http:// or https://")
-        self._seen = SeenHeight(height)
+        self.seen = seen
+        self._seen, self._seen_lately = SeenHeight(max(height, checkpoint_height(seen))), SeenHeight(0)
+        self._kept_height: int | None = None
         self._nodes = [_Node(url) for url in dict.fromkeys(url.rstrip("/") for url in urls)]
         self.witnesses = len(self._nodes) // 3 + 1 if witnesses is None else witnesses
         if not 1 <= self.witnesses <= len(self._nodes):
             raise ValueError("witnesses must be from 1 to the number of nodes")
+        self.deciding = 2 if witnesses is None and len(self._nodes) == 2 else self.witnesses
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock, self._pid = threading.Lock(), os.getpid()
 
@@ -112,17 +124,28 @@ class Nodes:
     def saw(self, height: int) -> None:
         """Notes that a block is final."""
         with self._lock:
+            self._seen_lately.raise_to(height)
             self._seen.raise_to(height)
 
     def gave_up_after(self, height: int, deadline: float) -> None:
-        """Notes that a recovery gave up the later blocks, whose heights are used again.
+        """Notes that a recovery gave up the later blocks, whose heights are used again."""
+        self._kept_height = height
+        self.forget_lost_heights(deadline)
 
-        What was seen since the recovery must stay, so it goes no lower than any node is now.
+    def forget_lost_heights(self, deadline: float) -> None:
+        """Lowers the height after such a recovery, once every node has said how far it is.
+
+        What was seen since the recovery must stay, and any of the nodes may have shown it.
         """
+        if (kept := self._kept_height) is None:
+            return
+        self._seen_lately.lower_to(0)
         answers = self.each(STATUS, lambda body: int(body["height"]), deadline)
-        present = max([height, *(answer for answer in answers if not isinstance(answer, Refused))])
-        with self._lock:
-            self._seen.lower_to(present)
+        heights = [answer for answer in answers if not isinstance(answer, Refused)]
+        if len(heights) == len(self._nodes):
+            with self._lock:
+                self._seen.lower_to(max(kept, *heights, self._seen_lately.get()))
+                self._kept_height = None
 
     def move_on(self, node: _Node | None = None) -> None:
         """Puts a node, or else the preferred one, last in line."""
@@ -172,27 +195,93 @@ class Nodes:
             raise Pruned(self._troubles())
         raise Unavailable(self._troubles())
 
-    def each(self, request: Request, parse: Callable[[Json], T], deadline: float) -> Iterator[T | Refused]:
-        """Asks in turn, once each, the nodes that need no rest. Those that cannot answer are left out."""
+    def each(
+        self,
+        request: Request,
+        parse: Callable[[Json], T],
+        deadline: float,
+        may_stand_alone: Callable[[T], bool] = lambda _: False,
+    ) -> Iterator[T | Refused]:
+        """Asks in turn, once each, the nodes that need no rest. Those that cannot answer are left out.
+
+        Where both of two nodes decide, an answer that `may_stand_alone` also counts for one that is out of service.
+        """
+        for _, answer in self._round(request, parse, deadline, may_stand_alone):
+            if not isinstance(answer, _Setback):
+                yield answer
+
+    def concur(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
+        """Asks again and again for an answer that changes with the blocks, until the deciding nodes have given one."""
+        said: list[tuple[_Node, T]] = []
+        refusing, pruned = set[_Node](), set[_Node]()
+        while time.monotonic() < deadline:
+            for node, answer in self._round(request, parse, deadline, lambda _: True):
+                if isinstance(answer, Refused):
+                    refusing.add(node)
+                    if len(refusing) >= self.witnesses:
+                        raise answer
+                elif not isinstance(answer, _Setback):
+                    node.trouble = "too few nodes confirm its answer"
+                    if (node, answer) not in said:
+                        said = [*said[-REMEMBERED * len(self._nodes) :], (node, answer)]
+                    if sum(other == answer for _, other in said) >= self.deciding:
+                        return answer
+                elif answer.type == PROBLEM + "pruned":
+                    pruned.add(node)
+            if len(self._nodes) - len(pruned) < self.witnesses:
+                raise Pruned(self._troubles())
+            time.sleep(PAUSE_SECONDS)
+        raise Unavailable(self._troubles())
+
+    def _round(
+        self,
+        request: Request,
+        parse: Callable[[Json], T],
+        deadline: float,
+        may_stand_alone: Callable[[T], bool],
+    ) -> Iterator[tuple[_Node, T | Refused | _Setback]]:
+        answers: dict[_Node, T] = {}
+        is_pruned = False
         for node in self._nodes:
             if node.rests_until <= time.monotonic() < deadline:
                 try:
-                    yield self._ask_node(node, request, parse, deadline)
+                    if (answer := self._ask_node(node, request, parse, deadline)) is not None:
+                        answers[node] = answer
+                    yield node, answer
                 except Refused as refusal:
-                    yield refusal
+                    yield node, refusal
                 except _Setback as setback:
+                    is_pruned |= setback.type == PROBLEM + "pruned"
                     self._set_back(node, setback)
+                    yield node, setback
+        if self.deciding > self.witnesses and len(answers) == 1:
+            (answer,), (other,) = answers.values(), set(self._nodes) - set(answers)
+            if may_stand_alone(answer) and (is_pruned or self._is_out_of_service(other, deadline)):
+                yield other, answer
+
+    def _is_out_of_service(self, node: _Node, deadline: float) -> bool:
+        """Whether a node gives no status, or is stuck. It waits for that node's next block to tell."""
+        start, first = time.monotonic(), None
+        while time.monotonic() < deadline:
+            try:
+                height, block_seconds, _ = self._ask_node(node, STATUS, _parse_tip, deadline)
+            except (Refused, _Setback):
+                return time.monotonic() < deadline
+            if first not in (None, height):
+                return False
+            if time.monotonic() - start > max(STUCK_BLOCKS * block_seconds, STUCK_SECONDS):
+                node.stuck_at = height
+            if node.stuck_at == height:
+                return True
+            first = height
+            time.sleep(PAUSE_SECONDS)
+        return False
 
     def tip(self, deadline: float) -> tuple[int, float, bytes]:
         """Gives a height that `witnesses` nodes have reached, the seconds between blocks, and the nonce tag."""
-
-        def parse(body: Json) -> tuple[int, float, bytes]:
-            tag = bytes.fromhex(body["void"]["nonce_tag"])[:4] if body.get("void") else b""
-            return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000, tag
-
         while True:
             seen: list[tuple[int, float, bytes]] = []
-            for answer in self.each(STATUS, parse, deadline):
+            for answer in self.each(STATUS, _parse_tip, deadline):
                 if not isinstance(answer, Refused):
                     seen = sorted([*seen, answer], reverse=True)
                 if len(seen) >= self.witnesses:
@@ -247,6 +336,12 @@ class Nodes:
             raise _Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
+    def _keep_checkpoint(self, shown: str, given: str) -> None:
+        """A node gives a lower one only in place of one that is forged, or that a recovery gave up."""
+        with self._lock:
+            if checkpoint_height(given) > checkpoint_height(self.seen) or shown == self.seen:
+                self.seen = given
+
     def _leave_parent(self) -> None:
         """After a fork: processes that share a connection read each other's answers, and a held lock stays held."""
         http = copy.copy(self._http)
@@ -261,17 +356,21 @@ class Nodes:
         left = max(deadline - time.monotonic(), 0.001)
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
+        shown = self.seen
         try:
             answer = self._http.request(
                 "GET" if request.body is None else "POST",
                 node.url + request.path + ("?" + urlencode(parameters) if parameters else ""),
                 body=None if request.body is None else request.body.encode(),
+                headers={**self._http.headers, SEEN_HEADER: shown},
                 timeout=min(wait + self._patience, left),
                 retries=False,
             )
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
+        if named == self._chain_id and (given := answer.headers.get(SEEN_HEADER)):
+            self._keep_checkpoint(shown, given)
         if answer.status in (200, 202, 204):
             return None if answer.status == 204 else json.loads(answer.data), named
         problem = _problem(answer)
@@ -281,6 +380,11 @@ class Nodes:
         raise problem
 
 
+def _parse_tip(body: Json) -> tuple[int, float, bytes]:
+    tag = bytes.fromhex(body["void"]["nonce_tag"])[:4] if body.get("void") else b""
+    return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000, tag
+
+
 def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:
     try:
         body = json.loads(answer.data)
@@ -288,9 +392,7 @@ def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:
     except (ValueError, LookupError, TypeError):
         type, detail = "", "not a node's answer"
     # A 404 can mean that the node is far behind, and a 408 that the way to it is slow.
-    is_about_node = (
-        answer.status >= 500 or answer.status in (404, 408, 410, 429) or type == PROBLEM + "wrong-host"
-    )
+    is_about_node = answer.status >= 500 or answer.status in (404, 408, 410, 429) or type in ABOUT_THE_NODE
     if type.startswith(PROBLEM) and not is_about_node:
         return Refused(type, detail)
     retry_after = answer.headers.get("Retry-After", "")
