@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from contextlib import closing
 
@@ -97,3 +98,27 @@ def test_a_node_that_takes_a_bad_transaction_is_caught(tmp_path):
         )
     assert ended.returncode == 1
     assert "only an array may get 202" in ended.stdout
+
+
+def test_no_body_or_field_is_described_as_holding_nothing():
+    """A generator turns an object with no fields into a type that no value has."""
+
+    def empty(node, path):
+        if isinstance(node, dict):
+            is_bare = "object" in node.get("type", ()) and not {"properties", "additionalProperties"} & set(
+                node
+            )
+            if is_bare or (path[-2:-1] == ["content"] and "schema" not in node):
+                yield path
+        if isinstance(node, dict | list):
+            for name, child in node.items() if isinstance(node, dict) else enumerate(node):
+                yield from empty(child, [*path, name])
+
+    document = json.loads((ROOT / "docs/openapi.json").read_text())
+    assert list(empty(document, [])) == []
+    manual = (ROOT / "docs/marrow.md").read_text().split("## Queries")[1].split("\n## ")[0]
+    documented = {
+        name: set(re.findall(r"\w+", fields)) for name, fields in re.findall(r'`{"(\w+)": {(.*?)}}`', manual)
+    }
+    described = document["components"]["schemas"]["Query"]["properties"]
+    assert {name: set(query["properties"]) for name, query in described.items()} == documented

@@ -17,6 +17,10 @@ use stepwise_types::{
 };
 use tokio::time::Instant;
 
+/// Nodes apply a block at slightly different moments. Holding a read this long hides that from a
+/// client that saw its write on another node.
+pub const NEXT_BLOCK_WAIT: Wait = Wait(Duration::from_secs(2));
+
 /// The one variable part of a path.
 pub struct Segment<T>(pub T);
 

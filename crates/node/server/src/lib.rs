@@ -5,6 +5,7 @@
 //! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
 
 mod cgroups;
+mod checkpoints;
 mod connections;
 mod extract;
 mod hosts;

@@ -9,7 +9,8 @@ use utoipa::ToSchema;
 /// The most calls in one page of the feed.
 pub const MAX_FEED_CALLS: usize = 10_000;
 
-/// A place in the feed, written `HEIGHT`, `HEIGHT.INDEX` or `HEIGHT.INDEX.MARK`. It means the same on every node.
+/// A place in the feed, written `HEIGHT`, `HEIGHT.INDEX` or `HEIGHT.INDEX.MARK`, and then perhaps `-HASH`. It means
+/// the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {
@@ -19,6 +20,15 @@ pub struct Cursor {
     pub index: usize,
     /// Who made it.
     pub issuer: Issuer,
+    /// The hash of the block at [`Cursor::last_read`], which names its chain and its history.
+    pub after: Option<Hash>,
+}
+
+impl Cursor {
+    /// The last height of which a client at this place has read anything.
+    pub fn last_read(&self) -> Height {
+        self.height.saturating_sub(u64::from(self.index == 0))
+    }
 }
 
 /// Where a cursor comes from. Heights are used again by a successor chain, and after a recovery that gives up blocks.
@@ -34,12 +44,13 @@ pub enum Issuer {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { height, index, issuer } = self;
+        let Self { height, index, issuer, after } = self;
         match issuer {
             Issuer::Client => write!(f, "{height}"),
             Issuer::Chain => write!(f, "{height}.{index}"),
             Issuer::Marked(mark) => write!(f, "{height}.{index}.{mark}"),
-        }
+        }?;
+        after.iter().try_for_each(|hash| write!(f, "-{hash}"))
     }
 }
 
@@ -48,12 +59,16 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
+            let (text, after) = match text.split_once('-') {
+                Some((place, hash)) => (place, Some(hash.parse().ok()?)),
+                None => (text, None),
+            };
             let (height, index, issuer) = match Vec::from_iter(text.splitn(3, '.'))[..] {
                 [height, index, mark] => (height, index, Issuer::Marked(mark.parse().ok()?)),
                 [height, index] => (height, index, Issuer::Chain),
                 _ => (text, "0", Issuer::Client),
             };
-            Some(Self { height: height.parse().ok()?, index: index.parse().ok()?, issuer })
+            Some(Self { height: height.parse().ok()?, index: index.parse().ok()?, issuer, after })
         };
         parse().ok_or("expected a height, or the `next` of a page")
     }

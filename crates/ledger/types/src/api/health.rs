@@ -2,6 +2,7 @@
 
 use crate::{Hash, Height, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use utoipa::ToSchema;
 
 /// How much attention a notice needs.
@@ -48,13 +49,40 @@ pub struct Voters {
     pub not_voting: Vec<Named>,
 }
 
-/// Whether a node may stop that has no seat, or that a pending change of roster or protocol needs.
+impl fmt::Display for Voters {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { validators, quorum, voting, spare, not_voting, .. } = self;
+        write!(f, "{voting} of {validators} validators vote and {quorum} must, so {spare} more may fail")?;
+        let absent = Vec::from_iter(not_voting.iter().map(|it| &*it.name));
+        if absent.is_empty() { Ok(()) } else { write!(f, "; not voting: {}", absent.join(", ")) }
+    }
+}
+
+/// Whether the chain would go on without a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Leave {
     /// The answer.
     pub may_stop: bool,
     /// Why.
     pub reason: String,
+}
+
+impl Leave {
+    /// A yes.
+    pub fn yes(reason: impl Into<String>) -> Self {
+        Self { may_stop: true, reason: reason.into() }
+    }
+
+    /// A no.
+    pub fn no(reason: impl Into<String>) -> Self {
+        Self { may_stop: false, reason: reason.into() }
+    }
+}
+
+impl fmt::Display for Leave {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "it {} stop now: {}", if self.may_stop { "may" } else { "may NOT" }, self.reason)
+    }
 }
 
 /// For how long no other validator counts on one that has got leave to stop.

@@ -2,6 +2,7 @@
 //!
 //! Answers may gain fields, so readers ignore those they do not know.
 
+mod checkpoint;
 mod feed;
 mod health;
 mod ledger;
@@ -9,6 +10,7 @@ mod problem;
 mod status;
 mod upgrade;
 
+pub use checkpoint::*;
 pub use feed::*;
 pub use health::*;
 pub use ledger::*;

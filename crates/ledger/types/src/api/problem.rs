@@ -41,6 +41,8 @@ causes! {
     WrongMethod, "wrong-method", 405, "The route does not take this method";
     SlowRequest, "slow-request", 408, "The request's body came too slowly";
     Superseded, "superseded", 409, "The chain has moved past this governance message";
+    OtherHistory, "other-history", 409, "The node's history lacks a block that the client has seen";
+    Corrected, "corrected", 409, "A correction has changed records by calls that the feed does not list";
     Pruned, "pruned", 410, "This node does not hold the block";
     TooLarge, "too-large", 413, "The request is past a size limit";
     PoolFull, "pool-full", 429, "The pool is full";

@@ -2,6 +2,7 @@
 
 use super::Shared;
 use crate::{
+    checkpoints,
     extract::{self, Parameters, Wait},
     refusal::Refusal,
 };
@@ -12,7 +13,7 @@ use stepwise_node::{Cut, Recovery};
 use stepwise_types::{
     Block, Hash, Height, Outcome,
     api::{Cause, Cursor, FeedPage, FinalCall, Issuer, MAX_FEED_CALLS, Problem, TransactionStatus},
-    governance::Action,
+    governance::{Action, Message},
 };
 
 const DEFAULT_CALLS: usize = 1000;
@@ -27,8 +28,8 @@ const PAGE_BLOCKS: u64 = 1000;
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
 pub struct Paging {
-    /// The first block's height, or the `next` of the page before.
-    #[param(value_type = String, pattern = "^[0-9]{1,19}(\\.[0-9]{1,9}(\\.[0-9]{1,10})?)?$", example = "1")]
+    /// The `next` of the page before, or the first block's height. A dash and the hash of the block before may follow that.
+    #[param(value_type = String, pattern = "^[0-9]{1,19}(\\.[0-9]{1,9}(\\.[0-9]{1,10})?)?(-[0-9a-fA-F]{64})?$", example = "1")]
     from: Cursor,
     /// The most calls to give. The default is 1,000.
     #[param(minimum = 1, maximum = 10_000)]
@@ -37,6 +38,10 @@ pub struct Paging {
     #[serde(default)]
     #[param(value_type = Option<f64>, minimum = 0)]
     wait: Wait,
+    /// Read on through blocks in which a correction changed records. The feed does not show those changes.
+    #[serde(default)]
+    #[param(value_type = Option<bool>)]
+    past_corrections: bool,
 }
 
 /// Read the calls that finalized blocks ran, with their outcomes
@@ -46,7 +51,7 @@ pub struct Paging {
     responses((status = 200, description = "A page, which may be empty", body = FeedPage)))]
 pub async fn feed(
     State(app): Shared,
-    Parameters(Paging { from, limit, wait }): Parameters<Paging>,
+    Parameters(Paging { from, limit, wait, past_corrections }): Parameters<Paging>,
 ) -> Result<Json<FeedPage>, Refusal> {
     let limit = limit.unwrap_or(DEFAULT_CALLS);
     if !(1..=MAX_FEED_CALLS).contains(&limit) {
@@ -69,7 +74,8 @@ pub async fn feed(
     }
     // Block 0 ran nothing.
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
-    let mut page = app.feed.read(&app.node, move || page(&state, &history, from, limit)).await??;
+    let read = move || page(&state, &history, from, limit, past_corrections);
+    let mut page = app.feed.read(&app.node, read).await??;
     page.next.issuer = branches.issuer(page.next);
     Ok(Json(page))
 }
@@ -88,11 +94,6 @@ fn mark(hash: Hash) -> Issuer {
     Issuer::Marked(u32::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")))
 }
 
-/// The last height of which a client at `cursor` has read anything.
-fn last_read(cursor: Cursor) -> Height {
-    cursor.height.saturating_sub(u64::from(cursor.index == 0))
-}
-
 /// The branches that lead to the chain's tip. A cursor has the mark of the one that it has read from last.
 struct Branches {
     first: Issuer,
@@ -108,14 +109,14 @@ impl Branches {
 
     /// What this chain's pages say at `cursor`.
     fn issuer(&self, cursor: Cursor) -> Issuer {
-        Cut::last_below(&self.cuts, last_read(cursor)).map_or(self.first, |cut| mark(cut.recovery))
+        Cut::last_below(&self.cuts, cursor.last_read()).map_or(self.first, |cut| mark(cut.recovery))
     }
 
     /// Where the chain left the branch of `cursor`, if that is known and the cursor has read further.
     fn last_shared(&self, cursor: Cursor) -> Option<Height> {
         let marks = [self.first].into_iter().chain(self.cuts.iter().map(|cut| mark(cut.recovery)));
         let later = marks.zip(&self.cuts).skip_while(|(mark, _)| *mark != cursor.issuer);
-        later.map(|(_, cut)| cut.end).min().filter(|end| *end < last_read(cursor))
+        later.map(|(_, cut)| cut.end).min().filter(|end| *end < cursor.last_read())
     }
 }
 
@@ -124,14 +125,18 @@ fn page(
     history: &History,
     from: Cursor,
     limit: usize,
+    past_corrections: bool,
 ) -> Result<Result<FeedPage, Problem>, Error> {
+    let hash_at = |cursor: Cursor| checkpoints::hash_at(state, history, cursor.last_read());
+    if from.after.is_some() && hash_at(from)?.is_some_and(|own| Some(own) != from.after) {
+        return Ok(Err(checkpoints::other_history(from.last_read())));
+    }
     let (mut calls, mut next, mut bytes) = (Vec::new(), from, 0);
     'blocks: while next.height <= state.height() && next.height - from.height < PAGE_BLOCKS {
-        let Some(all) = calls_at(state, history, next.height)? else {
-            if next == from {
-                return Ok(Err(pruned(history, from.height)));
-            }
-            break;
+        let all = match calls_at(state, history, next.height, past_corrections)? {
+            Ok(all) => all,
+            Err(problem) if next == from => return Ok(Err(problem)),
+            Err(_) => break,
         };
         if next.index > all.len() {
             let detail = format!("block {} has {} calls, so no page ended at {from}", next.height, all.len());
@@ -146,18 +151,26 @@ fn page(
         }
         next = Cursor { height: next.height + 1, index: 0, ..next };
     }
+    // Before protocol 4 a node of 0.6.0 may get the cursor, and cannot read a hash.
+    if next != from {
+        next.after = if state.rules().version >= 4 { hash_at(next)? } else { None };
+    }
     Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height() }))
 }
 
-/// The calls of one block, if it is held: first the operators', then the members'.
+/// The calls of one block: first the operators', then the members'.
 fn calls_at(
     state: &stepwise_engine::State,
     history: &History,
     height: Height,
-) -> Result<Option<Vec<FinalCall>>, Error> {
+    past_corrections: bool,
+) -> Result<Result<Vec<FinalCall>, Problem>, Error> {
     let (Some(block), Some(receipts)) = (history.block(height)?, history.receipts(height)?) else {
-        return Ok(None);
+        return Ok(Err(pruned(history, height)));
     };
+    if !past_corrections && block.body.governance.iter().any(|it| matches!(it, Message::Correction(_))) {
+        return Ok(Err(corrected(height)));
+    }
     let (decisions, Block { header, body }) = (state.decisions_of(&block)?, block);
     let mut calls = Vec::with_capacity(receipts.len());
     let mut push = |id, signer, nonce, expires, call, outcome| {
@@ -174,7 +187,15 @@ fn calls_at(
     for (sent, receipt) in body.transactions.into_iter().zip(receipts) {
         push(receipt.id, Some(sent.signer), Some(sent.nonce), sent.expires, sent.call, receipt.outcome);
     }
-    Ok(Some(calls))
+    Ok(Ok(calls))
+}
+
+fn corrected(height: Height) -> Problem {
+    let detail = format!(
+        "block {height} has calls of a correction. Start a copy of the ledger again from an export that is taken after \
+         the correction has ended. To read on all the same, give past_corrections=true"
+    );
+    Problem::new(Cause::Corrected, detail)
 }
 
 fn pruned(history: &History, height: Height) -> Problem {
@@ -195,7 +216,7 @@ mod tests {
         let (branches, last) = (Branches::new(Issuer::Chain, &[&loss]), loss.last.height);
         assert!(loss.end() > last);
         for height in [last + 2, loss.end() + 9] {
-            let cursor = Cursor { height, index: 0, issuer: Issuer::Chain };
+            let cursor = Cursor { height, index: 0, issuer: Issuer::Chain, after: None };
             assert_eq!(
                 (branches.issuer(cursor), branches.last_shared(cursor)),
                 (mark(loss.hash()), Some(last))
@@ -207,7 +228,7 @@ mod tests {
     fn a_cursor_is_sent_back_to_the_first_loss_after_its_own_branch() {
         let cuts = [10, 20, 30].map(|end| Cut { end, recovery: Hash([end as u8; 32]) });
         let branches = Branches { first: Issuer::Chain, cuts: cuts.into() };
-        let at = |height, issuer| Cursor { height, index: 0, issuer };
+        let at = |height, issuer| Cursor { height, index: 0, issuer, after: None };
         let [first, second, third] = cuts.map(|cut| mark(cut.recovery));
         let issued = [11, 12, 21, 22, 40].map(|height| branches.issuer(at(height, Issuer::Client)));
         assert_eq!(issued, [Issuer::Chain, first, first, second, third]);

@@ -6,9 +6,15 @@ use crate::{
     refusal::Refusal,
     views,
 };
-use axum::{Json, extract::State, http::StatusCode};
+use axum::{
+    Json,
+    extract::State,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+};
 use bytes::Bytes;
 use stepwise_types::{
+    Hash,
     api::{Accepted, Cause, Governance, ParkedItem, ParkedItems, Problem},
     governance::{Decision, Message},
 };
@@ -54,6 +60,17 @@ pub async fn decision(
     let absent =
         Problem::new(Cause::NotFound, format!("motion {sequence} is undecided at height {}", state.height()));
     Ok(Json(app.system.read(&app.node, move || state.decision(sequence)).await?.ok_or(absent)?))
+}
+
+/// Get a module that the chain stores, such as the one that it runs
+#[utoipa::path(get, path = "/v1/code/{hash}", params(("hash" = Hash, Path)),
+    responses((status = 200, description = "The module", content_type = "application/wasm")))]
+pub async fn code(State(app): Shared, Segment(hash): Segment<Hash>) -> Result<impl IntoResponse, Refusal> {
+    let state = app.node.serving()?;
+    let code = app.copies.read(&app.node, move || state.code(&hash)).await?;
+    let code =
+        code.ok_or_else(|| Problem::new(Cause::NotFound, format!("the chain stores no module {hash}")))?;
+    Ok(([(CONTENT_TYPE, "application/wasm")], code))
 }
 
 /// List the items whose conversion failed, up to 2,000

@@ -3,8 +3,9 @@
 use super::Shared;
 use crate::{
     App,
-    extract::{self, Parameters, Segment, Wait, Waiting},
+    extract::{self, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
+    openapi::Query,
     refusal::{self, Refusal},
     views,
 };
@@ -17,17 +18,12 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use std::time::Duration;
 use stepwise_engine::QueryError;
 use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
     api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus, Unsigned},
 };
-
-/// Nodes apply a block at slightly different moments. Holding a read this long hides that from a
-/// client that saw its write on another node.
-const NEXT_BLOCK_WAIT: Wait = Wait(Duration::from_secs(2));
 
 /// The two forms of a submission, for the document.
 #[derive(Deserialize, utoipa::ToSchema)]
@@ -45,15 +41,6 @@ enum Submissions {
     One(Accepted),
     Many(Vec<Submitted>),
 }
-
-/// A query, which the runtime defines.
-#[derive(utoipa::ToSchema)]
-#[schema(value_type = Object, examples(
-    json!({"account": {"account": "DE02"}}),
-    json!({"holds": {"account": "DE02", "limit": 100}}),
-))]
-#[expect(dead_code, reason = "the runtime reads the text")]
-struct Query(String);
 
 /// Send one transaction or an array of them
 ///

@@ -10,7 +10,7 @@ mod recovery;
 pub use recovery::LastTestimony;
 
 use crate::{
-    App,
+    App, checkpoints,
     hosts::{self, Hosts},
     lanes::{self, Lane, Limits},
     openapi,
@@ -50,7 +50,7 @@ const RECOVERING: Limits =
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
 pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {
-    let (router, document) = routes(requests_per_second).split_for_parts();
+    let (router, document) = routes(requests_per_second, Some(&app)).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
@@ -63,9 +63,14 @@ pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> R
         .with_state(app)
 }
 
-fn routes(requests_per_second: NonZeroU32) -> Routes {
-    let lane = |limits, routes: Vec<_>| {
-        let routes = routes.into_iter().fold(Routes::new(), Routes::routes);
+/// Without an `app` they serve only for their document.
+fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
+    let lane = |limits: Limits, routes: Vec<_>| {
+        let mut routes = routes.into_iter().fold(Routes::new(), Routes::routes);
+        // A check may wait, and would take the places that operators need.
+        if let Some(app) = app.filter(|_| !limits.reserved) {
+            routes = routes.route_layer(middleware::from_fn_with_state(app.clone(), checkpoints::exchange));
+        }
         routes
             .route_layer(middleware::from_fn_with_state(Lane::new(limits, requests_per_second), lanes::admit))
     };
@@ -86,7 +91,7 @@ fn routes(requests_per_second: NonZeroU32) -> Routes {
         .merge(lane(PROVING, vec![routes!(ledger::proof)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
-        .merge(lane(COPYING, vec![routes!(blocks::sync)]))
+        .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(WATCHING, watching))
@@ -122,7 +127,7 @@ mod tests {
     #[test]
     fn the_openapi_document_in_the_repository_is_current() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/openapi.json");
-        let document = openapi::finish(routes(NonZeroU32::MIN).into_openapi()) + "\n";
+        let document = openapi::finish(routes(NonZeroU32::MIN, None).into_openapi()) + "\n";
         if std::env::var_os("UPDATE_OPENAPI").is_some() {
             std::fs::write(path, &document).unwrap();
         }

@@ -1,0 +1,93 @@
+//! Answers a client only from a history that has the latest block that it has seen.
+
+use crate::{App, extract, refusal::Refusal};
+use axum::{
+    extract::{self as axum_extract, Request},
+    middleware::Next,
+    response::{AppendHeaders, IntoResponse, Response},
+};
+use std::sync::Arc;
+use stepwise_chain::{Error, History};
+use stepwise_engine::State;
+use stepwise_types::{
+    Hash, Height,
+    api::{Cause, Checkpoint, Problem, SEEN_HEADER},
+};
+
+/// Checks the request's checkpoint, if it has one, and gives it the next.
+pub async fn exchange(
+    axum_extract::State(app): axum_extract::State<Arc<App>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    // A node that does not serve refuses by itself, or marks its answer as stale.
+    let Some(text) = request.headers().get(SEEN_HEADER).filter(|_| app.node.serving().is_ok()) else {
+        return Ok(next.run(request).await);
+    };
+    let seen: Checkpoint = text.to_str().unwrap_or_default().parse().map_err(extract::malformed)?;
+    let is_void = check(&app, &seen).await? == Standing::Void;
+    let response = next.run(request).await;
+    // This is read after the answer, so that it covers every block that the answer shows.
+    let latest = match app.node.serving() {
+        Ok(state) if is_void || seen.sealed.is_none() || state.height() > seen.height => {
+            latest(&app, state).await
+        }
+        _ => None,
+    };
+    Ok((AppendHeaders(latest.map(|it| (SEEN_HEADER, it.to_string()))), response).into_response())
+}
+
+/// Why a checkpoint keeps no request from being answered.
+#[derive(PartialEq)]
+enum Standing {
+    /// The node has its block, or has pruned that height.
+    Held,
+    /// Its seal is forged, or the operators have given its block up.
+    Void,
+}
+
+async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
+    let height = seen.height;
+    app.await_height(height, extract::NEXT_BLOCK_WAIT.deadline()).await?;
+    let (state, history) = (app.node.serving()?, app.node.history()?);
+    let reached = state.height();
+    let own = app.queries.quick_read(move || hash_at(&state, &history, height)).await?;
+    let differs =
+        own.map_err(|fault| app.node.fault(fault))?.zip(seen.hash).is_some_and(|(own, its)| own != its);
+    // Nodes apply a block at different moments, so the very next one is no news.
+    if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1)
+        && is_void(app, sealed).await?
+    {
+        return Ok(Standing::Void);
+    }
+    crate::refusal::unless_reached(reached, height)?;
+    if differs { Err(other_history(height).into()) } else { Ok(Standing::Held) }
+}
+
+async fn is_void(app: &App, sealed: stepwise_types::api::SealedHeader) -> Result<bool, Refusal> {
+    let epochs = app.node.epochs()?;
+    app.proofs.read(&app.node, move || Ok::<_, Error>(!epochs.verify(&sealed.header, &sealed.seal))).await
+}
+
+async fn latest(app: &App, state: State) -> Option<Checkpoint> {
+    let (history, height) = (app.node.history().ok()?, state.height());
+    let seal = app.queries.quick_read(move || history.seal(height)).await.ok()?;
+    Checkpoint::sealed(state.header().clone(), seal.map_err(|fault| app.node.fault(fault)).ok()??)
+}
+
+/// The hash of the block at `height`, if `state` has reached it and the node still knows it.
+pub fn hash_at(state: &State, history: &History, height: Height) -> Result<Option<Hash>, Error> {
+    Ok(match state.height().checked_sub(height) {
+        None => None,
+        Some(0) => Some(state.header().hash()),
+        Some(1) => Some(state.header().parent),
+        Some(_) => history.header(height + 1)?.map(|child| child.parent),
+    })
+}
+
+pub fn other_history(height: Height) -> Problem {
+    let detail = format!(
+        "its block {height} has another hash. Either it serves another chain, or final blocks were lost; ask the operators"
+    );
+    Problem::new(Cause::OtherHistory, detail)
+}
