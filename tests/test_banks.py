@@ -282,6 +282,9 @@ def test_a_successor_chain_and_its_predecessor_refuse_each_others_cursors(migrat
         for cursor, api in (old, first), (new, migrating.apis[0]):
             ended = attempt("feed", "--from", cursor, "--node", api)
             assert (ended.returncode, "change of chain" in ended.stderr) == (1, True), ended.stderr
+        bare = ["feed", "--from=3", "--node", first]
+        chains = [[], ["--chain-id", migrating.run("status")["chain_id"]], ["--chain-id", up["chain_id"]]]
+        assert [attempt(*bare, *chain).returncode for chain in chains] == [1, 1, 0]
     finally:
         stepwise("devnet", "down", "--dir=net", cwd=tmp_path)
 

@@ -1,5 +1,6 @@
-"""Operators who come late, repeat themselves or ask a node that lags or lies, on a new chain and on one of 0.5.0."""
+"""Operators who come late, repeat themselves or ask a node that lags or lies, under each protocol from 2 on."""
 
+import hashlib
 import itertools
 import json
 import os
@@ -29,18 +30,33 @@ V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
 
 
 class Operators(Devnet):
-    def __init__(self, folder, founder):
-        self.folder, self.founder = folder, founder
-        self.by_founder("genesis", "generate", "--accounts=50", "--seed=7", "--out=genesis")
-        self.by_founder("devnet", "up", "--dir=net", "--genesis=genesis", "--block-time=300ms")
-        self.by_founder("devnet", "down", "--dir=net")
-        self.apis = [node["api"] for node in self.run("devnet", "up", "--dir=net")["nodes"]]
+    def __init__(self, folder, protocol):
+        self.protocol = protocol
+        super().__init__(folder, accounts=50, options=[f"--protocol={protocol}"])
 
-    def by_founder(self, *arguments):
-        subprocess.run([self.founder, *arguments], cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
+    def by_0_6_0(self, *arguments):
+        environment = os.environ | {"STEPWISE_NODE": self.apis[0]}
+        return attempt(*arguments, executable=released(), cwd=self.folder, env=environment)
+
+    def is_declined(self, arguments):
+        """This release drafts no upgrade or correction under protocol 2, but must deal with those that 0.6.0 did."""
+        return self.protocol == 2 and arguments[1:2] == ("propose",)
+
+    def run(self, *arguments):
+        if not self.is_declined(arguments):
+            return super().run(*arguments)
+        ended = self.by_0_6_0("--json", *arguments)
+        assert ended.returncode == 0, ended.stderr
+        return json.loads(ended.stdout)
+
+    def attempt(self, *arguments, nodes=None):
+        arguments += ("--node", nodes or self.apis[0])
+        return (
+            self.by_0_6_0(*arguments) if self.is_declined(arguments) else attempt(*arguments, cwd=self.folder)
+        )
 
     def upgrade(self, *arguments, nodes=None):
-        return attempt("upgrade", *arguments, "--node", nodes or self.apis[0], cwd=self.folder)
+        return self.attempt("upgrade", *arguments, nodes=nodes)
 
     def each(self, *arguments):
         """Has each operator in turn run a command, and gives the exit codes."""
@@ -56,10 +72,9 @@ class Operators(Devnet):
         return self.run("keys", "new", "--out", os.urandom(8).hex())["public"][0]
 
 
-@pytest.fixture(scope="module", params=[3, 2], ids=["protocol-3", "protocol-2"])
+@pytest.fixture(scope="module", params=[4, 3, 2], ids="protocol-{}".format)
 def net(request, tmp_path_factory):
-    founder = PROGRAM if request.param == 3 else released("0.5.0")
-    with Operators(tmp_path_factory.mktemp("motions"), founder) as network:
+    with Operators(tmp_path_factory.mktemp("motions"), request.param) as network:
         assert network.chain()["protocol"] == request.param
         yield network
 
@@ -143,7 +158,7 @@ def test_operators_who_each_give_a_relative_height_join_and_the_late_one_starts_
 
 def test_a_late_repeat_of_a_relative_height_signs_nothing(net):
     changes = {"upgrade": ["propose", V2], "roster": ["roster", "--add-operator", net.new_key()]}
-    if net.founder != PROGRAM:
+    if net.protocol < 4:
         changes["protocol"] = ["protocol"]
     for change in changes.values():
         net.run("upgrade", *change, "--height=+5000", ALL)
@@ -198,7 +213,7 @@ def test_cancellations_reach_their_own_target_and_a_repeat_no_other(net):
 
 
 def test_no_cancellation_is_drafted_that_is_void_already(tmp_path):
-    with Operators(tmp_path, released("0.5.0")) as net:
+    with Operators(tmp_path, 2) as net:
         net.run("upgrade", "propose", V2, "--height=9000", ALL)
         net.run("upgrade", "roster", "--height=8000", "--add-operator", net.new_key(), ALL)
         eventually("adverts", lambda: not net.chain()["lacking_newest_protocol"])
@@ -331,40 +346,48 @@ def test_approvals_of_a_change_that_came_to_nothing_do_not_report_success(net):
 
 @pytest.fixture
 def old_net(tmp_path):
-    with Operators(tmp_path, released("0.5.0")) as network:
+    with Operators(tmp_path, 2) as network:
         yield network
 
 
-def cancel_with_0_5_0(net, key):
-    net.by_founder("upgrade", "cancel", f"--key=net/operators/{key}.key", "--node", net.apis[0])
+def cancel_with_0_6_0(net, key):
+    assert net.by_0_6_0("upgrade", "cancel", f"--key=net/operators/{key}.key").returncode == 0
 
 
 def take_protocol_3(net):
-    net.run("upgrade", "protocol", "--height=+40", ALL)
+    net.run("upgrade", "protocol", "--version=3", "--height=+40", ALL)
     net.status_when("protocol 3", lambda status: status["protocol"] == 3)
 
 
 def test_operators_on_two_releases_cancel_together(old_net):
-    for with_0_5_0 in [(0, 1), (1, 2), (0, 2)]:
+    for with_0_6_0 in [(0, 1), (1, 2), (0, 2)]:
         old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
         for key in range(3):
-            if key in with_0_5_0:
-                cancel_with_0_5_0(old_net, key)
+            if key in with_0_6_0:
+                cancel_with_0_6_0(old_net, key)
             else:
                 old_net.run("upgrade", "cancel", f"--key=net/operators/{key}.key")
         assert not old_net.chain()["pending"]
 
 
-@pytest.mark.parametrize("starter", ["0.5.0", "this release"])
+@pytest.mark.parametrize("starter", ["0.6.0", "this release"])
 def test_operators_on_both_sides_of_a_change_of_protocol_cancel_together(old_net, starter):
     old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
-    if starter == "0.5.0":
-        cancel_with_0_5_0(old_net, 0)
+    if starter == "0.6.0":
+        cancel_with_0_6_0(old_net, 0)
     old_net.run("upgrade", "cancel", "--key=net/operators/0.key")
     old_net.run("upgrade", "cancel", "--key=net/operators/1.key")
     take_protocol_3(old_net)
     old_net.run("upgrade", "cancel", "--change=upgrade", "--key=net/operators/2.key")
     assert not old_net.chain()["pending"]
+
+
+def test_no_upgrade_is_drafted_before_protocol_3(old_net):
+    propose = ["upgrade", "propose", V2, "--height=9000", ALL, "--node", old_net.apis[0]]
+    ended = attempt(*propose, cwd=old_net.folder)
+    assert ended.returncode == 1 and "upgrade protocol" in ended.stderr, ended.stderr
+    take_protocol_3(old_net)
+    assert stepwise(*propose, cwd=old_net.folder)["decision"]
 
 
 def test_a_removal_that_an_addition_outdated_under_protocol_2_blocks_no_new_one(old_net):
@@ -404,22 +427,30 @@ def test_a_module_whose_totals_nothing_checks_is_not_proposed(net):
     assert ended.returncode == 1 and "stepwise-buckets" in ended.stderr, ended.stderr
 
 
+def authorize_unchecked_module(net, height):
+    """Protocol 2 takes it, but no command since 0.5.0 drafts its motion."""
+    module, path = ROOT / "runtimes/released/marrow-v2.wasm", net.folder / "unchecked.json"
+    proposal = net.run("upgrade", "propose", V2, f"--height={height}", "--out", path)
+    proposal["action"]["upgrade"]["code_hash"] = hashlib.sha256(module.read_bytes()).hexdigest()
+    path.write_text(json.dumps(proposal))
+    assert net.by_0_6_0("upgrade", "approve", path, ALL).returncode == 0
+    net.run("upgrade", "upload", "--code", module)
+
+
 def test_a_hold_on_one_kind_is_refused_if_the_code_could_hide_it_in_a_batch(net):
-    if net.founder == PROGRAM:
+    if net.protocol > 2:
         net.run("upgrade", "hold", "--kind=transfer", ALL)
         net.run("upgrade", "lift", ALL)
         return
-    net.by_founder("devnet", "upgrade", "--dir=net", f"--code={ROOT}/runtimes/released/marrow-v2.wasm")
+    authorize_unchecked_module(net, net.chain()["height"] + 80)
     net.await_phase("finished")
     ended = net.upgrade("hold", "--kind=transfer", ALL)
     assert ended.returncode == 1 and "inside a batch" in ended.stderr, ended.stderr
 
 
 def test_code_that_could_hide_a_held_call_is_not_enacted_under_a_hold_on_one_kind(old_net):
-    code, node = f"--code={ROOT}/runtimes/released/marrow-v2.wasm", f"--node={old_net.apis[0]}"
     old_net.run("upgrade", "hold", "--kind=transfer", ALL)
-    old_net.by_founder("upgrade", "propose", code, "--height=9000", ALL, node)
-    old_net.run("upgrade", "upload", code)
+    authorize_unchecked_module(old_net, 9000)
 
     def reports():
         validators = old_net.chain()["pending"]["validators"]
@@ -458,13 +489,13 @@ def test_an_operator_with_eight_open_motions_keeps_no_other_approval_back(net):
     assert net.run("upgrade", "hold", ALL, "--timeout=60s")["decision"]
 
 
-@pytest.mark.parametrize("protocol", [3, 2])
+@pytest.mark.parametrize("protocol", [4, 2])
 def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protocol):
-    with Operators(tmp_path, PROGRAM if protocol == 3 else released("0.5.0")) as net:
+    with Operators(tmp_path, protocol) as net:
         right = f"--code={RUNTIMES}/marrow-v2-correction.wasm"
 
         def correction(*arguments, nodes=net.apis[0]):
-            return attempt("correction", *arguments, "--node", nodes, cwd=tmp_path)
+            return net.attempt("correction", *arguments, nodes=nodes)
 
         def prepare(name):
             net.run("snapshot", "save", f"--out={name}-state")
@@ -486,6 +517,9 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
             assert ended.returncode == 1 and "could overwrite" in ended.stderr, ended.stderr
 
         prepare("held")
+        if protocol == 2:
+            ended = attempt("correction", "propose", "held", ALL, "--node", net.apis[0], cwd=tmp_path)
+            assert ended.returncode == 1 and "upgrade protocol" in ended.stderr, ended.stderr
         assert net.run("correction", "propose", "held", ALL)["decision"]
         ended = net.upgrade("lift", ALL)
         assert ended.returncode == 1 and "runs under the hold" in ended.stderr, ended.stderr
@@ -505,6 +539,13 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
             ended = correction("send", "held", "--without-hold", nodes=",".join([liar, *net.apis[:2]]))
         progress = net.chain()["correction"]
         assert ended.returncode == 0 and progress["next"] == progress["terms"]["calls"], ended.stderr
+
+        # A copy of the ledger that read on would lack what the correction changed.
+        page = net.run("feed", "--from=1")
+        ended = attempt("--json", "feed", "--from", page["next"], "--node", net.apis[0])
+        assert json.loads(ended.stdout)["type"] == "urn:stepwise:corrected"
+        later = net.run("feed", "--from", page["next"], "--past-corrections")
+        assert later["complete_height"] > page["complete_height"]
 
 
 @pytest.fixture

@@ -286,6 +286,33 @@ def test_one_liar_of_four_cannot_fake_a_status(nodes, lie):
     assert attempt("tx", "status", id, named(nodes), f"--wait={HANG_SECONDS}s").returncode == 0
 
 
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+@pytest.mark.parametrize("lie", ["expired", "failed", "succeeded"])
+def test_one_liar_of_two_cannot_fake_an_outcome(nodes, key, lie):
+    id = "44" * 32
+    nodes[0].faults[ASK] = (200, {"id": id, "status": lie, "height": 9, "error": "no"}, {})
+    nodes[0].height, nodes[1].cut_off, nodes[1].advances = 10**7, True, True
+    assert attempt("tx", "status", id, named(nodes)).returncode == 4
+    assert send(nodes, key, "--timeout=1s", *own_nonce(10**6, "00" * 16)).returncode == 4
+
+
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_only_a_success_counts_while_one_of_two_is_down(nodes, key):
+    nodes[0].faults[""] = LOST
+    assert send(nodes, key).returncode == 0
+    nodes[1].faults[ASK] = (200, {"status": "failed", "height": 9, "error": "no"}, {})
+    assert send(nodes, key, "--timeout=2s", *own_nonce(250, "00" * 16)).returncode == 4
+
+
+@pytest.mark.parametrize(("nodes", "code"), [(2, 4), (3, 0)], indirect=["nodes"])
+def test_one_node_cannot_fake_the_feed(nodes, code):
+    call = {"height": 5, "index": 0, "time_ms": 1, "id": "44" * 32, "expires": 9, "call": "forged"}
+    page = {"calls": [call | {"status": "succeeded"}], "next": "201.0", "complete_height": 200, "height": 200}
+    nodes[0].faults["GET /v1/feed"] = (200, page, {})
+    ended = attempt("feed", "--from=1", named(nodes), "--timeout=3s")
+    assert (ended.returncode, "forged" in ended.stdout) == (code, False), ended.stderr
+
+
 def test_no_password_is_printed(nodes):
     url = nodes[0].url.replace("//", "//bank:secret@")
     nodes[0].faults[""] = (404, b"", {})

@@ -153,7 +153,8 @@ def test_every_payment_runs_once_through_two_upgrades_and_the_feed_reconciles(tm
         ThreadPoolExecutor(len(PAYERS)) as pool,
     ):
         chain_id = devnet.run("status")["chain_id"]
-        client = Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2)
+        # By default a failure would wait for the second node.
+        client = Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2, witnesses=1)
         owner = client.account(GIANT).value.owner
         keys = map(Key.load, (tmp_path / "net/keys").glob("*.key"))
         bank, books = Bank(client, next(key for key in keys if key.public == owner)), Books(client)

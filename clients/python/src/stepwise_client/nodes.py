@@ -25,6 +25,7 @@ REST_SECONDS = 1.0
 CLOSE_BLOCKS = 2
 # A node is stuck once it has shown no new block for the longer of these.
 STUCK_BLOCKS, STUCK_SECONDS = 5, 5.0
+OUT_FACTOR, MAX_OUT_SECONDS = 4, 20.0
 PAUSE_SECONDS = 0.1
 # The answers that are kept for each node, for a slower one to match.
 REMEMBERED = 8
@@ -83,7 +84,7 @@ class _Node:
     chain_checked: bool = False
     rests_until: float = 0
     trouble: str = "not asked"
-    stuck_at: int | None = None
+    out_until: float = 0
 
 
 class Nodes:
@@ -260,19 +261,27 @@ class Nodes:
                 yield other, answer
 
     def _is_out_of_service(self, node: _Node, deadline: float) -> bool:
-        """Whether a node gives no status, or is stuck. It waits for that node's next block to tell."""
+        """Finding that out can take seconds, so the node is then left alone for some times as long."""
+        if (start := time.monotonic()) < node.out_until:
+            return True
+        if self._sees_blocks(node, deadline) or (now := time.monotonic()) >= deadline:
+            return False
+        node.out_until = now + min(OUT_FACTOR * (now - start), MAX_OUT_SECONDS)
+        node.rests_until = max(node.rests_until, node.out_until)
+        return True
+
+    def _sees_blocks(self, node: _Node, deadline: float) -> bool:
+        """Waits for a node's next block. It fails if the node gives no status, or is stuck."""
         start, first = time.monotonic(), None
         while time.monotonic() < deadline:
             try:
                 height, block_seconds, _ = self._ask_node(node, STATUS, _parse_tip, deadline)
             except (Refused, _Setback):
-                return time.monotonic() < deadline
+                break
             if first not in (None, height):
-                return False
-            if time.monotonic() - start > max(STUCK_BLOCKS * block_seconds, STUCK_SECONDS):
-                node.stuck_at = height
-            if node.stuck_at == height:
                 return True
+            if time.monotonic() - start > max(STUCK_BLOCKS * block_seconds, STUCK_SECONDS):
+                break
             first = height
             time.sleep(PAUSE_SECONDS)
         return False

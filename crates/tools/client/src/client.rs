@@ -1,6 +1,6 @@
 //! One attempt at one node.
 
-use crate::{Error, Verifier};
+use crate::{Error, Paging, Seen, Verifier};
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
@@ -9,9 +9,9 @@ use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, Cursor, FeedPage, Governance,
+        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, FeedPage, Governance,
         LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer,
-        Status, Submitted, TransactionStatus, Unsigned,
+        SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -37,6 +37,7 @@ pub struct Client {
     url: Arc<str>,
     timeout: Duration,
     chain_id: Option<Hash>,
+    seen: Option<Seen>,
 }
 
 impl FromStr for Client {
@@ -73,7 +74,7 @@ impl Client {
         let mut name = parsed.clone();
         name.set_password(None).map_err(|()| refuse("it has no host".to_owned()))?;
         let [secret_url, url] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
-        Ok(Self { http, secret_url, url, timeout: DEFAULT_TIMEOUT, chain_id: None })
+        Ok(Self { http, secret_url, url, timeout: DEFAULT_TIMEOUT, chain_id: None, seen: None })
     }
 
     /// The same client with another limit on one attempt. Time that a call asks to wait is added.
@@ -84,6 +85,11 @@ impl Client {
     /// The same client, which takes no answer that names another chain.
     pub fn on_chain(&self, chain_id: Hash) -> Self {
         Self { chain_id: Some(chain_id), ..self.clone() }
+    }
+
+    /// The same client, which takes no answer from a history that lacks what is `seen`, and keeps that up to date.
+    pub fn having_seen(self, seen: Option<Seen>) -> Self {
+        Self { seen, ..self }
     }
 
     /// The node's URL, without a password or a closing slash.
@@ -186,9 +192,11 @@ impl Client {
         Ok(proven)
     }
 
-    /// Up to `limit` finalized calls. The node waits up to `wait` for the block at `from`.
-    pub async fn feed(&self, from: Cursor, limit: usize, wait: Duration) -> Result<FeedPage, Error> {
-        self.json(self.wait(&format!("/v1/feed?from={from}&limit={limit}"), wait)).await
+    /// A page of finalized calls. The node waits up to `wait` for its first block.
+    pub async fn feed(&self, paging: Paging, wait: Duration) -> Result<FeedPage, Error> {
+        let Paging { from, limit, past_corrections } = paging;
+        let past = if past_corrections { "&past_corrections=true" } else { "" };
+        self.json(self.wait(&format!("/v1/feed?from={from}&limit={limit}{past}"), wait)).await
     }
 
     /// A finalized block. The node waits up to `wait` for it, then refuses with [`Cause::NotYet`].
@@ -216,6 +224,16 @@ impl Client {
     /// The decision that used a sequence number.
     pub async fn decision(&self, sequence: u64) -> Result<Decision, Error> {
         self.json(self.get(&format!("/v1/decisions/{sequence}"))).await
+    }
+
+    /// A module that the chain stores.
+    pub async fn code(&self, hash: Hash) -> Result<Vec<u8>, Error> {
+        let code = self.send(self.get(&format!("/v1/code/{hash}"))).await?;
+        if Hash::of(&code) == hash {
+            Ok(code.into())
+        } else {
+            Err(self.unexpected(format!("its module is not {hash}")))
+        }
     }
 
     /// The items whose conversion failed.
@@ -271,10 +289,19 @@ impl Client {
         self.receive(request, MAX_ANSWER_BYTES).await
     }
 
-    async fn receive(&self, request: RequestBuilder, max_bytes: usize) -> Result<Bytes, Error> {
+    async fn receive(&self, mut request: RequestBuilder, max_bytes: usize) -> Result<Bytes, Error> {
+        let shown = self.seen.as_ref().map(|seen| (seen, seen.checkpoint()));
+        if let Some((_, checkpoint)) = &shown {
+            request = request.header(SEEN_HEADER, checkpoint.to_string());
+        }
         let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
-        let named = response.headers().get(CHAIN_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        named.map_or(Ok(()), |chain_id| self.check_chain(chain_id))?;
+        if let Some(chain_id) = header_of(&response, CHAIN_HEADER) {
+            self.check_chain(chain_id)?;
+            if let Some(((seen, shown), given)) = shown.zip(header_of(&response, SEEN_HEADER)) {
+                let kept = seen.advance(chain_id, &shown, given);
+                kept.map_err(|error| Error::Address(format!("cannot record the latest block: {error}")))?;
+            }
+        }
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(|error| self.unreachable(&error))? {
             if body.len() + chunk.len() > max_bytes {
@@ -288,8 +315,7 @@ impl Client {
     /// Reads an error. A proxy in front of the node may answer in its own words.
     fn refusal(&self, response: &Response, body: &[u8]) -> Error {
         let status = response.status();
-        let retry_after =
-            response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = header_of(response, header::RETRY_AFTER.as_str());
         let own = serde_json::from_slice(body).ok().filter(Problem::is_from_a_node);
         let problem = match (own, status.as_u16()) {
             (Some(problem), _) => problem,
@@ -300,7 +326,8 @@ impl Client {
     }
 
     fn check_chain(&self, named: Hash) -> Result<(), Error> {
-        if self.chain_id.is_some_and(|own| own != named) { Err(self.on_other_chain(named)) } else { Ok(()) }
+        let mut meant = self.chain_id.into_iter().chain(self.seen.as_ref().and_then(Seen::chain_id));
+        if meant.any(|own| own != named) { Err(self.on_other_chain(named)) } else { Ok(()) }
     }
 
     pub(crate) fn on_other_chain(&self, chain_id: Hash) -> Error {
@@ -322,6 +349,10 @@ impl Client {
 /// Text that may be a mistyped URL, without what may be its user and password.
 pub fn without_login(text: &str) -> String {
     text.rsplit_once('@').map_or(text.to_owned(), |(_, host)| format!("...@{host}"))
+}
+
+fn header_of<T: FromStr>(response: &Response, name: &str) -> Option<T> {
+    response.headers().get(name)?.to_str().ok()?.parse().ok()
 }
 
 fn is_loopback(url: &Url) -> bool {

@@ -249,7 +249,7 @@ impl CorrectionFile {
     }
 
     /// Fails unless the hold of the file's snapshot still stands. The operators may have signed another file with this
-    /// root, or with `--without-hold`, and a leader of 0.5.0 lets the hold be lifted.
+    /// root, or with `--without-hold`, and under protocol 2 a leader can let the hold be lifted.
     fn check_hold(&self, chain: &Governance) -> Result<(), String> {
         if !chain.held_calls.as_ref().is_some_and(|held| held.all) {
             return Err(

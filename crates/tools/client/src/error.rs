@@ -69,7 +69,9 @@ impl Error {
     /// Whether this node will never do better, though another may.
     pub fn rules_out_node(&self) -> bool {
         matches!(self, Self::Unexpected { .. } | Self::FalseProof { .. } | Self::OtherChain { .. })
-            || [Cause::Pruned, Cause::NotFound, Cause::WrongHost].into_iter().any(|cause| self.is(cause))
+            || [Cause::Pruned, Cause::NotFound, Cause::WrongHost, Cause::OtherHistory]
+                .into_iter()
+                .any(|cause| self.is(cause))
     }
 
     /// How long the node asked to be left alone.

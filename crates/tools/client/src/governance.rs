@@ -4,10 +4,14 @@
 
 mod cancelling;
 mod drafting;
+mod proposing;
 pub(crate) mod pursuit;
+mod readiness;
 mod views;
 
 pub use drafting::{Plan, Wish, draft, plan};
+pub use proposing::{Proposal, Target, propose};
+pub use readiness::{check_ready, readiness};
 pub use views::{parked, present, view};
 
 use crate::{Client, Error, Nodes};
@@ -91,28 +95,12 @@ pub async fn submit(nodes: &Nodes, approvals: &[Approval]) -> Result<Tally, Fail
             return Finding::Open("the approvals are not on chain yet".to_owned());
         })
     };
-    let send = async |client: Client, chain: Governance| {
-        check_takes(&chain, &motion.action)?;
-        send_approvals(&client, &missing(&chain)).await
-    };
+    let send = async |client: Client, chain: Governance| send_approvals(&client, &missing(&chain)).await;
     match pursue(nodes, motion.sequence, judge, send).await {
         Err(Failure::Request(error)) if error.is(Cause::Superseded) => {
             Err(Failure::RuledOut(format!("the motion is void: {error}")))
         }
         result => result,
-    }
-}
-
-/// A node on 0.5.0 takes a motion for a protocol without asking who has it, so one that lacks it is passed over.
-fn check_takes(chain: &Governance, action: &Action) -> Result<(), Error> {
-    match action {
-        Action::Protocol(terms)
-            if !terms.leave_behind && terms.protocol.version > chain.rules.newest_protocol =>
-        {
-            let detail = format!("the node lacks {}; install the release that has it there", terms.protocol);
-            Err(stepwise_types::api::Problem::new(Cause::NotYet, detail).into())
-        }
-        _ => Ok(()),
     }
 }
 

@@ -6,18 +6,26 @@
 mod client;
 pub mod correction;
 mod error;
+mod feed;
 pub mod files;
+mod genesis;
 pub mod governance;
 pub mod keys;
 mod nodes;
+mod pairs;
+pub mod payment;
 mod proof;
 mod same_json;
+mod seen;
 mod sending;
 mod source;
 mod witnesses;
 
 pub use client::{Client, without_login};
 pub use error::Error;
+pub use feed::Paging;
+pub use genesis::served_genesis;
 pub use nodes::Nodes;
-pub use proof::{FalseProof, Verifier};
+pub use proof::{FalseProof, Verifier, age};
+pub use seen::Seen;
 pub use witnesses::Tip;

@@ -28,6 +28,7 @@ pub(crate) const SURVEY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub struct Nodes {
     clients: Arc<[Client]>,
+    witnesses: usize,
     /// The node that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
     /// The highest height at which the witnesses have shown governance.
@@ -54,6 +55,7 @@ impl Nodes {
 
     fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
         Self {
+            witnesses: clients.len() / 3 + 1,
             clients,
             preferred: Arc::default(),
             governed: Arc::default(),
@@ -72,6 +74,21 @@ impl Nodes {
     /// Each node by itself, with the same deadline.
     pub(crate) fn one_by_one(&self) -> impl Iterator<Item = Self> {
         self.clients.iter().map(|client| Self::until([client.clone()].into(), self.deadline))
+    }
+
+    /// One of them, with all that is known of the chain.
+    pub(crate) fn only(&self, client: &Client) -> Self {
+        Self { clients: [client.clone()].into(), witnesses: 1, preferred: Arc::default(), ..self.clone() }
+    }
+
+    /// The same nodes, all of which are witnesses.
+    pub(crate) fn needing_all(&self) -> Self {
+        Self { witnesses: self.clients.len(), ..self.clone() }
+    }
+
+    /// More than a third of the nodes, so that one of them is honest unless over a third lie.
+    pub fn witnesses(&self) -> usize {
+        self.witnesses
     }
 
     /// The nodes, in the order given.
@@ -153,14 +170,12 @@ impl Nodes {
     /// One node's view of governance. It is refused if the witnesses have shown a later one, since a step that
     /// went back in time would take what the last step did for undone.
     pub(crate) async fn governance(&self, client: &Client) -> Result<Governance, Error> {
-        let mut chain = self.on_chain(client).governance().await?;
+        let chain = self.on_chain(client).governance().await?;
         let seen = self.governed.load(Ordering::Relaxed);
         if chain.height < seen {
             let detail = format!("{} is at {}, not {seen}", client.url(), chain.height);
             return Err(Problem::new(Cause::NotYet, detail).into());
         }
-        // Older releases do not give a decision's number.
-        chain.decisions.iter_mut().zip((0..chain.sequence).rev()).for_each(|(it, number)| it.number = number);
         Ok(chain)
     }
 

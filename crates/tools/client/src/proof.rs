@@ -1,10 +1,20 @@
 //! Checking a proven read from the genesis document, trusting no node.
 
-use crate::same_json::same_json;
-use std::sync::{Arc, Mutex, PoisonError};
-use stepwise_chain::Epochs;
+use crate::{Client, Error, Nodes, same_json::same_json};
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use stepwise_chain::{Epochs, Peers, Source};
 use stepwise_engine::{Runtimes, check_query};
-use stepwise_types::{Genesis, Height, api::ProvenAnswer};
+use stepwise_host::Host;
+use stepwise_types::{
+    Genesis, Hash, Height,
+    api::{Cause, Problem, ProvenAnswer},
+};
+
+/// How far a fresh block's stamp may be ahead of the reader's clock.
+const MAX_AHEAD: Duration = Duration::from_secs(10);
 
 /// Why a proven read must not be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +39,47 @@ impl Verifier {
     /// The same, for a caller that has checked some of that chain's handovers already.
     pub fn knowing(genesis: Genesis, epochs: Epochs) -> Self {
         Self { epochs: epochs.into(), genesis: genesis.into(), runtimes: Runtimes::default() }
+    }
+
+    /// The same, after a proof that was saved earlier. Validators that had been removed by then can prove nothing.
+    pub fn since(genesis: Genesis, earlier: &ProvenAnswer) -> Option<Self> {
+        let epochs = Epochs::new(&genesis).ok()?.extended_by_encoded(&earlier.handovers).ok()?;
+        epochs.verify(&earlier.header, &earlier.seal).then(|| Self::knowing(genesis, epochs))
+    }
+
+    /// The chain whose proofs it checks.
+    pub fn chain_id(&self) -> Hash {
+        self.genesis.chain_id()
+    }
+
+    /// Reads with a proof from a block that is at most `max_age` old, by default two minutes or ten block times.
+    /// `warn` hears of each node that is passed over for good.
+    pub async fn read(
+        &self,
+        nodes: &Nodes,
+        request: &str,
+        min_height: Height,
+        max_age: Option<Duration>,
+        warn: impl Fn(&Error),
+    ) -> anyhow::Result<ProvenAnswer> {
+        let usual_age = Duration::from_secs(120).max(self.genesis.params.block_time().saturating_mul(10));
+        // One honest node is then enough to show that a former set of validators has been removed.
+        if nodes.clients().len() > 1 {
+            let sources = nodes.clients().iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>);
+            let peers = Peers::knowing(Host::current(), &self.genesis, self.learn(&[])?, sources.collect());
+            peers.learn_terms().await?;
+            self.learn(&peers.epochs().encoded())?;
+        }
+        let attempt = async |client: Client| {
+            let proven = client.proof(request, min_height, self).await;
+            proven.as_ref().err().filter(|error| error.rules_out_node()).inspect(|error| warn(error));
+            let proven = proven?;
+            check_age(proven.header.time_ms, SystemTime::now(), max_age.unwrap_or(usual_age))?;
+            Ok(proven)
+        };
+        let proven = nodes.renewed().retry(attempt).await?;
+        // It was checked with all the handovers that are known here.
+        Ok(ProvenAnswer { handovers: self.learn(&[])?.encoded(), ..proven })
     }
 
     /// Checks the handovers of a proof and remembers them. It gives all that are known.
@@ -68,5 +119,38 @@ impl Verifier {
     /// The compiled modules of the proofs that it has checked.
     pub fn runtimes(&self) -> &Runtimes {
         &self.runtimes
+    }
+}
+
+/// The time since a stamp, or else the time until it.
+pub fn age(stamp_ms: u64, now: SystemTime) -> Result<Duration, Duration> {
+    let (stamp, now) = (Duration::from_millis(stamp_ms), now.duration_since(UNIX_EPOCH).unwrap_or_default());
+    now.checked_sub(stamp).ok_or_else(|| stamp - now)
+}
+
+fn check_age(stamp_ms: u64, now: SystemTime, max_age: Duration) -> Result<(), Problem> {
+    let detail = match age(stamp_ms, now) {
+        Ok(age) if age > max_age => {
+            format!("its block is {} s old by this clock; see --max-age", age.as_secs())
+        }
+        Err(ahead) if ahead > MAX_AHEAD => format!(
+            "its block is stamped {} s in the future, so its age is unknown; check this clock and the validators'",
+            ahead.as_secs()
+        ),
+        _ => return Ok(()),
+    };
+    Err(Problem::new(Cause::Stale, detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_future_stamp_is_not_fresh_however_old_a_block_may_be() {
+        let (now, day) = (UNIX_EPOCH + Duration::from_secs(100_000), Duration::from_secs(86_400));
+        let fresh = [0, 20_000, 100_010, 100_011, u64::MAX / 1000]
+            .map(|stamp| check_age(stamp * 1000, now, day).is_ok());
+        assert_eq!(fresh, [false, true, true, false, false]);
     }
 }

@@ -8,12 +8,15 @@ use crate::{
     Client, Error, Nodes, Tip,
     nodes::{POLL, SURVEY, not_yet},
 };
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use stepwise_types::{
     Hash, Height, Outcome, Transaction,
     api::{Cause, Fate, Problem, TransactionStatus, Unsigned},
     limits::EXPIRY_WINDOW,
 };
+
+/// How long the nodes hold one request for a status.
+const STATUS_WAIT: Duration = Duration::from_secs(2);
 
 /// How far a sender follows its transaction.
 #[derive(Clone, Copy, PartialEq)]
@@ -62,6 +65,18 @@ impl Nodes {
 
     /// What the nodes know of a transaction, after up to `wait`. It is final only if the witnesses say so.
     pub async fn status_of(&self, id: Hash, wait: Duration) -> Result<TransactionStatus, Error> {
+        let started = Instant::now();
+        loop {
+            let wait = wait.saturating_sub(started.elapsed()).min(STATUS_WAIT);
+            let ask = async |nodes: Self| nodes.witnessed_status(id, wait).await;
+            let status = self.renewed().seconded(None, ask, forbids_signing_afresh).await?;
+            if status.status.is_final() || wait.is_zero() {
+                return Ok(status);
+            }
+        }
+    }
+
+    async fn witnessed_status(&self, id: Hash, wait: Duration) -> Result<TransactionStatus, Error> {
         let attempt = async |client: Client| Ok(comparable(id, client.transaction(&id, wait).await?));
         let judge = |answers: &[TransactionStatus]| {
             let finals = Vec::from_iter(answers.iter().filter(|it| it.status.is_final()));
@@ -73,8 +88,19 @@ impl Nodes {
         self.gather(async |node: Self| node.retry(&attempt).await, judge, SURVEY).await
     }
 
-    /// Every node gets the bytes and reaches a verdict of its own, so none can hold the payment up.
     async fn send(
+        &self,
+        chain_id: Hash,
+        sent: &Transaction,
+        until: Until,
+    ) -> Result<TransactionStatus, Error> {
+        let ask = async |nodes: Self| nodes.send_to_each(chain_id, sent, until).await;
+        let result = self.seconded(Some(chain_id), ask, forbids_signing_afresh).await;
+        result.map_err(|error| if error.is_retryable() { error } else { not_yet(error.to_string()) })
+    }
+
+    /// Every node gets the bytes and reaches a verdict of its own, so none can hold the payment up.
+    async fn send_to_each(
         &self,
         chain_id: Hash,
         sent: &Transaction,
@@ -91,8 +117,7 @@ impl Nodes {
             let taken = answers.iter().find(|it| until == Until::Taken && it.status == Fate::Pending);
             taken.or(self.witnessed(answers)).cloned()
         };
-        let result = self.gather(ask, judge, Duration::ZERO).await;
-        result.map_err(|error| if error.is_retryable() { error } else { not_yet(error.to_string()) })
+        self.gather(ask, judge, Duration::ZERO).await
     }
 
     /// Looks in every block that could have run it. One that is pruned leaves the others to tell.
@@ -118,6 +143,10 @@ impl Nodes {
         self.retry(async |client: Client| client.on_chain(chain_id).status().await).await?;
         verdict
     }
+}
+
+fn forbids_signing_afresh(status: &TransactionStatus) -> bool {
+    !matches!(status.status, Fate::Failed | Fate::Expired)
 }
 
 /// One try at one node. It gives no status if it is too late to send, and the node has no record.

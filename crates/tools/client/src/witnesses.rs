@@ -14,7 +14,7 @@ use stepwise_types::{Hash, Height, Void, api::Status};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How soon a node is asked again for an answer that changes with the blocks.
-const PAUSE: Duration = Duration::from_millis(100);
+pub(crate) const PAUSE: Duration = Duration::from_millis(100);
 
 /// The different answers of one node that are kept, for a slower node to match.
 const REMEMBERED: usize = 8;
@@ -31,11 +31,6 @@ pub struct Tip {
 }
 
 impl Nodes {
-    /// More than a third of the nodes, so that one of them is honest unless over a third lie.
-    pub fn witnesses(&self) -> usize {
-        self.clients().len() / 3 + 1
-    }
-
     /// Asks all nodes at once, each until it answers, and gives the first answer that has its witnesses.
     pub async fn agree<T: Clone + PartialEq, F>(&self, attempt: impl Fn(Client) -> F) -> Result<T, Error>
     where
@@ -96,6 +91,9 @@ impl Nodes {
             asked.extend(rest.map(|rest| ask(index, rest)));
             // A liar can take its word back, but not its witness.
             groups = Some(self.groups(&heard)).filter(|now| !now.is_empty()).unwrap_or(groups);
+            if heard.iter().filter(|node| !node.is_ruled_out()).count() < self.witnesses() {
+                break;
+            }
         }
         if groups.is_empty() {
             return Err(self.discord(&heard));
@@ -193,6 +191,10 @@ struct Heard<K, T> {
 impl<K: PartialEq, T> Heard<K, T> {
     fn is_silent(&self) -> bool {
         self.answers.is_empty() && self.error.is_none()
+    }
+
+    fn is_ruled_out(&self) -> bool {
+        self.answers.is_empty() && self.error.as_ref().is_some_and(|error| !error.is_retryable())
     }
 
     /// Gives the rest after which the node is asked again, if it ever is.

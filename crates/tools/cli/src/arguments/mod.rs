@@ -4,7 +4,8 @@ mod nodes;
 mod trust;
 
 pub use nodes::{Connection, NodeUrls};
-pub use trust::{Trust, Trusted, served_genesis};
+pub use stepwise_client::served_genesis;
+pub use trust::{Trust, Trusted};
 
 use clap::builder::RangedU64ValueParser;
 use std::time::Duration;

@@ -3,7 +3,7 @@
 use super::duration;
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::Source;
-use stepwise_client::{Client, Error, Nodes};
+use stepwise_client::{Client, Error, Nodes, Seen};
 
 /// Short enough that a read moves on from a frozen node well within its patience.
 const READ_ATTEMPT: Duration = Duration::from_secs(5);
@@ -42,18 +42,21 @@ pub struct Connection {
     /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,
+    /// Keep the latest block that a node has shown in this file, and take no answer from a history that lacks it
+    #[arg(long, value_name = "FILE", env = "STEPWISE_SEEN", value_parser = |path: &str| Seen::in_file(path.as_ref()))]
+    seen: Option<Seen>,
 }
 
 impl Connection {
     pub fn for_reading(&self) -> Result<Nodes, Error> {
-        self.nodes.for_reading(self.timeout)
-    }
-
-    pub fn sources(&self) -> Vec<Arc<dyn Source>> {
-        self.nodes.sources()
+        NodeUrls { clients: self.clients() }.for_reading(self.timeout)
     }
 
     pub fn for_writing(&self) -> Result<Nodes, Error> {
-        Nodes::new(self.nodes.clients.clone(), self.timeout.unwrap_or(WRITE_PATIENCE))
+        Nodes::new(self.clients(), self.timeout.unwrap_or(WRITE_PATIENCE))
+    }
+
+    fn clients(&self) -> Vec<Client> {
+        self.nodes.clients.iter().map(|client| client.clone().having_seen(self.seen.clone())).collect()
     }
 }

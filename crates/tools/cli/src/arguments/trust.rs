@@ -1,15 +1,10 @@
 //! What a command trusts in place of a node.
 
 use crate::files::read_genesis;
-use anyhow::{Result, bail};
+use anyhow::Result;
 use serde::Serialize;
 use std::path::PathBuf;
-use stepwise_chain::{Request, Response};
-use stepwise_client::{Client, Error, Nodes};
-use stepwise_types::{
-    Genesis, Hash,
-    api::{Cause, Problem},
-};
+use stepwise_types::Hash;
 
 /// Says which chain is meant, so that no node need be trusted.
 #[derive(clap::Args)]
@@ -51,27 +46,5 @@ impl Trust {
             (None, Some(chain_id)) => (Some(chain_id), Trusted::ChainId),
             (None, None) => (None, Trusted::Node),
         })
-    }
-}
-
-/// The genesis document of the first node that answers and is on the expected chain.
-pub async fn served_genesis(nodes: &Nodes, expected: Option<Hash>) -> Result<Genesis> {
-    let attempt = |client: Client| async move {
-        let reason = match (client.sync(&Request::Genesis).await?, expected) {
-            (Response::Genesis(genesis), Some(expected)) if genesis.chain_id() != expected => {
-                format!("is on chain {}, not {expected}", genesis.chain_id())
-            }
-            (Response::Genesis(genesis), _) => return Ok(*genesis),
-            (Response::Unavailable, _) => {
-                return Err(Problem::new(Cause::Syncing, "it has not opened its data").into());
-            }
-            _ => "did not give its genesis document".to_owned(),
-        };
-        // This error moves on to the next node.
-        Err(Error::FalseProof { url: client.url().to_owned(), reason })
-    };
-    match nodes.retry(attempt).await {
-        Err(Error::FalseProof { url, reason }) => bail!("{url} {reason}"),
-        result => Ok(result?),
     }
 }

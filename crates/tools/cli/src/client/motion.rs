@@ -11,40 +11,26 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
+use stepwise_admin::upgrade::check_is_proposed;
 use stepwise_client::{
-    governance::{self, Plan, Tally, Wish},
+    governance::{self, Plan, Proposal, Tally, Wish},
     keys,
 };
 use stepwise_types::{
     Hash,
     api::Governance,
-    encode,
-    governance::{Action, Approval, Motion},
-    limits::MAX_MOTION_BYTES,
+    governance::{Action, Approval},
 };
 use stepwise_vm::Manifest;
 
-/// A motion as operators pass it round.
-#[derive(serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Proposal {
-    #[serde(flatten)]
-    motion: Motion,
-    /// As in [`Governance::branch`], when it was drafted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    branch: Option<Hash>,
+pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
+    read_json(path, "a proposal")
 }
 
-impl Proposal {
-    pub fn read(path: &Path) -> anyhow::Result<Self> {
-        read_json(path, "a proposal")
-    }
-
-    /// Everything that an approval signs.
-    pub fn text(&self) -> String {
-        let branch = self.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
-        text::motion(&self.motion) + &branch.unwrap_or_default()
-    }
+/// Everything that an approval signs.
+pub fn proposal_text(proposal: &Proposal) -> String {
+    let branch = proposal.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
+    text::motion(&proposal.motion) + &branch.unwrap_or_default()
 }
 
 /// What to do with a new motion.
@@ -83,16 +69,9 @@ impl Draft {
         choose: impl Fn(&Governance) -> anyhow::Result<Wish>,
     ) -> anyhow::Result<()> {
         let nodes = self.connection.for_writing()?;
-        let plan_on = async |chain: &Governance| {
-            anyhow::Ok(governance::plan(&nodes, chain, &choose(chain)?, self.valid_for).await?)
-        };
-        let mut chain = governance::view(&self.connection.for_reading()?).await?;
-        let mut plan = plan_on(&chain).await;
-        if !(matches!(plan, Ok(Plan::Approve(_))) && choose(&chain)?.can_skip_present(&chain)) {
-            chain = governance::present(&nodes).await?;
-            plan = plan_on(&chain).await;
-        }
-        let motion = match plan? {
+        let chain = governance::view(&self.connection.for_reading()?).await?;
+        let (chain, plan) = governance::propose(&nodes, chain, choose, self.valid_for).await?;
+        let motion = match plan {
             Plan::Approve(motion) => motion,
             Plan::Done(tally) if self.key.is_none() => bail!("nothing is left to draft: {}", outcome(&tally)),
             Plan::Done(tally) => {
@@ -101,11 +80,6 @@ impl Draft {
                 return Ok(());
             }
         };
-        let size = encode(&motion).len();
-        ensure!(
-            size <= MAX_MOTION_BYTES,
-            "the motion takes {size} bytes, and the limit is {MAX_MOTION_BYTES}"
-        );
         let proposal = Proposal { motion, branch: chain.branch };
         if let Some(path) = &self.out {
             write_json(path, &proposal)?;
@@ -118,7 +92,7 @@ impl Draft {
         }
         match &self.key {
             Some(key) => submit(&sign(&proposal, key, self.yes)?, &self.connection, output).await,
-            None => output.print(&proposal, proposal.text()),
+            None => output.print(&proposal, proposal_text(&proposal)),
         }
     }
 }
@@ -145,20 +119,10 @@ pub struct Approve {
 
 impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let proposal = Proposal::read(&self.proposal)?;
+        let proposal = read_proposal(&self.proposal)?;
         if let Some(path) = &self.code {
-            let (hash, Manifest { layout, .. }) = inspect_module(path)?;
-            let Action::Upgrade(terms) = proposal.motion.action else { bail!("the proposal names no code") };
-            ensure!(
-                terms.code_hash == hash,
-                "the proposal is for {}, but the module is {hash}",
-                terms.code_hash
-            );
-            ensure!(
-                terms.layout == layout,
-                "the proposal says layout {}, but the module stores {layout}",
-                terms.layout
-            );
+            let (hash, manifest) = inspect_module(path)?;
+            check_is_proposed(&proposal.motion, hash, &manifest)?;
         }
         let approvals = sign(&proposal, &self.key, self.yes)?;
         let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
@@ -181,7 +145,7 @@ pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
 /// Shows what is being signed and, at a terminal, asks first.
 fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
     let keys = keys::read(key)?;
-    note(proposal.text());
+    note(proposal_text(proposal));
     keys.iter().for_each(|key| note(text::row("signing as", key.public())));
     if !yes && io::stdin().is_terminal() {
         ask(io::stdin().lock())?;
@@ -189,7 +153,7 @@ fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approv
         // Somebody is there, though a pipe or a loop has the input.
         ask(BufReader::new(File::open("/dev/tty").context("cannot ask before signing; give --yes")?))?;
     }
-    Ok(keys.iter().map(|key| proposal.motion.approve_on(proposal.branch, key)).collect())
+    Ok(keys.iter().map(|key| proposal.approve(key)).collect())
 }
 
 fn ask(mut terminal: impl BufRead) -> anyhow::Result<()> {

@@ -10,18 +10,10 @@ use anyhow::Context;
 use serde_json::value::RawValue;
 use std::{
     path::PathBuf,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime},
 };
-use stepwise_chain::{Epochs, Peers};
-use stepwise_client::{Client, Verifier};
-use stepwise_host::Host;
-use stepwise_types::{
-    Genesis, Hash, Height,
-    api::{Cause, Problem, ProvenAnswer},
-};
-
-/// How far a fresh block's stamp may be ahead of the reader's clock.
-const MAX_AHEAD: Duration = Duration::from_secs(10);
+use stepwise_client::{Error, Verifier, age};
+use stepwise_types::{Hash, Height, api::ProvenAnswer};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -68,14 +60,14 @@ pub struct Since {
 }
 
 impl Since {
-    /// The changes of validators that the earlier proof shows.
-    fn epochs(&self, genesis: &Genesis) -> anyhow::Result<Epochs> {
-        let first = Epochs::new(genesis)?;
-        let Some(path) = &self.since else { return Ok(first) };
-        let earlier: ProvenAnswer = read_json(path, "a proof")?;
-        let epochs = first.extended_by_encoded(&earlier.handovers).ok();
-        let epochs = epochs.filter(|epochs| epochs.verify(&earlier.header, &earlier.seal));
-        epochs.with_context(|| format!("{} is not a proof from this chain", path.display()))
+    async fn verifier(&self, trust: &Trust, connection: &Connection) -> anyhow::Result<Verifier> {
+        let genesis = match &trust.genesis {
+            Some(path) => read_genesis(path)?,
+            None => served_genesis(&connection.for_reading()?, trust.chain_id).await?,
+        };
+        let Some(path) = &self.since else { return Ok(Verifier::new(genesis)?) };
+        Verifier::since(genesis, &read_json(path, "a proof")?)
+            .with_context(|| format!("{} is not a proof from this chain", path.display()))
     }
 }
 
@@ -84,25 +76,14 @@ fn trust_is_required() -> clap::ArgGroup {
     clap::ArgGroup::new("trusted").args(["genesis", "chain_id"]).required(true)
 }
 
-async fn trusted_genesis(trust: &Trust, connection: &Connection) -> anyhow::Result<Genesis> {
-    match &trust.genesis {
-        Some(path) => read_genesis(path),
-        None => served_genesis(&connection.for_reading()?, trust.chain_id).await,
-    }
-}
-
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let (proven, chain_id) = match command {
         Command::Get(get) => get.run().await?,
         Command::Check { file, since, trust, connection } => {
-            let (proven, genesis) =
-                (read_json(&file, "a proof")?, trusted_genesis(&trust, &connection).await?);
-            let chain_id = genesis.chain_id();
-            let epochs = since.epochs(&genesis)?;
-            Verifier::knowing(genesis, epochs)
-                .check(&proven)
-                .map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
-            (proven, chain_id)
+            let (proven, verifier) =
+                (read_json(&file, "a proof")?, since.verifier(&trust, &connection).await?);
+            verifier.check(&proven).map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
+            (proven, verifier.chain_id())
         }
     };
     let ProvenAnswer { height, result, query, header, .. } = &proven;
@@ -136,63 +117,11 @@ struct Verified<'a> {
 impl Get {
     async fn run(&self) -> anyhow::Result<(ProvenAnswer, Hash)> {
         let Query { request, min_height, connection } = &self.query;
-        let genesis = trusted_genesis(&self.trust, connection).await?;
-        let usual_age = Duration::from_secs(120).max(genesis.params.block_time().saturating_mul(10));
-        let (chain_id, max_age) = (genesis.chain_id(), self.max_age.unwrap_or(usual_age));
-        let (mut epochs, sources) = (self.since.epochs(&genesis)?, connection.sources());
-        // One honest node is then enough to show that a former set of validators has been removed.
-        if sources.len() > 1 {
-            let peers = Peers::knowing(Host::current(), &genesis, epochs, sources);
-            peers.learn_terms().await?;
-            epochs = peers.epochs();
-        }
-        let verifier = &Verifier::knowing(genesis, epochs);
-        let attempt = |client: Client| async move {
-            let proven = client.proof(request, *min_height, verifier).await.inspect_err(|error| {
-                if error.rules_out_node() {
-                    note(format_args!("warning: {}", text::plain(&error.to_string())));
-                }
-            })?;
-            check_age(proven.header.time_ms, SystemTime::now(), max_age)?;
-            Ok(proven)
-        };
-        let mut proven = connection.for_reading()?.retry(attempt).await?;
-        // It was checked with what other nodes and --since showed too.
-        proven.handovers = verifier.learn(&[])?.encoded();
+        let verifier = self.since.verifier(&self.trust, connection).await?;
+        let warn = |error: &Error| note(format_args!("warning: {}", text::plain(&error.to_string())));
+        let proven =
+            verifier.read(&connection.for_reading()?, request, *min_height, self.max_age, warn).await?;
         self.out.iter().try_for_each(|path| write_json(path, &proven))?;
-        Ok((proven, chain_id))
-    }
-}
-
-/// The time since a stamp, or else the time until it.
-fn age(stamp_ms: u64, now: SystemTime) -> Result<Duration, Duration> {
-    let (stamp, now) = (Duration::from_millis(stamp_ms), now.duration_since(UNIX_EPOCH).unwrap_or_default());
-    now.checked_sub(stamp).ok_or_else(|| stamp - now)
-}
-
-fn check_age(stamp_ms: u64, now: SystemTime, max_age: Duration) -> Result<(), Problem> {
-    let detail = match age(stamp_ms, now) {
-        Ok(age) if age > max_age => {
-            format!("its block is {} s old by this clock; see --max-age", age.as_secs())
-        }
-        Err(ahead) if ahead > MAX_AHEAD => format!(
-            "its block is stamped {} s in the future, so its age is unknown; check this clock and the validators'",
-            ahead.as_secs()
-        ),
-        _ => return Ok(()),
-    };
-    Err(Problem::new(Cause::Stale, detail))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_future_stamp_is_not_fresh_however_old_a_block_may_be() {
-        let (now, day) = (UNIX_EPOCH + Duration::from_secs(100_000), Duration::from_secs(86_400));
-        let fresh = [0, 20_000, 100_010, 100_011, u64::MAX / 1000]
-            .map(|stamp| check_age(stamp * 1000, now, day).is_ok());
-        assert_eq!(fresh, [false, true, true, false, false]);
+        Ok((proven, verifier.chain_id()))
     }
 }

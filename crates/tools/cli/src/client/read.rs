@@ -4,8 +4,8 @@ use crate::{
     arguments::Connection,
     output::{Output, status, text},
 };
-use std::time::Duration;
-use stepwise_types::{Height, api::Cursor};
+use stepwise_client::Paging;
+use stepwise_types::{Hash, Height, api::Cursor};
 
 #[derive(clap::Args)]
 pub struct Query {
@@ -35,16 +35,21 @@ pub struct Feed {
     /// The most calls to print, up to 10,000
     #[arg(long, value_name = "N", default_value_t = 1000)]
     limit: usize,
+    /// Read no other chain than this. A height needs it on a chain that has replaced another
+    #[arg(long, value_name = "HASH")]
+    chain_id: Option<Hash>,
+    /// Read on through a correction, although the feed does not show what that changes
+    #[arg(long)]
+    past_corrections: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Feed {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (from, limit) = (self.from, self.limit);
+        let Self { from, limit, past_corrections, .. } = self;
         let nodes = self.connection.for_reading()?;
-        let page =
-            nodes.retry(|client| async move { client.feed(from, limit, Duration::ZERO).await }).await?;
+        let page = nodes.feed(self.chain_id, Paging { from, limit, past_corrections }).await?;
         let lines = page.calls.iter().map(|it| {
             let outcome =
                 it.error.as_ref().map_or("succeeded".to_owned(), |error| format!("failed: {error}"));

@@ -1,12 +1,10 @@
 //! `upgrade roster`: the motion that changes validators and operators.
 
-use super::{
-    motion::Draft,
-    upgrade::{Target, parse_height},
-};
+use super::motion::Draft;
 use crate::{files::read_json, output::Output};
 use anyhow::Context;
 use std::path::PathBuf;
+use stepwise_client::governance::Target;
 use stepwise_home::Card;
 use stepwise_types::{Height, Newcomer, PublicKey, RosterChange, governance::Action};
 
@@ -14,7 +12,7 @@ use stepwise_types::{Height, Newcomer, PublicKey, RosterChange, governance::Acti
 #[command(group = clap::ArgGroup::new("change").required(true).multiple(true))]
 pub struct Roster {
     /// The first block of the new roster: a height, or +N for N blocks from now
-    #[arg(long, value_parser = parse_height)]
+    #[arg(long)]
     height: Target,
     /// Add the validator on this card, which `ceremony card` wrote
     #[arg(long, value_name = "CARD", group = "change")]

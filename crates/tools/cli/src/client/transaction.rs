@@ -5,22 +5,21 @@ use crate::{
     files::read_json,
     output::{Exit, Output, note, text},
 };
-use anyhow::{Context, bail, ensure};
-use serde_json::{Value, json};
+use anyhow::{Context, bail};
+use serde_json::json;
 use std::{
     io::{self, Write},
-    path::{Path, PathBuf},
-    time::{Duration, Instant},
+    path::PathBuf,
+    time::Duration,
 };
-use stepwise_client::{Client, Nodes, Tip, keys};
+use stepwise_client::{
+    keys,
+    payment::{Order, Payment, check_text},
+};
 use stepwise_types::{
-    Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Transaction,
+    Hash, Height, Nonce, NonceTag, Transaction,
     api::{Accepted, Fate, TransactionStatus},
-    limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
 };
-
-/// Starts a nonce that `tx send` chose. Its [`binding`] follows.
-const NONCE_MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,16 +72,23 @@ impl Send {
             check_text(call)?;
         }
         let is_first_copy = self.signed.is_none() && self.nonce.is_none();
-        let (chain_id, transaction) = &match self.prepare(is_first_copy).await {
+        let payment @ Payment { chain_id, transaction, void } = &match self.prepare().await {
             Ok(prepared) => prepared,
             Err(error) if is_first_copy => return Err(error.context("nothing was sent")),
             Err(error) => bail!(Exit::Retryable(format!(
                 "outcome unknown: nothing was sent this time ({error:#}). Do not sign the call afresh if it was ever sent"
             ))),
         };
+        if let Some(void) = void {
+            note(format!(
+                "no new block can hold it, since the operators have accepted a loss. Wait for its outcome, and sign new \
+                 transactions with a nonce that ends in {0}, as `tx sign --nonce-tag {0}` does",
+                void.nonce_tag
+            ));
+        }
         let (id, nodes) = (transaction.id(chain_id), self.connection.for_writing()?);
         // Said before sending, so that even Ctrl-C leaves a way to learn the outcome.
-        let repeat = repeat_options(chain_id, transaction);
+        let repeat = repeat_options(payment);
         let said = writeln!(io::stderr(), "sending {id} ({repeat})");
         if is_first_copy {
             said.context("nothing was sent, since the options that repeat it safely cannot be printed")?;
@@ -112,130 +118,26 @@ impl Send {
         }
     }
 
-    async fn prepare(&self, is_first_copy: bool) -> anyhow::Result<(Hash, Transaction)> {
+    async fn prepare(&self) -> anyhow::Result<Payment> {
         let nodes = self.connection.for_reading()?;
         match (&self.signed, &self.call, &self.key) {
-            (Some(path), ..) => {
-                let transaction: Transaction = read_json(path, "a signed transaction")?;
-                let tip = nodes.tip(|chain_id| transaction.is_signed(chain_id)).await;
-                let tip = tip.with_context(|| {
-                    format!("cannot find the chain that {} is signed for", path.display())
-                })?;
-                if let Some(void) = tip.void.filter(|void| void.covers(&transaction)) {
-                    note(format!(
-                        "no new block can hold it, since the operators have accepted a loss. Wait for its outcome, and \
-                         sign new transactions with --nonce-tag {}",
-                        void.nonce_tag
-                    ));
-                }
-                Ok((tip.chain_id, transaction))
-            }
-            (None, Some(call), Some(path)) => {
-                let keys = keys::read(path)?;
-                let (tip, key) = match self.nonce {
-                    Some(nonce) => find_first_signer(&nodes, nonce, self.chain_id, keys, path).await?,
-                    None => {
-                        let tip = nodes
-                            .tip(|chain_id| self.chain_id.is_none_or(|named| named == *chain_id))
-                            .await?;
-                        (tip, find_key(&self.connection.for_reading()?, tip, keys, path, call).await?)
-                    }
-                };
-                let expires = self.expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
-                let nonce = self.nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key).after(tip.void));
-                let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.clone());
-                if is_first_copy {
-                    nodes.vet(tip, &transaction).await.map_err(stepwise_client::Error::from)?;
-                }
-                Ok((tip.chain_id, transaction))
+            (Some(path), ..) => Payment::stored(&nodes, read_json(path, "a signed transaction")?)
+                .await
+                .with_context(|| format!("cannot find the chain that {} is signed for", path.display())),
+            (None, Some(call), Some(keys)) => {
+                let Self { chain_id, expires, nonce, .. } = *self;
+                Order { call, keys, chain_id, expires, nonce }.sign(&nodes).await
             }
             _ => bail!("give a call and --key, or --signed"),
         }
     }
 }
 
-/// Refuses what no chain would ever run.
-fn check_text(call: &str) -> anyhow::Result<()> {
-    ensure!(call.len() <= MAX_CALL_BYTES, "the call is over {MAX_CALL_BYTES} bytes");
-    serde_json::from_str::<Value>(call).map(drop).context("the call is not JSON")
-}
-
-/// A nonce that names its chain and key. A repeat signs anew, and with another of either it would be a second payment.
-fn new_nonce(chain_id: &Hash, key: &SecretKey) -> Nonce {
-    let mut nonce: [u8; 16] = rand::random();
-    nonce[..4].copy_from_slice(&NONCE_MARK);
-    nonce[4..8].copy_from_slice(&binding(chain_id, key));
-    Nonce(nonce)
-}
-
-fn binding(chain_id: &Hash, key: &SecretKey) -> [u8; 4] {
-    Hash::of_parts(&[&chain_id.0, &key.public().0]).0.as_chunks().0[0]
-}
-
-/// Whether a nonce names this chain and key, or none.
-fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey) -> bool {
-    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key))
-}
-
 /// What makes `tx send` sign the very same transaction again, given its call and key.
-fn repeat_options(chain_id: &Hash, Transaction { expires, nonce, .. }: &Transaction) -> String {
+fn repeat_options(payment: &Payment) -> String {
+    let Transaction { expires, nonce, .. } = &payment.transaction;
     let options = format!("--expires {expires} --nonce {nonce}");
-    if nonce.0.starts_with(&NONCE_MARK) { options } else { format!("{options} --chain-id {chain_id}") }
-}
-
-/// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
-async fn find_first_signer(
-    nodes: &Nodes,
-    nonce: Nonce,
-    named: Option<Hash>,
-    mut keys: Vec<SecretKey>,
-    path: &Path,
-) -> anyhow::Result<(Tip, SecretKey)> {
-    ensure!(
-        named.is_some() || nonce.0.starts_with(&NONCE_MARK),
-        "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
-    );
-    let is_wanted = |chain_id: &Hash| {
-        named.is_none_or(|named| named == *chain_id) && keys.iter().any(|key| suits(nonce, chain_id, key))
-    };
-    let tip = nodes.tip(is_wanted).await;
-    let tip =
-        tip.with_context(|| format!("cannot find a chain that suits the nonce and {}", path.display()))?;
-    keys.retain(|key| suits(nonce, &tip.chain_id, key));
-    keys.dedup_by_key(|key| key.public());
-    ensure!(
-        keys.len() == 1,
-        "the nonce does not say which key of {} to use; name one key file",
-        path.display()
-    );
-    Ok((tip, keys.remove(0)))
-}
-
-/// Picks from the keys at `path` the only one, or the owner of the account that the call spends from.
-async fn find_key(
-    nodes: &Nodes,
-    tip: Tip,
-    mut keys: Vec<SecretKey>,
-    path: &Path,
-    call: &str,
-) -> anyhow::Result<SecretKey> {
-    let call: Value = serde_json::from_str(call)?;
-    if keys.len() == 1 {
-        return Ok(keys.remove(0));
-    }
-    let advice = || format!("cannot tell which key of {} to use; name one key file", path.display());
-    let fields = call.as_object().and_then(|call| call.values().next()).with_context(advice)?;
-    let account = fields.get("from").or(fields.get("account")).with_context(advice)?;
-    let request = &json!({ "account": { "account": account } }).to_string();
-    let ask = async |client: Client| {
-        let answer = client.on_chain(tip.chain_id).query(request, tip.height).await?;
-        Ok(serde_json::from_str::<Value>(answer.result.get()).unwrap_or_default()["owner"].clone())
-    };
-    let owner = nodes.agree(ask).await?;
-    let owner = owner.as_str().with_context(|| format!("account {account} does not exist"));
-    let owner: PublicKey = owner.with_context(advice)?.parse()?;
-    let key = keys.into_iter().find(|key| key.public() == owner);
-    key.with_context(|| format!("{} has no key for {owner}, which owns {account}", path.display()))
+    if payment.names_chain() { options } else { format!("{options} --chain-id {}", payment.chain_id) }
 }
 
 #[derive(clap::Args)]
@@ -283,18 +185,11 @@ pub struct Status {
 
 impl Status {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let started = Instant::now();
-        loop {
-            let wait = self.wait.saturating_sub(started.elapsed()).min(Duration::from_secs(2));
-            let status = match self.connection.for_reading()?.status_of(self.id, wait).await {
-                Err(error) if !error.is_retryable() => {
-                    bail!(Exit::Retryable(format!("outcome unknown ({})", text::plain(&error.to_string()))))
-                }
-                status => status?,
-            };
-            if status.status.is_final() || wait.is_zero() {
-                return report(&status, output);
+        match self.connection.for_reading()?.status_of(self.id, self.wait).await {
+            Err(error) if !error.is_retryable() => {
+                bail!(Exit::Retryable(format!("outcome unknown ({})", text::plain(&error.to_string()))))
             }
+            status => report(&status?, output),
         }
     }
 }

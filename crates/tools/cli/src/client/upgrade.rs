@@ -8,16 +8,16 @@ use super::{
 use crate::{
     arguments::{CeilingOptions, Connection},
     files::{read_code, read_json},
-    output::{Exit, Output, text},
+    output::{Output, text},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::Context;
 use std::path::PathBuf;
-use stepwise_admin::upgrade::check_follows;
-use stepwise_client::governance::{self, Wish, nothing_pending};
+use stepwise_admin::upgrade::{change_protocol, check_follows, known_protocol};
+use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
-    Height, Protocol, PublicKey,
+    Protocol, PublicKey,
     api::Governance,
-    governance::{Action, Approval, ChangeKind, ProtocolChange, Upgrade},
+    governance::{Action, Approval, ChangeKind, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
@@ -134,8 +134,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Approve(approve) => return approve.run(output).await,
         Command::Ready(ready) => return ready.run(output).await,
         Command::Show { proposal } => {
-            let proposal = motion::Proposal::read(&proposal)?;
-            return output.print(&proposal, proposal.text());
+            let proposal = motion::read_proposal(&proposal)?;
+            return output.print(&proposal, motion::proposal_text(&proposal));
         }
         Command::Submit { approvals, connection } => {
             let files = approvals.iter().map(|path| read_json::<Vec<Approval>>(path, "an approval file"));
@@ -171,7 +171,7 @@ pub struct Members {
 #[derive(clap::Args)]
 pub struct ChangeProtocol {
     /// The first block under the new rules: a height, or +N for N blocks from now
-    #[arg(long, value_parser = parse_height)]
+    #[arg(long)]
     height: Target,
     /// The version. By default the newest that this binary has
     #[arg(long, value_name = "N")]
@@ -192,24 +192,8 @@ fn known_protocols() -> String {
 
 impl ChangeProtocol {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let version = self.version.unwrap_or(Protocol::newest().version);
-        let protocol =
-            Protocol::numbered(version).with_context(|| format!("this binary has no protocol {version}"))?;
-        let choose = |chain: &Governance| {
-            ensure!(
-                version > chain.rules.protocol,
-                "the chain is at protocol {} already",
-                chain.rules.protocol
-            );
-            ensure!(
-                version <= chain.rules.newest_protocol,
-                "the node lacks protocol {version}: install this release there, or ask a validator that has it"
-            );
-            let leave_behind = self.leave_behind;
-            Ok(self
-                .height
-                .wish(chain, |height| Action::Protocol(ProtocolChange { protocol, height, leave_behind })))
-        };
+        let protocol = known_protocol(self.version)?;
+        let choose = |chain: &Governance| change_protocol(chain, protocol, self.height, self.leave_behind);
         self.draft.wish(output, choose).await
     }
 }
@@ -220,7 +204,7 @@ pub struct Propose {
     #[arg(long, value_name = "FILE")]
     code: PathBuf,
     /// The first block that runs it: a height, or +N for N blocks from now
-    #[arg(long, value_parser = parse_height)]
+    #[arg(long)]
     height: Target,
     #[command(flatten)]
     ceiling: CeilingOptions,
@@ -229,26 +213,6 @@ pub struct Propose {
     unsafe_skip_trial: bool,
     #[command(flatten)]
     draft: Draft,
-}
-
-#[derive(Clone, Copy)]
-pub enum Target {
-    At(Height),
-    Ahead(u64),
-}
-
-impl Target {
-    /// The wish for the `action` at this height.
-    pub fn wish(self, chain: &Governance, action: impl FnOnce(Height) -> Action) -> Wish {
-        match self {
-            Self::At(height) => Wish::Exactly(action(height)),
-            Self::Ahead(blocks) => Wish::Ahead(action(chain.height.saturating_add(blocks)), blocks),
-        }
-    }
-}
-
-pub fn parse_height(text: &str) -> Result<Target, std::num::ParseIntError> {
-    text.parse().map(if text.starts_with('+') { Target::Ahead } else { Target::At })
 }
 
 impl Propose {
@@ -278,23 +242,8 @@ pub struct Ready {
 
 impl Ready {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let mut nodes = self.connection.for_writing()?;
-        if self.wait
-            && let Some(pending) = governance::view(&self.connection.for_reading()?).await?.pending
-            && governance::await_ready(&nodes, pending.terms.code_hash).await.is_err()
-        {
-            // Whatever ended the wait, the reports on chain say more than its error would.
-            nodes = self.connection.for_writing()?;
-        }
-        let chain = governance::present(&nodes).await?;
-        let Some(pending) = &chain.pending else {
-            bail!(Exit::CheckFailed(text::plain(&nothing_pending(&chain))))
-        };
-        output.print(pending, format!("{}\n{}", text::pending(pending), text::validators(pending)))?;
-        let needed = pending.needed.max(self.at_least.unwrap_or(0));
-        if pending.ready < needed {
-            bail!(Exit::CheckFailed(format!("{} validators are ready, and {needed} must be", pending.ready)));
-        }
-        Ok(())
+        let pending = governance::readiness(&self.connection.for_writing()?, self.wait).await?;
+        output.print(&pending, format!("{}\n{}", text::pending(&pending), text::validators(&pending)))?;
+        Ok(governance::check_ready(&pending, self.at_least)?)
     }
 }

@@ -1,12 +1,13 @@
 //! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
 
-use super::{may_stop, settings::Settings};
+use super::settings::Settings;
 use crate::output::{Exit, Output, text};
 use anyhow::{Context, bail};
 use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
 use serde_json::json;
 use std::{fs, num::NonZeroUsize, path::PathBuf, time::Duration};
+use stepwise_admin::may_stop;
 use stepwise_admin::{blocks::held_blocks, processes::local_url};
 use stepwise_client::{Client, governance::nothing_pending};
 use stepwise_home::Home;
@@ -14,7 +15,7 @@ use stepwise_node::MIN_FREE_BYTES;
 use stepwise_offline::CalibrateOptions;
 use stepwise_types::{
     Hash, Height,
-    api::{Condition, Governance, NodeStatus, PendingUpgrade, Stage, Work},
+    api::{Condition, Governance, Leave, NodeStatus, PendingUpgrade, Stage, Work},
 };
 
 /// The blocks whose times are judged, and how many of them a stall may have made late.
@@ -125,10 +126,10 @@ impl Ready {
 }
 
 /// A network that needs this validator has no failure to spare, which is no state to upgrade in.
-fn voting(node: &NodeStatus, (may_stop, reason): (bool, String)) -> [Check; 2] {
+fn voting(node: &NodeStatus, leave: Leave) -> [Check; 2] {
     let verb = if node.voting { "votes" } else { "does not vote" };
     let detail = format!("it {verb}, and sees {} others vote", node.peers);
-    [check("voting", node.voting, detail), check("margin", may_stop, reason)]
+    [check("voting", node.voting, detail), check("margin", leave.may_stop, leave.to_string())]
 }
 
 /// A migration stores both forms of an item for a while.
@@ -219,7 +220,7 @@ mod tests {
                 Voters { validators: 60, quorum: 41, voting: 41, spare: 0, may_stop, not_voting: vec![] };
             let identity = Some(Default::default());
             let node = NodeStatus { identity, voting, voters: Some(voters), ..node() };
-            super::voting(&node, may_stop::verdict(&node)).map(|it| it.holds)
+            super::voting(&node, node.verdict()).map(|it| it.holds)
         };
         assert_eq!(
             [holds(true, true), holds(true, false), holds(false, true)],
@@ -229,13 +230,6 @@ mod tests {
         assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
         assert!(!memory(&NodeStatus { memory_room_bytes: Some(0), ..node() }).unwrap().holds);
         assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
-    }
-
-    #[test]
-    fn a_release_that_counts_no_votes_is_named() {
-        let old = NodeStatus { version: "0.4.0".into(), identity: Some(Default::default()), ..node() };
-        let (may_stop, reason) = crate::node::may_stop::verdict(&old);
-        assert!(!may_stop && reason.contains("0.4.0") && reason.contains("/readyz"), "{reason}");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use super::text::{migration, pending, protocol, row};
 use indicatif::HumanBytes;
-use stepwise_types::api::{Condition, Flow, Level, NodeStatus, Notice, Status, Voters};
+use stepwise_types::api::{Condition, Flow, Level, NodeStatus, Notice, Status};
 
 pub fn status(status: &Status) -> String {
     let mut rows = vec![
@@ -48,10 +48,7 @@ pub fn node(node: &NodeStatus) -> String {
     let load = format!("{peers} peers, {pool_transactions} pooled, {} on disk", HumanBytes(node.disk_bytes));
     let mut rows = vec![row("node", format!("{place}, {load}"))];
     if let Some(seen) = &node.voters {
-        rows.extend([
-            row("validators", voters(seen)),
-            row("may stop", if seen.may_stop { "yes" } else { "NO" }),
-        ]);
+        rows.extend([row("validators", seen), row("may stop", if seen.may_stop { "yes" } else { "NO" })]);
     }
     for Notice { level, headline, detail, next_step, .. } in &node.notices {
         let level = match level {
@@ -63,14 +60,4 @@ pub fn node(node: &NodeStatus) -> String {
         rows.extend(next_step.as_ref().map(|next_step| row("  next", next_step)));
     }
     rows.join("\n")
-}
-
-pub fn voters(Voters { validators, quorum, voting, spare, not_voting, .. }: &Voters) -> String {
-    let mut line =
-        format!("{voting} of {validators} validators vote and {quorum} must, so {spare} more may fail");
-    if !not_voting.is_empty() {
-        line +=
-            &format!("; not voting: {}", Vec::from_iter(not_voting.iter().map(|it| &*it.name)).join(", "));
-    }
-    line
 }

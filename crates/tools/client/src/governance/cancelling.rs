@@ -7,9 +7,6 @@ use stepwise_types::{
     governance::{Action, Authorization, ChangeKind, Decision, Motion},
 };
 
-/// Waiting for the present, and then for the approvals, can take this many blocks.
-const WAITING_BLOCKS: u64 = 5;
-
 /// An authorized change, pending or ended.
 struct Change {
     name: Authorization,
@@ -75,13 +72,6 @@ pub(super) fn pending_like(chain: &Governance, action: &Action) -> Option<u64> {
 pub(super) fn is_before_cancellation(chain: &Governance, motion: &Motion) -> bool {
     let cancelled = latest_like(chain, &motion.action).filter(|it| it.ending == Some(Ending::Cancelled));
     cancelled.and_then(|change| change.cancellation(chain)).is_some_and(|it| it.number >= motion.sequence)
-}
-
-/// Whether the latest change that can be cancelled locks in too soon for any wait. If the view is older than that, the
-/// motion comes too late and does nothing.
-pub(super) fn is_last_chance(chain: &Governance) -> bool {
-    let latest = changes(chain).into_iter().find(|change| change.can_be_cancelled(chain));
-    latest.is_some_and(|change| change.lock_height - chain.height <= WAITING_BLOCKS)
 }
 
 /// Cancels the latest change of this kind, or of any.

@@ -45,10 +45,10 @@ pub enum Plan {
 }
 
 impl Wish {
-    /// Whether its motion may be signed although the view `chain` may be old. Submitting shows what became of a motion
-    /// since, but not that a cancellation has missed a later change.
-    pub fn can_skip_present(&self, chain: &Governance) -> bool {
-        !matches!(self, Self::Cancel(None)) || cancelling::is_last_chance(chain)
+    /// Whether its motion may be signed on a view that may be old. Submitting shows what became of a motion since, but
+    /// not that a cancellation has missed a later change, or that a height was counted from an earlier block.
+    pub(super) fn can_skip_present(&self) -> bool {
+        !matches!(self, Self::Cancel(None) | Self::Ahead(..))
     }
 }
 
@@ -150,6 +150,7 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
             "the same change is pending for height {height}, so nothing was signed. To move it, cancel it first"
         )));
     }
+    check_protocol(chain, action)?;
     let earliest = earliest_height(chain, action);
     if let Some(height) = action.height().filter(|height| *height < earliest) {
         return Err(Failure::Declined(format!(
@@ -172,6 +173,21 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
         )));
     }
     Ok(Plan::Approve(draft(chain, action.clone(), blocks)))
+}
+
+/// Without these rules a leader can run a correction twice or without its hold, or turn a cancellation on another change.
+fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
+    let rules = chain.rules.in_force();
+    if matches!(action, Action::Upgrade(_) | Action::Correct(_))
+        && !(rules.guards_corrections && rules.names_cancelled_change && rules.requires_buckets)
+    {
+        return Err(Failure::Declined(format!(
+            "the chain is at protocol {}, which does not keep upgrades and corrections safe, so nothing was signed. First \
+             move it to the newest with `stepwise upgrade protocol`, which works during a migration too",
+            rules.version
+        )));
+    }
+    Ok(())
 }
 
 /// Whether two actions differ at most in their heights.

@@ -94,17 +94,15 @@ async fn look(nodes: &Nodes, since: u64, rounds: &Rounds) -> Result<Governance, 
     recall(nodes, &mut chain, since).await.map(|()| chain)
 }
 
-/// Sends to a node that is not behind. The view that `send` gets has that node's newest protocol.
+/// Sends to a node that is not behind.
 async fn hand_over<F: Future<Output = Result<(), Error>>>(
     nodes: &Nodes,
     client: &Client,
     chain: &Governance,
     send: &impl Fn(Client, Governance) -> F,
 ) -> Result<(), Error> {
-    let newest_protocol = nodes.governance(client).await?.rules.newest_protocol;
-    let mut own = chain.clone();
-    own.rules.newest_protocol = newest_protocol;
-    match send(client.clone(), own).await {
+    nodes.governance(client).await?;
+    match send(client.clone(), chain.clone()).await {
         // A block may have landed since the view. The next look tells what it did.
         Err(refusal) if !refusal.is_retryable() && has_moved(chain, &nodes.governance(client).await?) => {
             Err(not_yet(refusal.to_string()))

@@ -94,9 +94,7 @@ fn shared(view: &Governance) -> Governance {
         (change.needed, change.not_ready) = Default::default();
     }
     let mut view = view.clone();
-    (view.height, view.names, view.change_notice_blocks) = Default::default();
-    // The oldest releases do not list the founders.
-    view.validators.retain(|_| view.epoch > 0);
+    (view.height, view.names) = Default::default();
     (view.rules.newest_protocol, view.rules.lacking_newest_protocol) = Default::default();
     view.rules.protocol_change.iter_mut().for_each(uncounted);
     view.roster_change.iter_mut().for_each(uncounted);
@@ -109,12 +107,10 @@ fn shared(view: &Governance) -> Governance {
 
 /// One of views that are alike, with numbers that no liar among them can have raised.
 fn merged(mut group: Vec<Governance>, witnesses: usize) -> Governance {
-    group.sort_by_key(|view| std::cmp::Reverse(view.change_notice_blocks));
-    let change_notice_blocks = group[witnesses - 1].change_notice_blocks;
     let newest_protocol = group.iter().map(|view| view.rules.newest_protocol).max().unwrap_or_default();
     group.sort_by_key(|view| std::cmp::Reverse(view.height));
-    let mut view = Governance { change_notice_blocks, ..group.swap_remove(witnesses - 1) };
-    // Each node is asked for itself before it gets a motion for a protocol.
+    let mut view = group.swap_remove(witnesses - 1);
+    // A node refuses a motion for a protocol that it lacks.
     view.rules.newest_protocol = newest_protocol;
     view
 }
@@ -124,7 +120,7 @@ pub(super) async fn decision(nodes: &Nodes, chain: &Governance, number: u64) -> 
     if let Some(listed) = chain.decisions.iter().find(|it| it.number == number) {
         return Ok(listed.clone());
     }
-    let ask = async |client| Ok(Decision { number, ..nodes.on_chain(&client).decision(number).await? });
+    let ask = async |client| nodes.on_chain(&client).decision(number).await;
     nodes.agree(ask).await
 }
 

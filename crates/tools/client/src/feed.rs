@@ -1,0 +1,50 @@
+//! The feed, as the witnesses give it.
+
+use crate::{Client, Error, Nodes};
+use std::time::Duration;
+use stepwise_types::{
+    Hash,
+    api::{Cursor, FeedPage, Issuer},
+};
+
+/// Which page of the feed is wanted.
+#[derive(Clone, Copy, Debug)]
+pub struct Paging {
+    /// Where it starts.
+    pub from: Cursor,
+    /// The most calls in it.
+    pub limit: usize,
+    /// Whether to read on through a correction, whose changes the feed does not show.
+    pub past_corrections: bool,
+}
+
+impl Nodes {
+    /// A page that the witnesses give alike, with the highest height that any of them showed.
+    pub async fn feed(&self, chain_id: Option<Hash>, paging: Paging) -> Result<FeedPage, Error> {
+        let chain_id = match chain_id {
+            Some(named) => named,
+            None => self.implied_chain(paging.from).await?,
+        };
+        let read = async |client: Client| client.on_chain(chain_id).feed(paging, Duration::ZERO).await;
+        let ask = async |nodes: Self| {
+            nodes.concur(&read, |page| FeedPage { height: 0, ..page.clone() }, false).await
+        };
+        let pages = self.seconded(Some(chain_id), ask, |_| true).await?.swap_remove(0);
+        Ok(pages.into_iter().max_by_key(|page| page.height).expect("the nodes have concurred"))
+    }
+
+    /// The nodes' chain, unless the cursor could as well be meant for the chain that it has replaced.
+    async fn implied_chain(&self, from: Cursor) -> Result<Hash, Error> {
+        let chain_id = self.tip(|_| true).await?.chain_id;
+        let is_bare = from.issuer == Issuer::Client && from.after.is_none() && from.height > 1;
+        let is_successor =
+            async |client: Client| Ok(client.on_chain(chain_id).genesis().await?.params.is_successor());
+        if is_bare && self.agree(is_successor).await? {
+            return Err(Error::Address(format!(
+                "the nodes serve chain {chain_id}, which has replaced another and uses its heights again. Say which chain \
+                 height {from} is of with --chain-id"
+            )));
+        }
+        Ok(chain_id)
+    }
+}

@@ -1,0 +1,153 @@
+//! Makes a transaction so that a repeat of the same request is never a second payment.
+
+use crate::{Client, Error, Nodes, Tip, keys};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use std::path::Path;
+use stepwise_types::{
+    Hash, Height, Nonce, PublicKey, SecretKey, Transaction, Void,
+    limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
+};
+
+/// Starts a nonce that was chosen here. Its [`binding`] follows.
+const NONCE_MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
+
+/// A call to sign. With a nonce it may be a repeat.
+pub struct Order<'a> {
+    /// The call's JSON text.
+    pub call: &'a str,
+    /// A key file, or a folder in which to find the key that owns the call's account.
+    pub keys: &'a Path,
+    /// The only chain to sign for.
+    pub chain_id: Option<Hash>,
+    /// The last height at which it may run.
+    pub expires: Option<Height>,
+    /// The nonce.
+    pub nonce: Option<Nonce>,
+}
+
+/// A signed transaction, and the chain that it is for.
+pub struct Payment {
+    /// The chain.
+    pub chain_id: Hash,
+    /// The transaction.
+    pub transaction: Transaction,
+    /// The accepted loss that keeps it out of every new block, if one does.
+    pub void: Option<Void>,
+}
+
+impl Order<'_> {
+    /// Signs it, and sends no signature. A first copy with a flaw is refused.
+    pub async fn sign(&self, nodes: &Nodes) -> Result<Payment> {
+        let Self { call, keys: path, chain_id, expires, nonce } = *self;
+        let keys = keys::read(path)?;
+        let (tip, key) = match nonce {
+            Some(nonce) => find_first_signer(nodes, nonce, chain_id, keys, path).await?,
+            None => {
+                let tip = nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await?;
+                (tip, find_key(&nodes.renewed(), tip, keys, path, call).await?)
+            }
+        };
+        let expires = expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
+        let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key).after(tip.void));
+        let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.to_owned());
+        if self.nonce.is_none() {
+            nodes.vet(tip, &transaction).await.map_err(Error::from)?;
+        }
+        Ok(Payment::at(tip, transaction))
+    }
+}
+
+impl Payment {
+    /// Finds the chain that a stored transaction is signed for.
+    pub async fn stored(nodes: &Nodes, transaction: Transaction) -> Result<Self, Error> {
+        Ok(Self::at(nodes.tip(|chain_id| transaction.is_signed(chain_id)).await?, transaction))
+    }
+
+    fn at(tip: Tip, transaction: Transaction) -> Self {
+        Self { chain_id: tip.chain_id, void: tip.void.filter(|void| void.covers(&transaction)), transaction }
+    }
+
+    /// Whether its nonce names its chain, so that a repeat need not.
+    pub fn names_chain(&self) -> bool {
+        self.transaction.nonce.0.starts_with(&NONCE_MARK)
+    }
+}
+
+/// Refuses what no chain would ever run.
+pub fn check_text(call: &str) -> Result<()> {
+    ensure!(call.len() <= MAX_CALL_BYTES, "the call is over {MAX_CALL_BYTES} bytes");
+    serde_json::from_str::<Value>(call).map(drop).context("the call is not JSON")
+}
+
+/// A nonce that names its chain and key. A repeat signs anew, and with another of either it would be a second payment.
+fn new_nonce(chain_id: &Hash, key: &SecretKey) -> Nonce {
+    let mut nonce: [u8; 16] = rand::random();
+    nonce[..4].copy_from_slice(&NONCE_MARK);
+    nonce[4..8].copy_from_slice(&binding(chain_id, key));
+    Nonce(nonce)
+}
+
+fn binding(chain_id: &Hash, key: &SecretKey) -> [u8; 4] {
+    Hash::of_parts(&[&chain_id.0, &key.public().0]).0.as_chunks().0[0]
+}
+
+/// Whether a nonce names this chain and key, or none.
+fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey) -> bool {
+    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key))
+}
+
+/// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
+async fn find_first_signer(
+    nodes: &Nodes,
+    nonce: Nonce,
+    named: Option<Hash>,
+    mut keys: Vec<SecretKey>,
+    path: &Path,
+) -> Result<(Tip, SecretKey)> {
+    ensure!(
+        named.is_some() || nonce.0.starts_with(&NONCE_MARK),
+        "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
+    );
+    let is_wanted = |chain_id: &Hash| {
+        named.is_none_or(|named| named == *chain_id) && keys.iter().any(|key| suits(nonce, chain_id, key))
+    };
+    let tip = nodes.tip(is_wanted).await;
+    let tip =
+        tip.with_context(|| format!("cannot find a chain that suits the nonce and {}", path.display()))?;
+    keys.retain(|key| suits(nonce, &tip.chain_id, key));
+    keys.dedup_by_key(|key| key.public());
+    ensure!(
+        keys.len() == 1,
+        "the nonce does not say which key of {} to use; name one key file",
+        path.display()
+    );
+    Ok((tip, keys.remove(0)))
+}
+
+/// Picks from the keys at `path` the only one, or the owner of the account that the call spends from.
+async fn find_key(
+    nodes: &Nodes,
+    tip: Tip,
+    mut keys: Vec<SecretKey>,
+    path: &Path,
+    call: &str,
+) -> Result<SecretKey> {
+    let call: Value = serde_json::from_str(call)?;
+    if keys.len() == 1 {
+        return Ok(keys.remove(0));
+    }
+    let advice = || format!("cannot tell which key of {} to use; name one key file", path.display());
+    let fields = call.as_object().and_then(|call| call.values().next()).with_context(advice)?;
+    let account = fields.get("from").or(fields.get("account")).with_context(advice)?;
+    let request = &json!({ "account": { "account": account } }).to_string();
+    let ask = async |client: Client| {
+        let answer = client.on_chain(tip.chain_id).query(request, tip.height).await?;
+        Ok(serde_json::from_str::<Value>(answer.result.get()).unwrap_or_default()["owner"].clone())
+    };
+    let owner = nodes.agree(ask).await?;
+    let owner = owner.as_str().with_context(|| format!("account {account} does not exist"));
+    let owner: PublicKey = owner.with_context(advice)?.parse()?;
+    let key = keys.into_iter().find(|key| key.public() == owner);
+    key.with_context(|| format!("{} has no key for {owner}, which owns {account}", path.display()))
+}

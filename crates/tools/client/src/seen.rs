@@ -1,0 +1,77 @@
+//! The latest block that a client has seen. Every node is shown it, so that none answers from a history without it.
+
+use crate::files::read_text;
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
+use stepwise_types::{Hash, api::Checkpoint};
+
+const MAX_FILE_BYTES: usize = 1 << 16;
+
+/// A [`Checkpoint`] of one chain, which clones share. By default it lasts as long as they do.
+#[derive(Clone, Debug, Default)]
+pub struct Seen {
+    latest: Arc<Mutex<Option<(Hash, Checkpoint)>>>,
+    file: Option<PathBuf>,
+}
+
+impl Seen {
+    /// One that is kept in a file, which need not exist yet.
+    pub fn in_file(path: &Path) -> io::Result<Self> {
+        let file = std::path::absolute(path)?;
+        drop(draft_beside(&file)?);
+        Ok(Self { latest: Mutex::new(read(&file)?).into(), file: Some(file) })
+    }
+
+    /// The chain, once a node has given a block of it.
+    pub fn chain_id(&self) -> Option<Hash> {
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner).as_ref().map(|(chain_id, _)| *chain_id)
+    }
+
+    /// The block.
+    pub fn checkpoint(&self) -> Checkpoint {
+        let latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        latest.as_ref().map(|(_, checkpoint)| checkpoint.clone()).unwrap_or_default()
+    }
+
+    /// Takes what a node has `given` for the one that it was `shown`. That is lower only in place of one that is forged,
+    /// or that a recovery gave up.
+    pub(crate) fn advance(&self, chain_id: Hash, shown: &Checkpoint, given: Checkpoint) -> io::Result<()> {
+        let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(file) = &self.file {
+            // Another command may share the file.
+            *latest = read(file)?.or(latest.take());
+        }
+        if latest
+            .as_ref()
+            .is_none_or(|(own, it)| *own == chain_id && (given.height > it.height || it == shown))
+        {
+            if let Some(file) = &self.file {
+                let mut draft = draft_beside(file)?;
+                writeln!(draft, "{chain_id} {given}")?;
+                draft.as_file().sync_all()?;
+                draft.persist(file)?;
+            }
+            *latest = Some((chain_id, given));
+        }
+        Ok(())
+    }
+}
+
+fn draft_beside(file: &Path) -> io::Result<tempfile::NamedTempFile> {
+    tempfile::NamedTempFile::new_in(file.parent().unwrap_or(file))
+}
+
+fn read(file: &Path) -> io::Result<Option<(Hash, Checkpoint)>> {
+    let text = if file.try_exists()? { read_text(file, MAX_FILE_BYTES)? } else { String::new() };
+    let parse =
+        |(chain_id, checkpoint): (&str, &str)| Some((chain_id.parse().ok()?, checkpoint.parse().ok()?));
+    match text.trim().split_once(' ').and_then(parse) {
+        None if !text.trim().is_empty() => {
+            Err(io::Error::other(format!("{} is not a file of --seen", file.display())))
+        }
+        latest => Ok(latest),
+    }
+}
