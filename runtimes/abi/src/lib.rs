@@ -27,6 +27,9 @@ pub const MANIFEST_SECTION: &str = "stepwise";
 /// The custom section that holds the [`Bucket`]s. A module that has it asks the host to check its calls' totals.
 pub const BUCKETS_SECTION: &str = "stepwise-buckets";
 
+/// The custom section that holds the schema and the author's expectations, as JSON. Only tools read it.
+pub const SCHEMA_SECTION: &str = "stepwise-schema";
+
 /// The module name of the host's functions.
 pub const HOST_MODULE: &str = "stepwise";
 

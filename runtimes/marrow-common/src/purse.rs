@@ -25,7 +25,8 @@ impl Purse {
     }
 
     pub(crate) fn hold(self, amount: u128) -> Result<Self> {
-        Ok(Self { held: self.held + amount, ..self.debit(amount)? })
+        // Only money that the account has is sure to fit the sum.
+        self.debit(amount).map(|debited| Self { held: self.held + amount, ..debited })
     }
 
     pub(crate) fn release(self, amount: u128) -> Self {

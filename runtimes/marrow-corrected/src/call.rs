@@ -6,6 +6,10 @@ use serde::de::value::{EnumAccessDeserializer, StrDeserializer};
 use serde::de::{Deserialize, DeserializeSeed, Deserializer, EnumAccess, VariantAccess, Visitor};
 use stepwise_sdk::Correction;
 
+/// The names that the schema tries. It keeps those that are accepted.
+const NAMES: &[&str] =
+    &["open", "transfer", "place_hold", "release_hold", "add_currency", "issue", "batch", "correct"];
+
 /// One of the calls `C`, or a correction.
 pub enum Call<C> {
     /// A call that the corrected version has too.
@@ -16,7 +20,7 @@ pub enum Call<C> {
 
 impl<'de, C: Deserialize<'de>> Deserialize<'de> for Call<C> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_enum("Call", &[], ByName(PhantomData))
+        deserializer.deserialize_enum("Call", NAMES, ByName(PhantomData))
     }
 }
 

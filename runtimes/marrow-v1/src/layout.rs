@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HOLD_BUCKET, HoldId, ORIGINAL, Purse};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text};
+use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Stored, Text};
 
 /// An account's header.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Account {
     /// The only key that may spend.
     pub owner: PublicKey,
@@ -17,7 +17,7 @@ pub struct Account {
 }
 
 /// An entry, under its [`HoldId`].
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Hold {
     /// The cents set aside.
     pub amount: Integer,

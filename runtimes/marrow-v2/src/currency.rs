@@ -4,13 +4,23 @@ use alloc::string::String;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{AccountId, Book};
 use serde::{Deserialize, Serialize};
-use stepwise_sdk::{Error, Integer, Ledger, Places, PublicKey, Result, Signer, json, require};
+use stepwise_sdk::{Error, Integer, Ledger, Places, PublicKey, Result, Signer, Stored, json, require};
 
 const MAX_DECIMALS: u128 = 18;
 
 /// A currency's code: 3 to 8 capital letters or digits, padded with zero bytes.
 #[derive(
-    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Stored,
+    Serialize,
+    Deserialize,
 )]
 #[serde(try_from = "String", into = "String")]
 pub struct Code([u8; 8]);
@@ -63,7 +73,7 @@ impl From<Code> for String {
 }
 
 /// The setting of an added currency, under its code.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Currency {
     /// A whole coin is 10^decimals units. Amounts always count units.
     pub decimals: u8,

@@ -5,13 +5,14 @@ use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HOLD_BUCKET, HoldId, ORIGINAL, Purse};
 use serde::Serialize;
-use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey, Result, Text, require};
+use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey};
+use stepwise_sdk::{Result, Stored, Text, require};
 
 /// The currencies that an account can hold at once, besides the original one.
 const MAX_OTHER_CURRENCIES: usize = 32;
 
 /// An account's header.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Account {
     /// The original currency has its own place, so an account can always receive it.
     pub original: Balance,
@@ -22,7 +23,7 @@ pub struct Account {
 }
 
 /// An account's money in one currency, in that currency's smallest unit.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize, Stored)]
 pub struct Balance {
     /// The sum of the account's holds.
     pub held: Integer,
@@ -37,7 +38,7 @@ impl Balance {
 }
 
 /// An entry, under its [`HoldId`].
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Hold {
     /// The currency of the amount.
     pub currency: Code,

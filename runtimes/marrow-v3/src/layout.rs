@@ -10,13 +10,13 @@ use marrow_common::{AccountId, Book, HoldId, Purse, rows::Row};
 use marrow_v2::{Code, Currency, Hold, LayoutV2, MarrowV2};
 use serde::{Deserialize, Serialize};
 use stepwise_sdk::{Bucket, Holdings, Imported, Integer, Layout, Ledger, Places, PublicKey};
-use stepwise_sdk::{Record, Result, Runtime, Text, json};
+use stepwise_sdk::{Record, Result, Runtime, Stored, Text, json};
 
 const ORIGINAL: &[u8] = marrow_common::ORIGINAL.as_bytes();
 const MARKERS: &[u8] = b"";
 
 /// An account's header.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Account {
     /// The number of holds in each currency that has any, in order of code.
     pub hold_counts: Vec<(Code, u64)>,

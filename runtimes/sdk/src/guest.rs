@@ -68,6 +68,10 @@ pub unsafe fn enter(address: *const u8, length: usize, run: impl FnOnce(&[u8]) -
     Reply { rejected: result.is_err(), address: output.as_ptr() as u32, length: output.len() as u32 }.pack()
 }
 
+pub fn describe<R: crate::describe::Described>(_: &[u8]) -> Result<Vec<u8>> {
+    R::schema().map(String::into_bytes)
+}
+
 pub fn prepare<R: Runtime>(input: &[u8]) -> Result<Vec<u8>> {
     dispatch::prepare::<R>(text(input)?)
 }

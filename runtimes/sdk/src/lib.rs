@@ -9,6 +9,8 @@
 extern crate alloc;
 
 mod correction;
+#[doc(hidden)]
+pub mod describe;
 mod dispatch;
 mod error;
 mod fold;
@@ -22,10 +24,12 @@ pub mod testing;
 mod values;
 
 pub use correction::{Correct, Correction, Versions};
+pub use describe::Stored;
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
 pub use stepwise_abi::Bucket;
+pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};
 
 use alloc::{string::String, vec::Vec};
@@ -33,7 +37,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::de::DeserializeOwned;
 use stepwise_abi as abi;
 
-/// The records that a runtime stores, each in Borsh and at most 64 KiB.
+/// The records that a runtime stores, each in Borsh and at most 64 KiB. A module also needs them to be [`Stored`].
 pub trait Layout {
     /// Changes whenever a record's stored form does, and only upwards.
     const VERSION: u16;
@@ -207,6 +211,7 @@ macro_rules! export_runtime {
     };
     (@ $runtime:ty, $manifest:ident, $holdings:ident $(, $convert:ident)*) => {
         #[cfg(target_arch = "wasm32")]
+        #[allow(unexpected_cfgs)]
         const _: () = {
             #[used]
             #[unsafe(link_section = "stepwise")]
@@ -223,8 +228,13 @@ macro_rules! export_runtime {
     (@entries $runtime:ty: $($name:ident = $function:ident),*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(address: *const u8, length: usize) -> u64 {
+            // `stepwise runtime build` gets the schema from a build of its own, so the module has none of that code.
+            #[cfg(stepwise_describe)]
+            let run = $crate::guest::describe::<$runtime>;
+            #[cfg(not(stepwise_describe))]
+            let run = $crate::guest::$function::<$runtime>;
             // SAFETY: only the host calls this, as the ABI describes.
-            unsafe { $crate::guest::enter(address, length, $crate::guest::$function::<$runtime>) }
+            unsafe { $crate::guest::enter(address, length, run) }
         }
     )*};
 }

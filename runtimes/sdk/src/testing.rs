@@ -13,9 +13,12 @@ pub struct TestLedger<R> {
     runtime: PhantomData<R>,
 }
 
-/// Bodies by account and sub-key, and the current block. A header's sub-key is empty.
+/// Stored bytes by account and sub-key. A header's sub-key is empty.
+pub type Bodies = BTreeMap<(String, Vec<u8>), Vec<u8>>;
+
+/// What is stored, and the current block.
 #[derive(Clone, Default)]
-struct Items(BTreeMap<(String, Vec<u8>), Vec<u8>>, abi::Block);
+struct Items(Bodies, abi::Block);
 
 impl<R> Default for TestLedger<R> {
     fn default() -> Self {
@@ -24,6 +27,16 @@ impl<R> Default for TestLedger<R> {
 }
 
 impl<R: Runtime> TestLedger<R> {
+    /// A ledger that stores these bytes.
+    pub fn from_bodies(bodies: Bodies) -> Self {
+        Self { items: Items(bodies, abi::Block::default()), runtime: PhantomData }
+    }
+
+    /// The bytes that it stores.
+    pub fn into_bodies(self) -> Bodies {
+        self.items.0
+    }
+
     /// Imports one JSON row of `account`.
     pub fn import(&mut self, account: &str, row: &str) -> Result<()> {
         let header = Place { account, entry: None };

@@ -1,19 +1,29 @@
 //! Builds a module whose bytes depend only on the source and the pinned compiler.
 
-use crate::explain;
-use anyhow::{Context, bail, ensure};
+use crate::next::{Sources, read_sources};
+use crate::{Refused, Report, errors, explain};
+use anyhow::{Context, anyhow, bail, ensure};
 use cargo_metadata::{Metadata, MetadataCommand, Package};
 use std::{
     env, fs,
+    io::Read,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
+use stepwise_inspect::{Description, Expectations, Schema};
+use stepwise_vm::Runtime;
 
 const TARGET: &str = "wasm32-unknown-unknown";
 
 /// The stack comes first in memory, so overflowing it traps. Memory is fixed at 2 MiB.
 const LINKER_FLAGS: [&str; 4] =
     ["--stack-first", "-zstack-size=131072", "--initial-memory=2097152", "--max-memory=2097152"];
+
+/// The options of a build that names its source lines.
+const WITH_LINES: &[&str] = &["-Cdebuginfo=line-tables-only", "-Cstrip=none", "-Awarnings"];
+
+/// The options of a build whose entry points all give the schema.
+const DESCRIBING: &[&str] = &["--cfg=stepwise_describe", "-Copt-level=1", "-Awarnings"];
 
 /// What to build.
 #[derive(clap::Args)]
@@ -27,11 +37,37 @@ pub struct Build {
     /// Cargo features to enable
     #[arg(long, value_name = "LIST")]
     pub features: Option<String>,
+    /// What the module is meant to do [default: upgrade.toml in the package]
+    #[arg(long, value_name = "FILE")]
+    pub expectations: Option<PathBuf>,
+    /// Where to write the module [default: dist/NAME.wasm in the project]
+    #[arg(long, value_name = "FILE")]
+    pub out: Option<PathBuf>,
 }
 
 impl Build {
-    /// Compiles the module. The inner error says, by source line, why a chain would refuse it.
-    pub fn run(&self) -> anyhow::Result<Result<Vec<u8>, String>> {
+    /// Builds the module and writes it. If a chain would refuse it, the error is [`Refused`].
+    pub fn run(&self) -> anyhow::Result<Report> {
+        if let Some(file) = self.out.as_deref().filter(|file| file.exists()) {
+            let mut start = Vec::new();
+            let read = fs::File::open(file).and_then(|file| file.take(4).read_to_end(&mut start));
+            read.with_context(|| format!("cannot read {}", file.display()))?;
+            ensure!(
+                b"\0asm".starts_with(&start),
+                "{} is not a module, so it is not overwritten",
+                file.display()
+            );
+        }
+        let mut report = Report::of(self.module()?, Path::new(""))?;
+        let usual = self.dir.join(format!("dist/{}.wasm", report.name.replace('/', "-")));
+        report.file = self.out.clone().unwrap_or(usual);
+        let folder = report.file.parent().unwrap_or(Path::new(""));
+        let written = fs::create_dir_all(folder).and_then(|()| fs::write(&report.file, &report.code));
+        written.with_context(|| format!("cannot write {}", report.file.display()))?;
+        Ok(report)
+    }
+
+    fn module(&self) -> anyhow::Result<Vec<u8>> {
         let manifest = self.dir.join("Cargo.toml");
         ensure!(
             manifest.exists(),
@@ -45,11 +81,27 @@ impl Build {
         let toolchain = Toolchain::pinned(&metadata)?;
         let flags = flags(&metadata, &toolchain)?;
         forget_other_projects(&metadata, &toolchain)?;
-        let code = self.compile(&metadata, &toolchain, &flags, false)?;
-        let Err(reason) = explain::check(&code) else { return Ok(Ok(code)) };
-        eprintln!("A chain would refuse the module. Building it again to find the source lines.");
-        let with_lines = self.compile(&metadata, &toolchain, &flags, true)?;
-        Ok(Err(explain::float_lines(&with_lines).unwrap_or(reason)))
+        let compile = |options| self.compile(&metadata, &toolchain, &flags, options);
+        let mut code = compile(&[])?;
+        if let Err(reason) = explain::check(&code) {
+            eprintln!("A chain would refuse the module. Building it again to find the source lines.");
+            bail!(Refused(explain::float_lines(&compile(WITH_LINES)?).unwrap_or(reason)));
+        }
+        // The SDK of 0.6.0 or earlier derives no schema.
+        if metadata.packages.iter().any(|package| package.name == "stepwise-derive") {
+            let package = self.package(&metadata)?;
+            let file = self
+                .expectations
+                .clone()
+                .unwrap_or(package.manifest_path.with_file_name(Expectations::FILE).into());
+            let expectations = Expectations::read(&file).map_err(|why| anyhow!(why))?;
+            let mut schema = schema_from(&compile(DESCRIBING)?).context("cannot derive the schema")?;
+            schema.errors = errors::find(&sources_of(package, &metadata)?, &code);
+            let description =
+                Description::new(schema, expectations).map_err(|why| anyhow!("{}: {why}", file.display()))?;
+            stepwise_inspect::embed(&mut code, &description);
+        }
+        Ok(code)
     }
 
     fn package<'a>(&self, metadata: &'a Metadata) -> anyhow::Result<&'a Package> {
@@ -65,7 +117,7 @@ impl Build {
         metadata: &Metadata,
         toolchain: &Toolchain,
         flags: &str,
-        with_lines: bool,
+        options: &[&str],
     ) -> anyhow::Result<Vec<u8>> {
         let package = self.package(metadata)?;
         let mut cargo = rust_command("cargo", &toolchain.version);
@@ -78,9 +130,7 @@ impl Build {
             self.features.as_deref().unwrap_or(""),
         ]);
         cargo.current_dir(&self.dir).env("CARGO_ENCODED_RUSTFLAGS", flags).stdout(Stdio::null());
-        if with_lines {
-            cargo.args(["--", "-Cdebuginfo=line-tables-only", "-Cstrip=none", "-Awarnings"]);
-        }
+        cargo.arg("--").args(options);
         ensure!(
             cargo.status().context("cannot run cargo")?.success(),
             "the project does not compile for WebAssembly. If `std` or `panic_impl` is named above, \
@@ -91,6 +141,31 @@ impl Build {
         let path = metadata.target_directory.join(format!("{TARGET}/release/{name}.wasm"));
         fs::read(&path).with_context(|| format!("cannot read {path}"))
     }
+}
+
+/// Asks a describing build for the schema.
+fn schema_from(describing: &[u8]) -> anyhow::Result<Schema> {
+    let json = Runtime::compile(describing)?.instance()?.export("", None, &[])?.result;
+    Ok(serde_json::from_str(&json.context("no stored type may contain itself")?)?)
+}
+
+/// The source of the package and of the project's crates that it uses, but for the SDK's.
+fn sources_of(package: &Package, metadata: &Metadata) -> anyhow::Result<Vec<String>> {
+    let (mut packages, mut texts, mut next) = (vec![package], Vec::new(), 0);
+    while let Some(&package) = packages.get(next) {
+        let (folder, mut sources) = (package.manifest_path.with_file_name(""), Sources::new());
+        read_sources(folder.as_std_path(), "src", &mut sources)
+            .with_context(|| format!("cannot read {folder}src"))?;
+        texts.extend(sources.into_values());
+        let is_used = |other: &Package| {
+            package.dependencies.iter().any(|it| it.path.is_some() && it.name == *other.name)
+        };
+        for other in metadata.packages.iter().filter(|other| is_used(other) && other.name != "stepwise-sdk") {
+            packages.extend((!packages.contains(&other)).then_some(other));
+        }
+        next += 1;
+    }
+    Ok(texts)
 }
 
 /// The compiler that a project pins, known to be installed with its Wasm target.

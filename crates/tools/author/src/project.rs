@@ -5,15 +5,21 @@
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use include_dir::{Dir, include_dir};
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+use stepwise_inspect::Expectations;
 
 static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
 const WORKSPACE: &str = include_str!("../../../../runtimes/Cargo.toml");
 const LOCK: &str = include_str!("../../../../runtimes/Cargo.lock");
 
 /// Each needs only those before it.
-static CRATES: [(&str, Dir); 7] = [
+static CRATES: [(&str, Dir); 9] = [
     ("abi", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/abi")),
+    ("schema", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/schema")),
+    ("derive", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/derive")),
     ("sdk", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/sdk")),
     ("marrow-common", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-common")),
     ("marrow-v1", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v1")),
@@ -69,11 +75,7 @@ impl Project {
         let mut present = fs::read_dir(&self.dir).with_context(failed)?;
         let is_empty = present.all(|entry| entry.is_ok_and(|entry| entry.file_name() == ".git"));
         ensure!(is_empty, "{} is not empty; name a new or empty folder", self.dir.display());
-        for (path, text) in self.files(&name) {
-            let path = self.dir.join(path);
-            fs::create_dir_all(path.parent().expect("it is in the folder")).with_context(failed)?;
-            fs::write(path, text).with_context(failed)?;
-        }
+        write_files(&self.dir, self.files(&name))?;
         Ok(name)
     }
 
@@ -81,12 +83,7 @@ impl Project {
         let dir = std::path::absolute(&self.dir)?;
         let folder = dir.file_name().unwrap_or_default().to_string_lossy();
         let name = self.name.as_deref().unwrap_or(&folder);
-        let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
-            && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'));
-        ensure!(
-            is_plain && name.len() <= 32,
-            "{name:?} cannot name a runtime: give --name up to 32 small letters, digits, `-` and `_`, starting with a letter"
-        );
+        check_name(name)?;
         let is_taken = LOCK.replace('_', "-").contains(&format!("name = \"{}\"", name.replace('_', "-")));
         ensure!(
             !is_taken,
@@ -97,10 +94,10 @@ impl Project {
 
     fn files(&self, name: &str) -> Vec<(String, String)> {
         let (last_crate, rules, old_layout) = match self.from {
-            Running::MarrowV1 => (3, "MarrowV1", 1),
-            Running::MarrowV2 => (4, "MarrowV2", 2),
-            Running::MarrowV2_1 => (5, "MarrowV2_1", 2),
-            Running::MarrowV3 => (6, "MarrowV3", 3),
+            Running::MarrowV1 => (5, "MarrowV1", 1),
+            Running::MarrowV2 => (6, "MarrowV2", 2),
+            Running::MarrowV2_1 => (7, "MarrowV2_1", 2),
+            Running::MarrowV3 => (8, "MarrowV3", 3),
         };
         let (from, convert) = (value_name(self.from), value_name(self.convert));
         let words = [
@@ -109,17 +106,21 @@ impl Project {
             ("{from}", from.clone()),
             ("{old rules}", format!("{}::{rules}", CRATES[last_crate].0.replace('-', "_"))),
             ("{old layout}", old_layout.to_string()),
+            ("{inherits}", format!("vendor/{}", CRATES[last_crate].0)),
+            ("{old header}", "previous::Account".to_owned()),
+            ("{old entry}", "previous::Hold".to_owned()),
+            ("{header}", "account(old)".to_owned()),
+            ("{entry}", "hold(old)".to_owned()),
+            ("{setting}", "old".to_owned()),
         ];
-        let fill = |file: &str| {
-            let text = select(text_of(&TEMPLATE, file), &[from.trim_start_matches("marrow-"), &convert]);
-            words.iter().fold(text, |text, (word, value)| text.replace(word, value))
-        };
+        let fill = |file| fill(file, &[from.trim_start_matches("marrow-"), &convert], &words);
         let mut files = vec![
             ("Cargo.toml".to_owned(), fill("Cargo.toml.in") + &workspace()),
             ("Cargo.lock".to_owned(), LOCK.to_owned()),
             (".gitignore".to_owned(), "/target/\n".to_owned()),
             ("rustfmt.toml".to_owned(), include_str!("../../../../rustfmt.toml").to_owned()),
             ("GUIDE.md".to_owned(), include_str!("../../../../docs/authoring.md").to_owned()),
+            (Expectations::FILE.to_owned(), fill("upgrade.toml.in")),
             ("src/lib.rs".to_owned(), fill("lib.rs.in")),
             ("src/layout.rs".to_owned(), self.layout(old_layout)),
             ("tests/upgrade.rs".to_owned(), fill("tests.rs.in")),
@@ -150,6 +151,35 @@ impl Project {
     }
 }
 
+pub(crate) fn check_name(name: &str) -> anyhow::Result<()> {
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-' | b'_'));
+    ensure!(
+        is_plain && name.len() <= 32,
+        "{name:?} cannot name a runtime: give --name up to 32 small letters, digits, `-` and `_`, starting with a letter"
+    );
+    Ok(())
+}
+
+/// A template's lines for these `choices`, with each word replaced by its value.
+pub(crate) fn fill(template: &str, choices: &[&str], words: &[(&str, String)]) -> String {
+    let text = select(text_of(&TEMPLATE, template), choices);
+    words.iter().fold(text, |text, (word, value)| text.replace(word, value))
+}
+
+pub(crate) fn write_files(
+    dir: &Path,
+    files: impl IntoIterator<Item = (String, impl AsRef<[u8]>)>,
+) -> anyhow::Result<()> {
+    files.into_iter().try_for_each(|(path, content)| {
+        let path = dir.join(path);
+        let folder = fs::create_dir_all(path.parent().expect("it is in the folder"));
+        folder
+            .and_then(|()| fs::write(&path, content))
+            .with_context(|| format!("cannot write {}", path.display()))
+    })
+}
+
 /// The workspace of Stepwise's own runtimes, so that a project has the same compiler and profile.
 fn workspace() -> String {
     let start = WORKSPACE.find("[workspace.package]").expect("it has this table");
@@ -168,7 +198,7 @@ fn text_of<'a>(dir: &'a Dir, path: &str) -> &'a str {
     dir.get_file(path).and_then(|file| file.contents_utf8()).expect("the file is embedded text")
 }
 
-fn value_name(value: impl ValueEnum) -> String {
+pub(crate) fn value_name(value: impl ValueEnum) -> String {
     value.to_possible_value().expect("none is skipped").get_name().to_owned()
 }
 

@@ -35,6 +35,7 @@ pub fn code(error: &anyhow::Error) -> u8 {
         _ if matches!(error.downcast_ref(), Some(Failure::RuledOut(_))) => CHECK_FAILED,
         _ if matches!(error.downcast_ref(), Some(Retry(_) | Pruned(_))) => RETRYABLE,
         _ if matches!(error.downcast_ref(), Some(stepwise_offline::Error::Retry(_))) => RETRYABLE,
+        _ if error.is::<stepwise_author::Refused>() => CHECK_FAILED,
         _ => FAILED,
     }
 }

@@ -1,0 +1,184 @@
+//! What a module is, how it differs from the one that it replaces, and whether it may.
+
+use crate::Chain;
+use anyhow::Context;
+use serde::Serialize;
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+};
+use stepwise_engine::State;
+use stepwise_inspect::{Problem, Review, describe, review};
+use stepwise_types::{Hash, Layout, api::Status, governance::Ceiling};
+use stepwise_vm::Manifest;
+
+/// A check of a module does not hold.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+/// A module that every node accepts.
+#[derive(Serialize)]
+pub struct Report {
+    pub(crate) file: PathBuf,
+    pub(crate) name: String,
+    /// The hash that operators authorize.
+    pub code_hash: Hash,
+    bytes: usize,
+    layout: Layout,
+    converts_from: Option<Layout>,
+    folds: bool,
+    /// Whether the host fails its calls if they change a total, from protocol 2 on.
+    totals_checked: bool,
+    has_schema: bool,
+    /// What enacting it would do to the given chain.
+    effect: Option<String>,
+    replaces: Option<Replaced>,
+    #[serde(flatten)]
+    review: Option<Review>,
+    /// What the module says about itself.
+    #[serde(skip)]
+    pub manifest: Manifest,
+    #[serde(skip)]
+    pub(crate) code: Vec<u8>,
+}
+
+#[derive(Serialize)]
+struct Replaced {
+    name: String,
+    code_hash: Hash,
+    has_schema: bool,
+}
+
+impl Report {
+    /// Reads a module, and runs nothing.
+    pub fn of(code: Vec<u8>, file: &Path) -> Result<Self, Refused> {
+        let manifest = crate::check(&code).map_err(Refused)?;
+        Ok(Self {
+            file: file.to_owned(),
+            name: manifest.name.clone(),
+            code_hash: Hash::of(&code),
+            bytes: code.len(),
+            layout: manifest.layout,
+            converts_from: manifest.converts_from,
+            folds: manifest.folds,
+            totals_checked: manifest.buckets.is_some(),
+            has_schema: describe(&code).map_err(Refused)?.is_some(),
+            effect: None,
+            replaces: None,
+            review: None,
+            manifest,
+            code,
+        })
+    }
+
+    /// Runs its examples, and compares it with the module that it replaces.
+    pub fn review(&mut self, old: Option<&[u8]>) -> Result<(), Refused> {
+        if let Some(old) = old {
+            let Self { name, code_hash, has_schema, .. } = Self::of(old.to_vec(), Path::new(""))?;
+            self.replaces = Some(Replaced { name, code_hash, has_schema });
+        }
+        self.review = Some(review(old, &self.code).map_err(Refused)?);
+        Ok(())
+    }
+
+    /// Checks that it can follow a module whose migration has finished, and reviews it.
+    pub fn follow_module(&mut self, old: &[u8]) -> Result<(), Refused> {
+        let layout = crate::check(old).map_err(Refused)?.layout;
+        self.follow(Chain { layout, is_migrating: false, repaired: None }, Some(old))
+    }
+
+    /// The same for a node's chain, which runs `old`.
+    pub fn follow_node(&mut self, status: &Status, old: Option<&[u8]>) -> Result<(), Refused> {
+        let is_migrating = status.migration.progress.phase.is_open();
+        self.follow(Chain { layout: status.layout, is_migrating, repaired: None }, old)
+    }
+
+    /// The same for a state, on whose records it also runs the validators' trial.
+    pub fn follow_state(&mut self, state: &State) -> anyhow::Result<()> {
+        let overruled = stepwise_offline::overruled(state, &self.code)?.unwrap_or_default();
+        let (system, is_migrating) = (state.system(), state.header().migration.phase.is_open());
+        let old = state.code(&system.code_hash)?.context("the snapshot lacks the code that it runs")?;
+        self.follow(
+            Chain { layout: system.layout, is_migrating, repaired: Some(overruled.repaired) },
+            Some(&old),
+        )?;
+        let pending = state.rehearsal(&self.code, Ceiling::default(), *state.params())?.map_err(Refused)?;
+        if let Some(obstacle) = pending.trial()? {
+            anyhow::bail!(Refused(format!("validators would not report ready: {obstacle}")));
+        }
+        if let Some((effect, warning)) = self.effect.as_mut().zip(overruled.warning()) {
+            *effect += &format!("\nWARNING: {warning}");
+        }
+        overruled.problem().map_or(Ok(()), |problem| Err(Refused(problem).into()))
+    }
+
+    /// Fails if the review found a problem whose kind is not among the `accepted`.
+    pub fn verdict(&self, accepted: &[String]) -> Result<(), Refused> {
+        let problems =
+            self.review.iter().flat_map(Review::problems).filter(|it| !accepted.contains(&it.kind));
+        refuse("the module does not match its upgrade.toml", problems)
+    }
+
+    /// Fails if one of the module's own examples does.
+    pub fn examples_hold(&self) -> Result<(), Refused> {
+        refuse("the module fails its own examples", self.review.iter().flat_map(|review| &review.failed))
+    }
+
+    fn follow(&mut self, chain: Chain, old: Option<&[u8]>) -> Result<(), Refused> {
+        self.effect = Some(chain.effect(&self.manifest).map_err(Refused)?);
+        self.review(old)
+    }
+
+    fn write_review(&self, review: &Review, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "\ntested  by its {} examples", review.examples)?;
+        match &self.replaces {
+            None => write!(f, "\nchanges NOT COMPARED, since the module that it replaces is not at hand")?,
+            Some(old) if !old.has_schema => {
+                write!(f, "\nchanges NOT COMPARED, since {} has no schema", old.name)?
+            }
+            Some(old) if review.differences.is_empty() => {
+                write!(f, "\nchanges none in the schema of {}", old.name)?
+            }
+            Some(old) => write!(f, "\nchanges from {}", old.name)?,
+        }
+        review.differences.iter().try_for_each(|line| write!(f, "\n  {}", one_line(line)))?;
+        review
+            .problems()
+            .try_for_each(|it| write!(f, "\nPROBLEM {}\n  {}", one_line(&it.kind), one_line(&it.reason)))
+    }
+}
+
+fn refuse<'a>(what: &str, problems: impl Iterator<Item = &'a Problem>) -> Result<(), Refused> {
+    let kinds = Vec::from_iter(problems.map(|problem| &problem.kind));
+    if kinds.is_empty() { Ok(()) } else { Err(Refused(format!("{what}: {kinds:?}"))) }
+}
+
+/// A module's own text must not be able to redraw what an operator reads before signing.
+fn one_line(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "module  {}, {} bytes, in {}", self.name, self.bytes, self.file.display())?;
+        writeln!(f, "hash    {}", self.code_hash)?;
+        write!(f, "layout  {}", self.layout)?;
+        if let Some(old) = self.converts_from {
+            write!(
+                f,
+                ", converted from {old} one {} at a time",
+                if self.folds { "account" } else { "record" }
+            )?;
+        }
+        f.write_str(match self.totals_checked {
+            true => "\nmoney   from protocol 2 on, a call fails if it changes a total without declaring that",
+            false => "\nmoney   NOT CHECKED: a call can create money. Build it with this release's SDK",
+        })?;
+        self.effect.iter().try_for_each(|effect| write!(f, "\neffect  {effect}"))?;
+        if !self.has_schema {
+            return f.write_str("\nschema  NONE: its stored fields, calls and queries cannot be compared with another module's");
+        }
+        self.review.iter().try_for_each(|review| self.write_review(review, f))
+    }
+}

@@ -1,0 +1,33 @@
+//! Reads a module's schema, and checks the module against its author's expectations.
+//!
+//! The checks themselves are in `runtimes/schema`, which an author's native tests share. This crate applies them
+//! to WebAssembly.
+
+mod section;
+mod wasm;
+
+pub use section::{describe, embed};
+pub use stepwise_schema::{Description, Expectations, Item, Problem, Review, Schema, Shape, Upgrade, Value};
+
+use stepwise_schema::Subject;
+use wasm::Wasm;
+
+/// Runs the examples of `new`, and compares it with the module that it replaces. Whatever needs a schema that a
+/// module lacks is left out, so the caller must not count that as a pass.
+pub fn review(old: Option<&[u8]>, new: &[u8]) -> Result<Review, String> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(stepwise_vm::limits::THREAD_STACK_BYTES);
+        let reviewing =
+            thread.spawn_scoped(scope, || review_here(old, new)).map_err(|error| error.to_string())?;
+        reviewing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn review_here(old: Option<&[u8]>, new: &[u8]) -> Result<Review, String> {
+    let open =
+        |code| describe(code)?.map(|description| Wasm::compile(code).map(|it| (description, it))).transpose();
+    let Some((description, module)) = &open(new)? else { return Ok(Review::default()) };
+    let old = old.map(open).transpose()?.flatten();
+    let old = old.as_ref().map(|(description, module)| Subject { description, module });
+    Ok(Review::of(old, Subject { description, module }))
+}

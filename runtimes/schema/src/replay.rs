@@ -1,0 +1,109 @@
+//! Tries the new module on the old one's examples, and on variations of their ledgers.
+
+use crate::example::{Shown, TRAPPED, includes, paired};
+use crate::expectations::Step;
+use crate::vary::variations;
+use crate::{Problem, Records, Subject, Upgrade};
+use stepwise_abi::Block;
+
+pub(crate) struct Replay<'a> {
+    pub old: Subject<'a>,
+    pub new: Subject<'a>,
+    pub upgrade: &'a Upgrade,
+    pub found: &'a mut Vec<Problem>,
+}
+
+impl Replay<'_> {
+    pub fn run(&mut self) {
+        let mut shown = Shown::default();
+        for (name, example) in &self.old.description.expectations.examples {
+            // The old module's own failures are not the new one's.
+            if example.run(self.old, &mut shown).is_ok()
+                && let Err(why) = example.as_clients_see_it().run(self.new, &mut Shown::default())
+            {
+                let reason =
+                    format!("in the old module's example, {why}, and {}", self.upgrade.lacks_declaration());
+                self.found.push(Problem::new(format!("example.{name}"), reason));
+            }
+        }
+        for state in &shown.states {
+            let steps = Vec::from_iter(shown.steps.iter().filter(|(before, ..)| before == state));
+            let varied = variations(&self.old.description.schema, state).into_iter();
+            let varied = varied.filter(|it| self.old.keeps_invariants(&it.records).is_ok());
+            let varied =
+                varied.map(|it| (format!(" with another `{}` in {:?}", it.path, it.account), it.records));
+            for (how, records) in Vec::from_iter([(String::new(), state.clone())].into_iter().chain(varied)) {
+                let mut found = Vec::new();
+                match self.converted(&records, &mut found) {
+                    Ok(converted) if found.is_empty() => {
+                        let differing = |(_, block, step): &&(_, _, &Step)| {
+                            self.differs(step, *block, [&records, &converted])
+                        };
+                        found.extend(steps.iter().flat_map(differing));
+                    }
+                    // A made-up value may be one that no call can store, and a chain would only park it.
+                    Err(why) if how.is_empty() => {
+                        found.push(Problem::new("conversion-fails", format!("the conversion fails: {why}")))
+                    }
+                    _ => {}
+                }
+                let placed = |it: Problem| Problem {
+                    reason: format!("in an example's ledger{how}, {}", it.reason),
+                    ..it
+                };
+                self.found.extend(found.into_iter().map(placed));
+            }
+        }
+    }
+
+    /// Converts a ledger, and compares the result with it.
+    fn converted(&self, old: &Records, found: &mut Vec<Problem>) -> Result<Records, String> {
+        let is_same_layout = self.old.description.schema.layout == self.new.description.schema.layout;
+        let new = if is_same_layout { old.clone() } else { self.new.module.convert(old)? };
+        for (account, [was, is]) in paired([old, &new]) {
+            self.upgrade.compare(account, &was, &is, &mut |problem| found.push(problem));
+        }
+        Ok(new)
+    }
+
+    /// Makes a request of each module. It must end alike, and write alike the fields that both store.
+    fn differs(&self, step: &Step, block: Block, ledgers: [&Records; 2]) -> Vec<Problem> {
+        let [mut old, mut new] = ledgers.map(Records::clone);
+        let outcomes =
+            [step.make(self.old.module, &mut old, block), step.make(self.new.module, &mut new, block)];
+        let kind = step.kind();
+        let found = match &outcomes {
+            _ if !self.new.description.schema.has_request(&kind) => Vec::new(),
+            [Ok(was), Ok(is)] if includes(is, was) => {
+                let other = |field| {
+                    (format!("{kind} writes {field}"), format!("leaves another `{field}` than it did"))
+                };
+                self.unlike(&old, &new).into_iter().map(other).collect()
+            }
+            [Ok(was), Ok(is)] => vec![(kind, format!("gave {was} and gives {is}"))],
+            [Err(was), is] if was.starts_with(TRAPPED) || is.as_ref() == Err(was) => Vec::new(),
+            [Err(was), Ok(_)] => {
+                vec![(format!("no longer fails: {was}"), format!("failed with {was:?} and succeeds"))]
+            }
+            [Ok(_), Err(is)] => vec![(format!("fails: {is}"), format!("succeeded and fails with {is:?}"))],
+            [Err(was), Err(is)] => {
+                vec![(format!("error: {was} -> {is}"), format!("failed with {was:?} and fails with {is:?}"))]
+            }
+        };
+        let reason = |what| format!("{} {what}, and {}", step.request(), self.upgrade.lacks_declaration());
+        found.into_iter().map(|(kind, what)| Problem::new(kind, reason(what))).collect()
+    }
+
+    /// The fields that the conversion carries over, and in which `new` differs from the converted `old`.
+    fn unlike(&self, old: &Records, new: &Records) -> Vec<String> {
+        let Ok(expected) = self.converted(old, &mut Vec::new()) else { return Vec::new() };
+        let differing =
+            |(account, [was, is]): (_, [Vec<_>; 2])| self.new.description.differing(account, &was, &is);
+        let fields = paired([&expected, new]).into_iter().flat_map(differing).map(|problem| problem.kind);
+        fields
+            .filter(|field| {
+                self.upgrade.plans.iter().any(|plan| plan.carries_over(field, &self.new.description.schema))
+            })
+            .collect()
+    }
+}

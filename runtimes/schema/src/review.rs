@@ -1,0 +1,167 @@
+//! All that can be checked of a module, or of an upgrade, without a ledger.
+
+use crate::example::{Shown, TRAPPED, accounts};
+use crate::replay::Replay;
+use crate::vary::{Variation, extremes, variations};
+use crate::{CORRECT, Description, Module, Problem, Records, Upgrade, is_within};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A runtime's description and code.
+#[derive(Clone, Copy)]
+pub struct Subject<'a> {
+    /// What it says about itself.
+    pub description: &'a Description,
+    /// What it does.
+    pub module: &'a dyn Module,
+}
+
+impl Subject<'_> {
+    pub(crate) fn keeps_invariants(&self, records: &Records) -> Result<(), String> {
+        let mut first = None;
+        for (account, items) in accounts(records) {
+            items.iter().try_for_each(|item| self.description.decode(account, *item).map(drop))?;
+            self.description
+                .check_invariants(account, &items, &mut |problem| _ = first.get_or_insert(problem));
+        }
+        first.map_or(Ok(()), |problem| Err(problem.reason))
+    }
+}
+
+/// What a review found. Each list has the first problem of each kind.
+#[derive(Debug, Default, Serialize)]
+pub struct Review {
+    /// A line for each difference from the old module.
+    pub differences: Vec<String>,
+    /// The number of the new module's examples.
+    pub examples: usize,
+    /// Those of them that fail, or that trap with other numbers.
+    pub failed: Vec<Problem>,
+    /// What changes without being declared.
+    pub undeclared: Vec<Problem>,
+    /// What is added without an example or a strong enough invariant.
+    pub unstated: Vec<Problem>,
+}
+
+impl Review {
+    /// Runs a module's examples, tests its invariants, and compares it with the module that it replaces.
+    pub fn of(old: Option<Subject>, new: Subject) -> Self {
+        let examples = &new.description.expectations.examples;
+        let (mut review, mut shown) =
+            (Self { examples: examples.len(), ..Self::default() }, Shown::default());
+        for (name, example) in examples {
+            review.failed.extend(
+                example.run(new, &mut shown).err().map(|why| Problem::new(format!("example.{name}"), why)),
+            );
+        }
+        review.try_extremes(new, &shown);
+        let upgrade = old.map(|old| Upgrade::between(old.description, new.description));
+        // An example that has failed shows less than it would.
+        if review.failed.is_empty() {
+            review.test_invariants(new, &shown, upgrade.as_ref().map_or(&[], |it| &it.by_invariant));
+            old.inspect(|old| review.demand_examples(old.description, new.description, &shown));
+        }
+        if let Some((old, upgrade)) = old.zip(upgrade) {
+            review.undeclared.clone_from(&upgrade.undeclared);
+            review.unstated.extend_from_slice(&upgrade.unstated);
+            Replay { old, new, upgrade: &upgrade, found: &mut review.undeclared }.run();
+            review.undeclared.retain(|problem| !upgrade.accepted().contains(&problem.kind));
+            review.differences = upgrade.lines;
+        }
+        let mut kinds = BTreeSet::new();
+        for list in [&mut review.failed, &mut review.unstated, &mut review.undeclared] {
+            list.retain(|problem| kinds.insert(problem.kind.clone()));
+        }
+        review
+    }
+
+    /// Every problem.
+    pub fn problems(&self) -> impl Iterator<Item = &Problem> {
+        self.undeclared.iter().chain(&self.failed).chain(&self.unstated)
+    }
+
+    /// Repeats each request with the least and the largest numbers, which may fail but must not trap.
+    fn try_extremes(&mut self, new: Subject, shown: &Shown) {
+        for (state, block, step) in &shown.steps {
+            for request in extremes(&serde_json::from_str(step.request()).unwrap_or_default()) {
+                let outcome = step.make_as(&request.to_string(), new.module, &mut state.clone(), *block);
+                if let Some(trap) = outcome.err().filter(|error| error.starts_with(TRAPPED)) {
+                    let reason =
+                        format!("in an example's ledger, {request} needs an error of its own, but {trap}");
+                    self.failed.push(Problem::new(format!("{}-traps", step.kind()), reason));
+                }
+            }
+        }
+    }
+
+    /// Corrupts each field that has an invariant. That must notice some wrong value, and every one if nothing
+    /// else says what the conversion makes of the field.
+    fn test_invariants(&mut self, new: Subject, shown: &Shown, by_invariant: &[String]) {
+        let description = new.description;
+        let corrupted =
+            Vec::from_iter(shown.states.iter().flat_map(|state| variations(&description.schema, state)));
+        for invariant in &description.invariants {
+            let (field, text) = (&invariant.field, &invariant.condition.text);
+            let is_noticed = |it: &&Variation| {
+                let mut is_noticed = false;
+                let items = &accounts(&it.records)[it.account.as_str()];
+                description.check(invariant, &it.account, items, &mut |_| is_noticed = true);
+                is_noticed
+            };
+            let (noticed, missed): (Vec<_>, Vec<_>) =
+                corrupted.iter().filter(|it| is_within(&it.path, field)).partition(is_noticed);
+            let undetermined =
+                missed.iter().find(|it| by_invariant.iter().any(|outer| is_within(&it.path, outer)));
+            let reason = match (noticed.len(), missed.len(), undetermined) {
+                (0, 0, _) => format!("no example stores `{field}`, so its invariant is never tried"),
+                (0, ..) => format!("`{text}` still holds when `{field}` is corrupted"),
+                (.., Some(Variation { path, .. })) => format!(
+                    "`{text}` holds for more than one value of `{path}`, so that needs a value in `[conversion.values]`"
+                ),
+                _ => continue,
+            };
+            self.unstated.push(Problem::new(format!("invariant.{field}-weak"), reason));
+        }
+    }
+
+    fn demand_examples(&mut self, old: &Description, new: &Description, shown: &Shown) {
+        let mut lacking = BTreeMap::<String, String>::new();
+        let mut lacks = |path: String, reason: String| {
+            if !is_within(&path, CORRECT) && !lacking.keys().any(|outer| is_within(&path, outer)) {
+                lacking.insert(path, reason);
+            }
+        };
+        for ((sort, was), (_, is)) in old.schema.requests().into_iter().zip(new.schema.requests()) {
+            let outcome =
+                if sort == "call" { "succeeds, with its `writes`" } else { "has an answer other than null" };
+            for path in is.keys().filter(|path| !was.contains_key(*path)) {
+                if !shown.requests.contains(&format!("{sort}.{path}")) {
+                    lacks(
+                        format!("{sort}.{path}"),
+                        format!("`{path}` is added, and needs an example in which the {sort} {outcome}"),
+                    );
+                }
+            }
+        }
+        for path in shown.answers[0].difference(&shown.answers[1]) {
+            let path = path.replacen("query", "answer", 1);
+            lacks(path.clone(), format!("an answer has the field `{path}`, and no example states it"));
+        }
+        for error in new.schema.errors.difference(&old.schema.errors) {
+            let is_shown = shown.errors.iter().any(|text| fits(text, error));
+            if !is_shown && !new.expectations.untested_errors.contains_key(error) {
+                let reason = format!(
+                    "the error {error:?} is added, and needs an example, or a reason in `[untested_errors]`"
+                );
+                lacks(format!("error.{error}"), reason);
+            }
+        }
+        self.unstated
+            .extend(lacking.into_iter().map(|(path, reason)| Problem::new(path + "-unstated", reason)));
+    }
+}
+
+/// Whether an error's text has the fixed parts of `template`, in order.
+fn fits(text: &str, template: &str) -> bool {
+    template.split("{}").try_fold(text, |rest, part| Some(rest.split_once(part)?.1)).is_some()
+}

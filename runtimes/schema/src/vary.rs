@@ -1,0 +1,113 @@
+//! Ledgers and requests that differ from an example's in one value.
+//!
+//! They show whether an invariant notices a wrong value, and what an upgrade does to values that no example or
+//! snapshot happens to have.
+
+use crate::{Records, Root, Schema, Shape};
+use serde_json::Value as Json;
+
+/// A ledger with one value changed.
+pub(crate) struct Variation {
+    /// The path of the changed field.
+    pub path: String,
+    pub account: String,
+    pub records: Records,
+}
+
+/// A few variations for each value in each record.
+pub(crate) fn variations(schema: &Schema, records: &Records) -> Vec<Variation> {
+    let mut variations = Vec::new();
+    for (place @ (account, key), body) in records {
+        let Some(root) = Root::of(account, (!key.is_empty()).then_some(key)) else { continue };
+        let shape = schema.shape(root);
+        let (parts, mut spans) = (shape.walk(root.name()), Vec::new());
+        if shape.decode_with(body, &mut |part, span| spans.push((part, span))).is_err() {
+            continue;
+        }
+        for (part, span) in spans {
+            let (path, _) =
+                parts.iter().find(|it| std::ptr::eq(it.1, part)).expect("the walk has every part");
+            for other in others(part, &body[span.clone()]) {
+                let mut records = records.clone();
+                records.insert(place.clone(), [&body[..span.start], &other, &body[span.end..]].concat());
+                variations.push(Variation { path: path.clone(), account: account.clone(), records });
+            }
+        }
+    }
+    variations
+}
+
+/// Other values of a type, as stored: a near one, a far one and the least.
+fn others(shape: &Shape, stored: &[u8]) -> Vec<Vec<u8>> {
+    let near = |at: usize| {
+        let mut near = stored.to_vec();
+        near.get_mut(at).into_iter().for_each(|byte| *byte ^= 1);
+        near
+    };
+    let mut others = match shape {
+        Shape::Bool => vec![near(0)],
+        Shape::Unsigned(_) | Shape::Signed(_) => {
+            vec![near(0), vec![0xa5; stored.len()], vec![0; stored.len()]]
+        }
+        Shape::Integer => vec![near(0), [&[0xa5; 9][..], &[0x25]].concat(), vec![0]],
+        Shape::List(Some(_), _) if shape.is_bytes() => vec![near(0)],
+        Shape::List(None, _) if shape.is_bytes() => {
+            vec![near(4), [&300u32.to_le_bytes()[..], &"Aé z".repeat(60).into_bytes()].concat(), vec![0; 4]]
+        }
+        Shape::List(None, _) => vec![made_up(shape), vec![0; 4]],
+        Shape::Enum(variants) => {
+            variants.iter().map(|(tag, _, it)| [vec![*tag], made_up(it)].concat()).collect()
+        }
+        Shape::List(Some(_), _) | Shape::Struct(_) => Vec::new(),
+    };
+    others.sort();
+    others.dedup();
+    others.retain(|other| other != stored);
+    others
+}
+
+/// Some stored value of a type, with no part zero or empty.
+fn made_up(shape: &Shape) -> Vec<u8> {
+    match shape {
+        Shape::Bool | Shape::Integer => vec![1],
+        Shape::Unsigned(bytes) | Shape::Signed(bytes) => {
+            (0..*bytes).map(|index| u8::from(index == 0)).collect()
+        }
+        Shape::List(length, element) => {
+            let element = if shape.is_bytes() { vec![b'A'] } else { made_up(element) };
+            match length {
+                Some(length) => element
+                    .repeat((*length as usize).min(stepwise_abi::MAX_BODY_BYTES / element.len().max(1))),
+                None => [&1u32.to_le_bytes()[..], &element].concat(),
+            }
+        }
+        Shape::Struct(fields) => fields.iter().flat_map(|(_, field)| made_up(field)).collect(),
+        Shape::Enum(variants) => {
+            variants.last().map(|(tag, _, it)| [vec![*tag], made_up(it)].concat()).unwrap_or_default()
+        }
+    }
+}
+
+/// Copies of a request, each with one number at the limit of some integer type.
+pub(crate) fn extremes(request: &Json) -> Vec<Json> {
+    let limits = [0, 8, 16, 32, 53, 63, 64, 128].map(|bits| u128::MAX.unbounded_shr(128 - bits)).into_iter();
+    let within = |place: &dyn Fn(&mut Json) -> &mut Json| {
+        let with = |other| {
+            let mut copy = request.clone();
+            *place(&mut copy) = other;
+            copy
+        };
+        Vec::from_iter(extremes(place(&mut request.clone())).into_iter().map(with))
+    };
+    match request {
+        Json::String(text) if text.parse::<u128>().is_ok() => {
+            limits.map(|limit| limit.to_string().into()).collect()
+        }
+        Json::Number(_) => limits.filter_map(|limit| Some(u64::try_from(limit).ok()?.into())).collect(),
+        Json::Array(elements) => {
+            (0..elements.len()).flat_map(|index| within(&|copy| &mut copy[index])).collect()
+        }
+        Json::Object(fields) => fields.keys().flat_map(|name| within(&|copy| &mut copy[name])).collect(),
+        _ => Vec::new(),
+    }
+}
