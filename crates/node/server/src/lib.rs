@@ -21,6 +21,9 @@ mod refusal;
 mod routes;
 mod turns;
 mod views;
+mod witness;
+
+pub use witness::{Desk, serve_witness};
 
 use hosts::Hosts;
 use metrics::Metrics;
@@ -50,6 +53,7 @@ pub async fn serve(
     requests_per_second: NonZeroU32,
     hosts: Vec<String>,
     names: Names,
+    desk: Desk,
 ) -> io::Result<()> {
     connections::widen_backlog(&listener)?;
     let limit = connections::limit();
@@ -71,7 +75,7 @@ pub async fn serve(
         node,
     });
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
-    let router = routes::router(app.clone(), requests_per_second, hosts);
+    let router = routes::router(app.clone(), requests_per_second, hosts).layer(axum::Extension(desk));
     tokio::join!(recent::follow(&app), payments::follow(&app), connections::accept(listener, router, limit));
     Ok(())
 }

@@ -81,6 +81,15 @@ impl Custody {
         &self.local.memory
     }
 
+    /// Whether the witness holds a mark. Unlike a read, this moves none there.
+    pub async fn holds_mark(&self) -> Result<bool, WitnessError> {
+        let mark = match &mut self.state.lock().await.remote {
+            Some(remote) => remote.read().await?,
+            None => self.local.read()?,
+        };
+        Ok(bounds_votes(mark.as_ref()))
+    }
+
     /// Fails if an earlier witness may still hold the mark. `receipt` is from [`Custody::release`].
     pub async fn check_released(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
         self.read().await?;

@@ -36,7 +36,7 @@ impl Memory {
     /// The memory of this process's user, if it is usable.
     pub fn own() -> io::Result<Self> {
         let memory = Self::of_user(rustix::process::geteuid().as_raw())?;
-        memory.with(|_| Ok(())).map(|()| memory)
+        memory.check().map(|()| memory)
     }
 
     fn of_user(user: u32) -> io::Result<Self> {
@@ -58,6 +58,11 @@ impl Memory {
         let boot =
             fs::read_to_string(BOOT_ID).map_err(|error| io::Error::other(format!("{BOOT_ID}: {error}")))?;
         Ok(Self { folder: root.join(format!("stepwise-{user}-{}", boot.trim())), user, is_named })
+    }
+
+    /// Fails if the folder cannot be used.
+    pub fn check(&self) -> io::Result<()> {
+        self.with(|_| Ok(()))
     }
 
     /// The folder.

@@ -10,5 +10,6 @@ pub mod machine;
 pub mod marks;
 pub mod may_stop;
 pub mod processes;
+pub mod ready;
 pub mod seeding;
 pub mod upgrade;

@@ -5,5 +5,7 @@ mod marks;
 mod process;
 mod restart;
 mod upstream;
+mod witness;
 
 pub use process::run;
+pub use witness::run_witness;

@@ -1,6 +1,6 @@
 //! The process around a node: threads, logs, the API and signals.
 
-use crate::{log, marks::Marks, restart, upstream::Http};
+use crate::{log, marks::Marks, restart, upstream::Http, witness};
 use anyhow::Context;
 use sd_notify::NotifyState;
 use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
@@ -11,6 +11,7 @@ use stepwise_host::{Host, HostConfig};
 use stepwise_lifecycle::FailedRuns;
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
 use stepwise_types::Height;
+use stepwise_witness::Custody;
 use tokio::{
     net::TcpListener,
     runtime,
@@ -57,11 +58,14 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             .await?
             .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
-        let role = role(&host, home, &node).await?;
+        let custody = home.keys().map(|_| Custody::open(home).map(Arc::new)).transpose()?;
+        let desk = witness::desk(home, &node, custody.clone())?;
+        let role = role(&host, home, &node, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
         let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
-        let server = api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, hosts, names));
+        let server =
+            api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, hosts, names, desk));
         api_threads.spawn(tell_systemd(node.clone()));
         api_threads.spawn(restart::watch_votes(node.clone()));
         let runner = tokio::spawn({
@@ -105,9 +109,9 @@ async fn tell_systemd(node: Node) {
     }
 }
 
-async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
+async fn role(host: &Host, home: &Home, node: &Node, custody: Option<Arc<Custody>>) -> anyhow::Result<Role> {
     let config = home.config();
-    let Some(keys) = home.keys().cloned() else {
+    let Some((keys, custody)) = home.keys().cloned().zip(custody) else {
         let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
@@ -124,11 +128,11 @@ async fn role(host: &Host, home: &Home, node: &Node) -> anyhow::Result<Role> {
     host.spawn("birthmarks", marks.clone().keep_fresh(host.clone()));
     host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
     let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
-    let network = network.with_witness(Arc::new(stepwise_witness::Custody::open(home)?));
+    let network = network.with_witness(custody);
     Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::failed_runs().0 })))
 }
 
-fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
+pub fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (closed, stdin_closed) = oneshot::channel();
     if with_stdin {

@@ -15,6 +15,7 @@ use crate::{
     lanes::{self, Lane, Limits},
     openapi,
     refusal::Refusal,
+    witness,
 };
 use axum::{
     Router,
@@ -94,6 +95,7 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
         .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
+        .merge(lane(witness::LIMITS, vec![routes!(witness::witness)]))
         .merge(lane(WATCHING, watching))
         // These take no memory and never wait, so nothing may refuse them.
         .routes(routes!(health::live))

@@ -8,6 +8,7 @@ use crate::{block_on, founding::homes, output::Output};
 use anyhow::Context;
 use serde_json::json;
 use std::path::PathBuf;
+use stepwise_home::WitnessHome;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -40,8 +41,13 @@ pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
         Some(Task::MayStop(question)) => block_on(question.run(output)),
         Some(Task::Setup(command)) => block_on(homes::run(command, output)),
         None => {
-            let home = node.settings.open(&node.home.context("--home is required")?)?;
-            stepwise_daemon::run(home, node.stop_with_stdin, &|height| {
+            let dir = node.home.context("--home is required")?;
+            if let Some(home) = WitnessHome::open(&dir)? {
+                let home = WitnessHome { config: node.settings.apply(home.config), dir };
+                stepwise_daemon::run_witness(&home, node.stop_with_stdin)?;
+                return output.print(&json!({}), "stopped");
+            }
+            stepwise_daemon::run(node.settings.open(&dir)?, node.stop_with_stdin, &|height| {
                 output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))
             })
         }

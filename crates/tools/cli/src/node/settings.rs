@@ -41,7 +41,11 @@ pub struct Settings {
 impl Settings {
     /// Opens a home with these settings in force. Its file stays as it is.
     pub fn open(self, dir: &Path) -> Result<Home, HomeError> {
-        Home::open_with(dir, |file| Config {
+        Home::open_with(dir, |file| self.apply(file))
+    }
+
+    pub fn apply(self, file: Config) -> Config {
+        Config {
             api: self.api.unwrap_or(file.api),
             api_hosts: self.api_hosts.unwrap_or(file.api_hosts),
             listen: self.listen.unwrap_or(file.listen),
@@ -53,6 +57,6 @@ impl Settings {
             requests_per_second: self.requests_per_second.or(file.requests_per_second),
             log_json: self.log_json.or(file.log_json),
             ..file
-        })
+        }
     }
 }

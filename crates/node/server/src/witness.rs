@@ -1,0 +1,48 @@
+//! The route by which a node is a validator's witness, and a server that has only that route.
+
+use crate::{
+    connections,
+    lanes::{self, Lane, Limits},
+    refusal::Refusal,
+};
+use axum::{
+    Extension, Router, middleware,
+    routing::{get, post},
+};
+use bytes::Bytes;
+use std::{io, num::NonZeroU32, sync::Arc};
+use stepwise_types::api::Problem;
+use tokio::net::TcpListener;
+
+/// A mark takes 100 bytes for each validator that has ever joined again.
+pub const LIMITS: Limits =
+    Limits { requests: 256, body_bytes: 256 << 10, memory_bytes: 16 << 20, reserved: true };
+
+/// Answers the body of a request, without waiting for the node.
+pub type Desk = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, Problem> + Send + Sync>;
+
+/// Keep a validator's mark
+///
+/// Both bodies are Borsh, and signed. Validators whose witness this node is use the route, and so does `deploy found`.
+/// It answers in every condition of the node.
+#[utoipa::path(post, path = "/v1/witness", request_body(content_type = "application/octet-stream"),
+    responses((status = 200, description = "The answer", content_type = "application/octet-stream")))]
+pub async fn witness(Extension(desk): Extension<Desk>, body: Bytes) -> Result<Vec<u8>, Refusal> {
+    Ok(desk(&body)?)
+}
+
+/// Serves a node that is only a witness, until the future is dropped.
+pub async fn serve_witness(
+    desk: Desk,
+    listener: TcpListener,
+    requests_per_second: NonZeroU32,
+) -> io::Result<()> {
+    let lane = middleware::from_fn_with_state(Lane::new(LIMITS, requests_per_second), lanes::admit);
+    let router = Router::new()
+        .route("/v1/witness", post(witness).route_layer(lane))
+        .route("/livez", get("ok\n"))
+        .route("/readyz", get("ok\n"))
+        .layer(Extension(desk));
+    connections::accept(listener, router, connections::limit()).await;
+    Ok(())
+}

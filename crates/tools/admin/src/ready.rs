@@ -1,0 +1,248 @@
+//! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
+
+use crate::{blocks::held_blocks, may_stop, processes::local_url};
+use anyhow::Context;
+use indicatif::{HumanBytes, HumanDuration};
+use serde::Serialize;
+use std::{fs, num::NonZeroUsize, time::Duration};
+use stepwise_client::{Client, governance::nothing_pending, without_login};
+use stepwise_home::Home;
+use stepwise_node::MIN_FREE_BYTES;
+use stepwise_offline::CalibrateOptions;
+use stepwise_types::{
+    Hash, Height,
+    api::{Condition, Governance, Leave, NodeStatus, PendingUpgrade, Stage, Work},
+};
+use stepwise_witness::Custody;
+
+/// The blocks whose times are judged, and how many of them a stall may have made late.
+const JUDGED_BLOCKS: usize = 120;
+const LATE_BLOCKS: usize = 6;
+
+/// What an operator expects of a node, beyond that it works.
+#[derive(clap::Args)]
+pub struct Expected {
+    /// The hash in the upgrade's notice, which must be the one on chain
+    #[arg(long, value_name = "HEX")]
+    code_hash: Option<Hash>,
+    /// The height in the upgrade's notice, which must be the one on chain
+    #[arg(long)]
+    height: Option<Height>,
+    /// Also time this machine on the heaviest block. It takes every core for a while, and up to 2 GB of disk
+    #[arg(long)]
+    calibrate: bool,
+}
+
+/// One finding.
+#[derive(Serialize)]
+pub struct Check {
+    /// What was checked.
+    pub name: &'static str,
+    /// Whether it is as it should be.
+    pub holds: bool,
+    /// What was found.
+    pub detail: String,
+}
+
+fn check(name: &'static str, holds: bool, detail: impl ToString) -> Check {
+    Check { name, holds, detail: detail.to_string() }
+}
+
+impl Expected {
+    /// Checks the node of a home. It also gives the node's condition, if that answers.
+    pub async fn check(&self, home: &Home) -> anyhow::Result<(Vec<Check>, Option<Condition>)> {
+        let mut checks = vec![match home.check_keys_are_private() {
+            Ok(()) => check("keys", true, "no other user can read them"),
+            Err(error) => check("keys", false, error),
+        }];
+        if home.keys().is_some() {
+            checks.push(witness(home).await.unwrap_or_else(|error| check("witness", false, error)));
+        }
+        let client = Client::new(&local_url(home))?;
+        let asked = self.ask(home, &client, &mut checks).await;
+        checks.extend(asked.as_ref().err().map(|error| check("node", false, format!("{error:#}"))));
+        Ok((checks, asked.ok()))
+    }
+
+    async fn ask(&self, home: &Home, client: &Client, checks: &mut Vec<Check>) -> anyhow::Result<Condition> {
+        let node = may_stop::own_node(home, client).await?;
+        let state = node.reason.clone().unwrap_or(format!("serves at height {}", node.applied_height));
+        checks.push(check(
+            "node",
+            node.condition == Condition::Serving,
+            format!("version {}: {state}", node.version),
+        ));
+        if node.identity.is_some() {
+            checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
+        }
+        checks.extend([disk(&node), memory(&node)?]);
+        if node.condition == Condition::Serving {
+            let chain = client.governance().await?;
+            let blocks = held_blocks(client, (1..=chain.height).rev().take(JUDGED_BLOCKS)).await?;
+            checks.push(budget(
+                &Vec::from_iter(blocks.iter().filter_map(|block| block.work)),
+                home.genesis().params.budget_ms,
+            ));
+            checks.push(self.notice(&chain, home.genesis().params.block_time()));
+            checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
+            checks.extend(self.calibrate.then(|| speed(home, chain.block_weight)));
+        }
+        Ok(node.condition)
+    }
+
+    fn notice(&self, chain: &Governance, block_time: Duration) -> Check {
+        let Some(PendingUpgrade { terms, sequence, ready, needed, validators, .. }) = &chain.pending else {
+            return check(
+                "upgrade",
+                self.code_hash.is_none() && self.height.is_none(),
+                nothing_pending(chain),
+            );
+        };
+        let matches = self.code_hash.is_none_or(|hash| hash == terms.code_hash)
+            && self.height.is_none_or(|height| height == terms.height);
+        let blocks = u32::try_from(terms.height.saturating_sub(chain.height)).unwrap_or(u32::MAX);
+        let detail = format!(
+            "{}{} at height {}, in about {}, by motion {sequence}; {ready} of {} validators are ready, and {needed} must be",
+            if matches { "" } else { "not as in your notice: the chain has " },
+            terms.code_hash,
+            terms.height,
+            HumanDuration(block_time.saturating_mul(blocks)),
+            validators.len(),
+        );
+        check("upgrade", matches, detail)
+    }
+}
+
+async fn witness(home: &Home) -> anyhow::Result<Check> {
+    let custody = Custody::open(home)?;
+    let (memory, held) = (custody.memory(), if custody.holds_mark().await? { "its mark" } else { "no mark" });
+    let detail = match (&home.config().witness, memory.is_on_disk()?) {
+        (Some(url), _) => format!("{} holds {held}", without_login(url)),
+        (None, false) => format!("this machine's memory holds {held}"),
+        (None, true) => {
+            format!("{} holds {held}. It is on a disk, which is safe only in tests", memory.path().display())
+        }
+    };
+    Ok(check("witness", true, detail))
+}
+
+/// A network that needs this validator has no failure to spare, which is no state to upgrade in.
+fn voting(node: &NodeStatus, leave: Leave) -> [Check; 2] {
+    let verb = if node.voting { "votes" } else { "does not vote" };
+    let detail = format!("it {verb}, and sees {} others vote", node.peers);
+    [check("voting", node.voting, detail), check("margin", leave.may_stop, leave.to_string())]
+}
+
+/// A migration stores both forms of an item for a while.
+fn disk(node: &NodeStatus) -> Check {
+    let needed = node.disk_bytes / 2 + MIN_FREE_BYTES;
+    let detail = format!("{} free; a migration may need {}", HumanBytes(node.free_bytes), HumanBytes(needed));
+    check("disk", node.free_bytes >= needed, detail)
+}
+
+/// The node must have room to grow by as much as it has ever held.
+fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
+    let figures = fs::read_to_string("/proc/meminfo").context("/proc/meminfo")?;
+    let line =
+        figures.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.trim().strip_suffix(" kB"));
+    let available = line.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
+    let available = available.min(node.memory_room_bytes.unwrap_or(u64::MAX));
+    let peak = node.peak_rss_bytes.unwrap_or(0);
+    let detail = format!("{} available; the node has held up to {}", HumanBytes(available), HumanBytes(peak));
+    Ok(check("memory", available >= peak, detail))
+}
+
+/// A node that has just started has timed few blocks, and a stall makes as many of those late.
+fn budget(works: &[Work], budget_ms: u64) -> Check {
+    let timed = works.iter().filter(|work| !work.catching_up);
+    let times: Vec<f64> = timed.map(|work| work.total_ms).collect();
+    let late = times.iter().filter(|&&time| time > budget_ms as f64).count();
+    let (count, worst) = (times.len(), times.into_iter().fold(0.0, f64::max));
+    let detail =
+        format!("{late} of the last {count} blocks took over {budget_ms} ms; the worst took {worst:.0} ms");
+    check("budget", late <= LATE_BLOCKS && 2 * late <= count, detail)
+}
+
+/// The validator's own report on chain, which says that this version compiled the code and tried it.
+fn trial(pending: &PendingUpgrade, node: &NodeStatus) -> Option<Check> {
+    let report = pending.validators.iter().find(|report| Some(report.identity) == node.identity)?;
+    let detail = match &report.obstacle {
+        _ if report.ready => "this node holds the authorized module, and has reported that it can run it",
+        _ if pending.stage == Stage::Authorized => {
+            "nobody has uploaded the module: run `stepwise upgrade upload`"
+        }
+        Some(obstacle) => obstacle,
+        None => "this node's report is not on chain yet",
+    };
+    Some(check("code", report.ready, detail))
+}
+
+/// Honest leaders keep the budget by the clock. A faulty one's heaviest block must still fit the slot.
+fn speed(home: &Home, block_weight: u64) -> Check {
+    let (threads, params) = (NonZeroUsize::new(home.config().threads), home.genesis().params);
+    // The sweep has an allowance besides the block weight.
+    let quarters = stepwise_types::Protocol::newest().rules().map_or(0, |rules| rules.allowance_quarters);
+    let block_weight = block_weight.saturating_add((block_weight / 4).saturating_mul(quarters));
+    let calibrate = || {
+        let threads = threads.map_or_else(std::thread::available_parallelism, Ok)?;
+        let options = CalibrateOptions {
+            threads,
+            snapshot: None,
+            budget: Some(params.block_time()),
+            scratch: home.dir().to_owned(),
+        };
+        anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight.unwrap_or_default())
+    };
+    match calibrate() {
+        Ok(weight) => {
+            let detail = format!("a weight of {weight} fits a slot here; a block may have {block_weight}");
+            check("speed", weight >= block_weight, detail)
+        }
+        Err(error) => check("speed", false, format!("{error:#}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::api::Voters;
+
+    fn node() -> NodeStatus {
+        let text = r#"{"version": "1", "condition": "serving", "voting": true, "applied_height": 9, "lag_blocks": 0,
+            "over_budget_blocks": 0, "peers": 40, "pool_transactions": 0, "peak_rss_bytes": 1,
+            "disk_bytes": 1000000000, "free_bytes": 600000000}"#;
+        serde_json::from_str(text).unwrap()
+    }
+
+    #[test]
+    fn a_shortage_of_votes_disk_or_memory_fails() {
+        let holds = |voting, may_stop| {
+            let voters =
+                Voters { validators: 60, quorum: 41, voting: 41, spare: 0, may_stop, not_voting: vec![] };
+            let identity = Some(Default::default());
+            let node = NodeStatus { identity, voting, voters: Some(voters), ..node() };
+            super::voting(&node, node.verdict()).map(|it| it.holds)
+        };
+        assert_eq!(
+            [holds(true, true), holds(true, false), holds(false, true)],
+            [[true, true], [true, false], [false, true]]
+        );
+        assert!(disk(&node()).holds && memory(&node()).unwrap().holds);
+        assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
+        assert!(!memory(&NodeStatus { memory_room_bytes: Some(0), ..node() }).unwrap().holds);
+        assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
+    }
+
+    #[test]
+    fn six_late_blocks_are_forgiven_unless_they_are_most_of_those_timed() {
+        let holds = |late, catching_up| {
+            let block = |height| {
+                let total_ms = if height < late { 2001.0 } else { 2000.0 };
+                Work { total_ms, catching_up, ..Work::default() }
+            };
+            budget(&(0..20).map(block).collect::<Vec<_>>(), 2000).holds
+        };
+        assert_eq!([holds(6, false), holds(7, false), holds(20, true)], [true, false, true]);
+        assert!(!budget(&[Work { total_ms: 2001.0, ..Work::default() }; 6], 2000).holds);
+    }
+}

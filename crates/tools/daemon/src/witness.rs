@@ -1,0 +1,45 @@
+//! A node's work as a witness, and the process of a node that does nothing else.
+
+use crate::{log, process::stop_requested};
+use anyhow::Context;
+use sd_notify::NotifyState;
+use std::sync::Arc;
+use stepwise_home::{Config, Home, WitnessHome, witness_key};
+use stepwise_node::Node;
+use stepwise_witness::{Custody, Desk, Memory};
+use tokio::{net::TcpListener, runtime};
+
+/// The desk of a follower, or of the validator with this custody.
+pub fn desk(
+    home: &Home,
+    node: &Node,
+    custody: Option<Arc<Custody>>,
+) -> anyhow::Result<stepwise_server::Desk> {
+    let node = node.clone();
+    let desk = Desk::new(home.dir(), Memory::of(home.dir())?, custody, move |chain_id, identity| {
+        let is_founder = node.genesis().validators.iter().any(|it| it.identity == identity);
+        let has_seat = node.epochs().is_ok_and(|it| it.latest().committee.members().contains(&identity));
+        chain_id == node.chain_id() && (is_founder || has_seat)
+    });
+    Ok(Arc::new(move |body| desk.answer(body)))
+}
+
+/// Runs a node that is only a witness, until a signal stops it.
+pub fn run_witness(home: &WitnessHome, stop_with_stdin: bool) -> anyhow::Result<()> {
+    let (_lock, memory, key) = (home.lock()?, Memory::of(&home.dir)?, witness_key(&home.dir)?.public());
+    memory.check()?;
+    log::start(home.config.log_json == Some(true))?;
+    let desk = Desk::new(&home.dir, memory, None, |_, _| false);
+    let (api, rate) =
+        (home.config.api, home.config.requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND));
+    runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let listener = TcpListener::bind(api).await.with_context(|| format!("cannot listen on {api}"))?;
+        let stopped = stop_requested(stop_with_stdin)?;
+        tracing::info!(%api, %key, "started as a witness");
+        let _ = sd_notify::notify(&[NotifyState::Ready]);
+        tokio::select! {
+            () = stopped => Ok(()),
+            ended = stepwise_server::serve_witness(Arc::new(move |body| desk.answer(body)), listener, rate) => Ok(ended?),
+        }
+    })
+}
