@@ -5,11 +5,13 @@ use stepwise_engine::MAX_DEMANDED;
 use stepwise_node::TransactionStatus;
 use stepwise_sim::cluster::{BALANCE, Cluster, genesis_of, simulate_from, transfer};
 use stepwise_types::{
-    Hash, Phase, Protocol,
+    Hash, Height, Phase, Protocol,
     governance::{Action, Ceiling, Message, Upgrade},
 };
 
 const V3: &[u8] = include_bytes!("../../../../../runtimes/dist/marrow-v3.wasm");
+
+pub const STEP_WEIGHT: u64 = 50_000;
 
 /// With the steps of these tests, so many holds make an account large.
 const LARGE: usize = 60;
@@ -18,29 +20,35 @@ const LARGE: usize = 60;
 /// number `n` has `holds[n]` holds of one cent.
 fn in_a_fold(holds: &[usize], steps: u32, test: impl AsyncFn(&mut Cluster)) {
     for protocol in &Protocol::known()[1..] {
-        simulate_from(genesis_of(2000, 100_000_000, 50_000), *protocol, 4, 1, async |cluster| {
-            let enactment = cluster.upgrade_at_full_pace().await;
-            let all = holds
-                .iter()
-                .enumerate()
-                .flat_map(|(account, holds)| (0..*holds).map(move |it| (account, it)));
-            for calls in Vec::from_iter(all.map(|(account, id)| place(account, id))).chunks(500) {
-                let ids = send(cluster, calls).await;
-                all_succeed(cluster, &ids).await;
-            }
-            cluster.reach(enactment, &[0]).await;
-            cluster.until("on v2", || cluster.phase(0) == Some(Phase::Finished)).await;
-
-            let (height, ceiling) =
-                (cluster.height(0).unwrap() + 9, Ceiling { steps: Some(steps), items: Some(1) });
-            let upgrade = Upgrade { code_hash: Hash::of(V3), height, layout: 3, ceiling, skip_trial: true };
-            cluster.decide(Action::Upgrade(upgrade)).await;
-            cluster.node(0).govern(Message::Upload(V3.to_vec())).await.unwrap();
+        simulate_from(genesis_of(2000, 100_000_000, STEP_WEIGHT), *protocol, 4, 1, async |cluster| {
+            before_a_fold(cluster, holds).await;
+            let height = authorize_fold(cluster, Ceiling { steps: Some(steps), items: Some(1) }).await;
             cluster.reach(height, &[0]).await;
             assert_eq!(cluster.phase(0), Some(Phase::Migrating));
             test(cluster).await;
         });
     }
+}
+
+/// Upgrades to v2, and gives account number `n` so many holds of one cent.
+pub async fn before_a_fold(cluster: &mut Cluster, holds: &[usize]) {
+    let enactment = cluster.upgrade_at_full_pace().await;
+    let all = holds.iter().enumerate().flat_map(|(account, holds)| (0..*holds).map(move |it| (account, it)));
+    for calls in Vec::from_iter(all.map(|(account, id)| place(account, id))).chunks(500) {
+        let ids = send(cluster, calls).await;
+        all_succeed(cluster, &ids).await;
+    }
+    cluster.reach(enactment, &[0]).await;
+    cluster.until("on v2", || cluster.phase(0) == Some(Phase::Finished)).await;
+}
+
+/// Has the operators upgrade to v3, and gives the enactment height.
+pub async fn authorize_fold(cluster: &Cluster, ceiling: Ceiling) -> Height {
+    let height = cluster.height(0).unwrap() + 9;
+    let upgrade = Upgrade { code_hash: Hash::of(V3), height, layout: 3, ceiling, skip_trial: true };
+    cluster.decide(Action::Upgrade(upgrade)).await;
+    cluster.node(0).govern(Message::Upload(V3.to_vec())).await.unwrap();
+    height
 }
 
 fn place(account: usize, hold: usize) -> Value {

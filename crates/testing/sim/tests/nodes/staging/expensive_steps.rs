@@ -1,0 +1,212 @@
+//! Slow validators in migrations whose steps cost far more than their weight says.
+
+use super::{ALL, assert_within_budget};
+use crate::fold::{STEP_WEIGHT, authorize_fold, before_a_fold};
+use std::time::Duration;
+use stepwise_node::{Halt, Work, recorded_halt};
+use stepwise_producer::Effort;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
+use stepwise_state::Disk;
+use stepwise_types::{Height, Phase, Protocol, governance::Ceiling};
+
+const BUDGET: Duration = Duration::from_millis(666);
+const OTHERS: &[usize] = &[0, 1, 2];
+
+/// A machine's costs, in percent of the usual. Noise may add 30% to those of any machine.
+const USUAL: u32 = 100;
+const HALF_SPEED: u32 = 200;
+const NOISY: u32 = 130;
+const HALF_SPEED_AND_NOISY: u32 = 260;
+
+/// On a usual machine a commit takes a tenth of the budget, and so many unstaged steps fill it.
+fn cost(effort: Effort, steps_in_budget: u32) -> Duration {
+    let sweeping = |weight: u64| BUDGET * weight as u32 / (steps_in_budget * STEP_WEIGHT as u32);
+    match effort {
+        Effort::Staging { weight, .. } => sweeping(weight),
+        Effort::Step { unstaged_weight } => sweeping(unstaged_weight + STEP_WEIGHT / 25),
+        Effort::Commit { .. } => BUDGET / 10,
+        _ => super::cost(effort, USUAL),
+    }
+}
+
+fn model(cluster: &Cluster, nodes: &[usize], percent: u32, steps_in_budget: u32) {
+    for &index in nodes {
+        cluster.node(index).model_costs(move |effort| cost(effort, steps_in_budget) * percent / 100);
+    }
+}
+
+fn simulate(test: impl AsyncFnOnce(&mut Cluster)) {
+    simulate_from(genesis_of(4000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
+}
+
+/// Node 3's work on a block, and the block's steps.
+async fn work_on(cluster: &Cluster, height: Height) -> (Work, u32) {
+    cluster.reach(height + 1, ALL).await;
+    let header = cluster.node(3).history().unwrap().header(height).unwrap().unwrap();
+    (cluster.node(3).work(height).unwrap(), header.sweep_steps)
+}
+
+/// Flips bytes in each of node 3's state files that is not among `committed`.
+fn damage_staged_files(cluster: &Cluster, committed: &[String]) {
+    let disk = &cluster.sites[3].folders.state;
+    let staged = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| !committed.contains(name)));
+    assert!(!staged.is_empty());
+    for name in staged {
+        (0..).step_by(97).take_while(|&offset| disk.flip(&name, offset)).for_each(drop);
+    }
+}
+
+/// The others stage 72 steps in a slot. Unstaged, a quarter of those take node 3 one and a half budgets.
+#[test]
+fn a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budget() {
+    simulate(async |cluster| {
+        before_a_fold(cluster, &[300]).await;
+        model(cluster, OTHERS, USUAL, 24);
+        cluster.node(3).model_costs(|effort| match effort {
+            Effort::Staging { .. } => 3 * BLOCK_TIME,
+            _ => cost(effort, 24) * HALF_SPEED / 100,
+        });
+        let enactment = authorize_fold(cluster, Ceiling::default()).await;
+        let (work, steps) = work_on(cluster, enactment + 5).await;
+        assert_within_budget(cluster, 3, enactment..enactment + 6);
+        assert!(steps > 1 && work.sweep > BUDGET / 10, "it swept nothing unstaged: {work:?}");
+    });
+}
+
+/// Every block takes a step. Unstaged, one takes node 3 nearly its whole budget.
+#[test]
+fn a_slow_validator_stages_the_first_step_of_a_fold_before_the_large_accounts() {
+    simulate(async |cluster| {
+        before_a_fold(cluster, &[600, 600]).await;
+        model(cluster, OTHERS, USUAL, 3);
+        model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
+        let enactment = authorize_fold(cluster, Ceiling::default()).await;
+        assert_eq!(work_on(cluster, enactment).await.1, 1);
+        assert_within_budget(cluster, 3, enactment..enactment + 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: dear-step")]
+fn known_issue_a_very_dear_step_just_after_a_state_sync_fits_the_budget() {
+    simulate(async |cluster| {
+        model(cluster, OTHERS, USUAL, 3);
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment + 1, ALL).await;
+        cluster.kill(3).await;
+        cluster.wipe(3);
+        cluster.reach(enactment + 4, OTHERS).await;
+        // It has the state a moment before the next block, with no time to stage its step.
+        cluster.pass(BLOCK_TIME * 3 / 4).await;
+        cluster.start(3).await;
+        model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
+        cluster.until("fetched the state", || cluster.held(3) > 0).await;
+        let (work, steps) = work_on(cluster, cluster.held(3) + 1).await;
+        assert!(steps == 1 && work.recovery.is_zero(), "{steps} steps: {work:?}");
+        assert!(work.total() <= BUDGET, "known issue: dear-step: {work:?}");
+    });
+}
+
+/// It has just restarted, and its staged files are damaged after it has reported them.
+#[test]
+#[should_panic(expected = "known issue: ten-thousand-seeds")]
+fn known_issue_a_validator_that_waits_for_staging_keeps_its_budget() {
+    simulate(async |cluster| {
+        model(cluster, OTHERS, USUAL, 6);
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment + 1, ALL).await;
+        cluster.kill(3).await;
+        cluster.start(3).await;
+        model(cluster, &[3], HALF_SPEED, 6);
+        cluster.reach(enactment + 6, ALL).await;
+        cluster.node(3).stored().await;
+        let committed = cluster.sites[3].folders.state.list().unwrap();
+        cluster.pass(BLOCK_TIME * 5 / 6).await;
+        damage_staged_files(cluster, &committed);
+        for height in enactment + 7..enactment + 10 {
+            let (work, _) = work_on(cluster, height).await;
+            let fits = work.total() + work.recovery <= BUDGET;
+            assert!(fits || !work.recovery.is_zero(), "it overran in another way: {work:?}");
+            assert!(fits, "known issue: ten-thousand-seeds: {work:?}");
+        }
+    });
+}
+
+/// The others last compared themselves with it in a slow moment of theirs, and it replays in a slow moment of its own.
+#[test]
+#[should_panic(expected = "known issue: ten-thousand-seeds")]
+fn known_issue_a_replayed_block_of_two_steps_fits_the_budget() {
+    simulate(async |cluster| {
+        model(cluster, OTHERS, NOISY, 7);
+        model(cluster, &[3], HALF_SPEED, 7);
+        cluster.traffic(13, ALL).await;
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment - 3, ALL).await;
+        cluster.kill(3).await;
+        model(cluster, OTHERS, USUAL, 7);
+        cluster.reach(enactment + 12, OTHERS).await;
+        cluster.start(3).await;
+        model(cluster, &[3], HALF_SPEED_AND_NOISY, 7);
+        for height in enactment..enactment + 12 {
+            let (work, steps) = work_on(cluster, height).await;
+            let fits = work.total() + work.recovery <= BUDGET;
+            assert!(fits || steps == 2 && work.catching_up, "{steps} steps overran: {work:?}");
+            assert!(fits, "known issue: ten-thousand-seeds: {work:?}");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: ten-thousand-seeds")]
+fn known_issue_a_staged_file_that_is_damaged_just_before_its_commit_halts_no_node() {
+    simulate(async |cluster| {
+        model(cluster, ALL, USUAL, 24);
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
+        cluster.reach(enactment - 1, ALL).await;
+        cluster.node(3).stored().await;
+        let (folders, view) = (&cluster.sites[3].folders, cluster.node(3).health().view);
+        let committed = folders.state.list().unwrap();
+        // It has run the next block, which is not final yet.
+        cluster.until("notarized", || cluster.node(3).health().view > view).await;
+        damage_staged_files(cluster, &committed);
+        let halt = || recorded_halt(&folders.home);
+        cluster.until("went on or halted", || halt().is_some() || cluster.held(3) > enactment).await;
+        match halt() {
+            Some(Halt::Fault { reason, .. }) if reason.contains("was changed after it was staged") => {
+                panic!("known issue: ten-thousand-seeds: {reason}")
+            }
+            other => assert_eq!(other, None),
+        }
+    });
+}
+
+/// Whether a fold is finished 300 s after H, which is what a seeded run allows after healing.
+fn fold_ends_in_time(is_one_silent: bool) -> bool {
+    let mut has_ended = false;
+    simulate(async |cluster| {
+        before_a_fold(cluster, &[300]).await;
+        model(cluster, ALL, USUAL, 6);
+        let enactment = authorize_fold(cluster, Ceiling::default()).await;
+        cluster.reach(enactment, ALL).await;
+        if is_one_silent {
+            cluster.kill(3).await;
+        }
+        let end = cluster.host().elapsed() + Duration::from_secs(300);
+        while !has_ended && cluster.host().elapsed() < end {
+            cluster.pass(BLOCK_TIME).await;
+            has_ended = cluster.phase(0) == Some(Phase::Finished);
+        }
+        let (history, last) = (cluster.node(0).history().unwrap(), cluster.held(0));
+        let took_one_step = |height| history.header(height).unwrap().unwrap().sweep_steps == 1;
+        assert!(has_ended || (last - 99..=last).all(took_one_step), "another stall");
+    });
+    has_ended
+}
+
+#[test]
+#[should_panic(expected = "known issue: budget-in-simulation")]
+fn known_issue_a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar() {
+    assert!(fold_ends_in_time(false));
+    assert!(fold_ends_in_time(true), "known issue: budget-in-simulation");
+}
