@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use std::{io, num::NonZeroUsize, ops::Range, panic, process::ExitCode, thread};
-use stepwise_sim::{SimulatedTime, run_seeds};
+use stepwise_sim::{Scenario, SimulatedTime, Witnesses, run_seeds};
 
 /// Simulates whole clusters under faults. Exits with 1 if any seed breaks a promise.
 #[derive(Parser)]
@@ -11,12 +11,28 @@ struct Arguments {
     /// One seed, or FROM..TO, which leaves out TO
     #[arg(value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// The kind of scenario that a seed draws
+    #[arg(long, value_enum, default_value_t = Family::Migration)]
+    family: Family,
+    /// Where validators keep their marks [default: as the scenario says]
+    #[arg(long, value_enum)]
+    witnesses: Option<Witnesses>,
     /// How many seeds run at once [default: all cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Log faults and what the nodes do to stderr, in simulated time. Best with one seed
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "stepwise=info")]
     log: Option<String>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Family {
+    /// An upgrade under ordinary faults, with at most f validators that lie or lose data
+    Migration,
+    /// Changes of roster, while any number of validators lose their memory and their disks
+    Disasters,
+    /// Both at once, with a Byzantine validator and an overload
+    Everything,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -29,7 +45,7 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, threads, log } = Arguments::parse();
+    let Arguments { seeds, family, witnesses, threads, log } = Arguments::parse();
     match log {
         Some(filter) => tracing_subscriber::fmt()
             .with_env_filter(filter.parse::<tracing_subscriber::EnvFilter>()?)
@@ -41,7 +57,16 @@ fn main() -> anyhow::Result<ExitCode> {
         None => panic::set_hook(Box::new(|_| {})),
     }
     let threads = threads.map_or_else(thread::available_parallelism, Ok)?;
-    let summary = run_seeds(seeds, threads.get(), |seed, failure| eprintln!("seed {seed}: {failure}"));
+    let scenario = |seed| {
+        let drawn = match family {
+            Family::Migration => Scenario::migration(seed),
+            Family::Disasters => Scenario::disasters(seed),
+            Family::Everything => Scenario::everything(seed),
+        };
+        Scenario { witnesses: witnesses.unwrap_or(drawn.witnesses), ..drawn }
+    };
+    let summary =
+        run_seeds(scenario, seeds, threads.get(), |seed, failure| eprintln!("seed {seed}: {failure}"));
     println!("{summary}");
     Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

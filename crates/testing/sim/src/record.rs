@@ -8,6 +8,7 @@ use std::{
 use stepwise_engine::{Rejection, State};
 use stepwise_host::sim::SignedVote;
 use stepwise_node::{Halt, TransactionStatus, Work};
+use stepwise_trust::Recovery;
 use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 
 /// How often each kind of fault, lie or event occurred.
@@ -28,6 +29,12 @@ pub struct Record {
     pub before_earlier_migration: Option<State>,
     /// The finalized blocks from height 1, as consensus first delivered them.
     pub chain: Vec<Final>,
+    /// The record as it stood each time that operators gave up blocks. This one keeps what came before those.
+    pub abandoned: Vec<Record>,
+    /// Whether this is one of those, whose workloads need not have ended.
+    pub is_abandoned: bool,
+    /// The recoveries that operators signed.
+    pub drafts: Vec<Draft>,
     /// Why a finalized block could not be added to `chain`.
     pub invalid: Vec<String>,
     /// Each header that a machine was handed as final, or held as its own.
@@ -65,6 +72,8 @@ pub struct Record {
 pub struct Final {
     /// The block.
     pub block: Block,
+    /// The state after it.
+    pub state: State,
     /// Its receipts.
     pub receipts: Vec<Receipt>,
     /// The items of the old layout that a scan finds after it.
@@ -166,6 +175,19 @@ pub struct Stop {
     pub had_damage: bool,
 }
 
+/// A recovery that operators signed, and what was true then.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    /// What they signed.
+    pub recovery: Recovery,
+    /// Whether they were told that final payments may be lost.
+    pub admits_loss: bool,
+    /// Whether they had accepted a loss since the last block.
+    pub follows_loss: bool,
+    /// The last block that was final anywhere.
+    pub last_final: Header,
+}
+
 impl Record {
     pub(crate) fn new(scenario: Scenario, first: State, books: Books) -> Self {
         Self {
@@ -175,6 +197,9 @@ impl Record {
             before_migration: None,
             before_earlier_migration: None,
             chain: Vec::new(),
+            abandoned: Vec::new(),
+            is_abandoned: false,
+            drafts: Vec::new(),
             invalid: Vec::new(),
             held: Vec::new(),
             calls: BTreeMap::new(),
@@ -191,6 +216,41 @@ impl Record {
             counts: Counts::new(),
             fingerprint: String::new(),
         }
+    }
+
+    /// Sets the record aside, and keeps of it only what is known up to a height. It gives the state there.
+    pub(crate) fn abandon_after(&mut self, height: Height) -> State {
+        self.abandoned.push(Self { abandoned: Vec::new(), is_abandoned: true, ..self.clone() });
+        *self.counts.entry("final blocks given up").or_default() += self.chain.len() as u64 - height;
+        self.chain.truncate(height as usize);
+        self.held.retain(|(_, header)| header.height <= height);
+        self.answers.retain(|answer| answer.height <= height);
+        while self.before_migration.as_ref().is_some_and(|before| before.height() >= height) {
+            self.before_migration = self.before_earlier_migration.take();
+        }
+        self.state(height).expect("the chain has reached that height").clone()
+    }
+
+    pub(crate) fn add_totals(&mut self) {
+        let transactions = self.chain.iter().map(|block| block.receipts.len()).sum();
+        let paced = self.chain.iter().filter(|block| block.weight_with_next_step.is_some()).count();
+        let totals = [
+            ("sweeps held by the pace", paced),
+            ("blocks", self.chain.len()),
+            ("stalls excused as past f", usize::from(self.is_past_bound)),
+            ("transactions", transactions),
+            ("double votes", self.double_votes.len()),
+        ];
+        self.counts.extend(totals.map(|(name, count)| (name, count as u64)));
+    }
+
+    /// The state at each height, from 0.
+    pub fn states(&self) -> impl Iterator<Item = &State> {
+        [&self.first].into_iter().chain(self.chain.iter().map(|entry| &entry.state))
+    }
+
+    pub(crate) fn state(&self, height: Height) -> Option<&State> {
+        self.states().nth(height as usize)
     }
 
     /// The finalized header at a height.

@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{Ipv4Addr, SocketAddr},
     ops::RangeInclusive,
     panic::AssertUnwindSafe,
@@ -38,6 +38,7 @@ use std::{
     task::{Poll, Waker},
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
+use stepwise_types::PublicKey;
 use tokio::sync::watch;
 
 /// The time that passes each time the ready tasks have all run once.
@@ -75,7 +76,7 @@ pub struct Sim {
 struct World {
     context: deterministic::Context,
     net: Arc<net::Net>,
-    votes: Mutex<BTreeSet<SignedVote>>,
+    votes: Mutex<BTreeMap<PublicKey, BTreeSet<SignedVote>>>,
     machines: AtomicUsize,
 }
 
@@ -166,7 +167,12 @@ impl Sim {
 
     /// Every distinct vote sent so far, by signer and view.
     pub fn votes(&self) -> Vec<SignedVote> {
-        self.world.votes.lock().iter().copied().collect()
+        self.world.votes.lock().values().flatten().copied().collect()
+    }
+
+    /// How many distinct votes a validator has sent.
+    pub fn count_votes(&self, signer: &PublicKey) -> usize {
+        self.world.votes.lock().get(signer).map_or(0, BTreeSet::len)
     }
 
     /// The pairs of votes that no honest validator may cast.
@@ -332,7 +338,7 @@ impl Boot {
 
     /// Notes a vote as it leaves the machine.
     pub fn observe(&self, vote: SignedVote) {
-        self.hardware.world.votes.lock().insert(vote);
+        self.hardware.world.votes.lock().entry(vote.signer).or_default().insert(vote);
     }
 
     /// Runs a blocking call, between two random waits.

@@ -4,8 +4,8 @@
 use crate::{
     Answer, Books, Question, Record, Said,
     books::{Account, PAGE},
-    founding::{GIANT, MARKED_HOLD, account_id},
     modules::MARK,
+    run::{GIANT, MARKED_HOLD, account_id},
 };
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
@@ -51,13 +51,13 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
         }
         Said::Parked(question, asked_at) => {
             let is_marked = |books| before.is_some_and(|before| touches_mark(before, books, question));
-            let is_marked = match record.scenario.folds {
+            let is_marked = match record.scenario.folds() {
                 true => unfolded(question, *asked_at)
                     .is_some_and(|it| it.holds.values().any(|hold| hold.0 == MARK)),
                 false => books.iter().skip(*asked_at as usize).any(is_marked),
             };
             ensure!(
-                is_marked && record.scenario.faulty_runtime.is_some(),
+                is_marked && record.scenario.upgrade().is_some_and(|it| it.faulty_runtime.is_some()),
                 "a read was refused without cause: {answer:?}"
             );
         }
@@ -66,7 +66,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
                 let bytes: usize = account.holds.values().map(|(_, memo)| HOLD_BYTES + memo.len()).sum();
                 bytes as u64 * BYTE_WEIGHT > record.scenario.params.step_weight
             };
-            let may_refuse = record.scenario.folds && unfolded(question, *asked_at).is_some_and(is_large);
+            let may_refuse = record.scenario.folds() && unfolded(question, *asked_at).is_some_and(is_large);
             ensure!(may_refuse, "a read was kept waiting without cause: {answer:?}");
         }
         Said::Status(..) | Said::Rejected(..) => {}

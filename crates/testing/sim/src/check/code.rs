@@ -56,7 +56,9 @@ pub fn check(record: &Record) -> Result<()> {
             }
         }
         pending.take_if(|pending| {
-            let is_ready = pending.is_uploaded && pending.ready.len() >= quorum(genesis.validators.len());
+            let validators = &entry.state.system().epoch.validators;
+            let ready = validators.iter().filter(|validator| pending.ready.contains(&validator.identity));
+            let is_ready = pending.is_uploaded && ready.count() >= quorum(validators.len());
             height + genesis.params.lead_blocks == pending.upgrade.height && !is_ready
         });
     }

@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use stepwise_types::{Phase, Progress, governance::Ceiling};
 
 pub fn check(record: &Record) -> Result<()> {
+    let upgrade = record.scenario.upgrade().unwrap_or_default();
     for pair in record.chain.windows(2).filter(|pair| pair[1].block.header.migration.phase != Phase::None) {
         let (header, old_items) = (&pair[1].block.header, pair[1].old_items);
         let now @ Progress { total, parked, remaining, .. } = header.migration;
@@ -12,12 +13,12 @@ pub fn check(record: &Record) -> Result<()> {
             true => pair[0].block.header.migration,
             false => Progress { total: pair[0].items, ..Progress::default() },
         };
-        let is_last = pair[1].layout == record.scenario.release().layout;
-        let ceiling = if is_last { record.scenario.ceiling } else { Ceiling::default() };
+        let is_last = pair[1].layout == upgrade.release().layout;
+        let ceiling = if is_last { upgrade.ceiling } else { Ceiling::default() };
         // A fold's counters take an account's items together, when the last of them is converted.
         let accounts = pair[0].old_accounts.len().saturating_sub(pair[1].old_accounts.len()) as u64;
         let accounts = accounts.saturating_sub(now.on_access.saturating_sub(before.on_access));
-        let passed = match is_last && record.scenario.folds {
+        let passed = match is_last && upgrade.folds {
             // Only the count of accounts sees the last block's headers, and a retry of parked ones.
             true => pair[1].passed.max(accounts),
             false => now.swept.saturating_sub(before.swept),

@@ -10,28 +10,44 @@ mod offline;
 mod once;
 mod pace;
 mod progress;
+mod recoveries;
 mod roots;
 mod votes;
 
 use crate::Record;
 use std::fmt;
 
-type Checker = fn(&Record) -> anyhow::Result<()>;
+/// One promise, as a test of a record. It passes a run that has none of what it is about.
+#[derive(Clone, Copy)]
+pub struct Checker {
+    /// Its name in a [`Violation`].
+    pub name: &'static str,
+    /// Gives the first thing that breaks the promise.
+    pub check: fn(&Record) -> anyhow::Result<()>,
+}
 
-const CHECKERS: [(&str, Checker); 12] = [
-    ("once", once::check),
-    ("roots", roots::check),
-    ("code", code::check),
-    ("answers", answers::check),
-    ("budget", budget::check),
-    ("pace", pace::check),
-    ("votes", votes::check),
-    ("catching up", catching_up::check),
-    ("counters", counters::check),
-    ("halts", halts::check),
-    ("progress", progress::check),
-    ("offline", offline::check),
+/// Every checker of this library.
+pub const ALL: [Checker; 13] = [
+    Checker { name: "once", check: once::check },
+    Checker { name: "roots", check: roots::check },
+    Checker { name: "recoveries", check: recoveries::check },
+    Checker { name: "code", check: code::check },
+    Checker { name: "answers", check: answers::check },
+    Checker { name: "budget", check: budget::check },
+    Checker { name: "pace", check: pace::check },
+    Checker { name: "votes", check: votes::check },
+    Checker { name: "catching up", check: catching_up::check },
+    Checker { name: "counters", check: counters::check },
+    Checker { name: "halts", check: halts::check },
+    Checker { name: "progress", check: progress::check },
+    Checker { name: "offline", check: offline::check },
 ];
+
+impl fmt::Debug for Checker {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name)
+    }
+}
 
 /// A broken promise.
 #[derive(Debug)]
@@ -48,10 +64,11 @@ impl fmt::Display for Violation {
     }
 }
 
-/// Runs every checker.
+/// Runs the scenario's checkers, also on each branch that operators gave up.
 pub fn judge(record: &Record) -> Vec<Violation> {
-    let run = |(checker, check): (_, Checker)| {
-        Some(Violation { checker, finding: check(record).err()?.to_string() })
+    let run = |Checker { name, check }: &Checker| {
+        let finding = record.abandoned.iter().chain([record]).try_for_each(check).err()?.to_string();
+        Some(Violation { checker: name, finding })
     };
-    CHECKERS.into_iter().filter_map(run).collect()
+    record.scenario.checkers.iter().filter_map(run).collect()
 }

@@ -12,19 +12,20 @@ use stepwise_state::{MemDisk, Range, Store, Tree};
 use stepwise_types::{Hash, Phase};
 
 pub fn check(record: &Record) -> Result<()> {
+    let Some(upgrade) = record.scenario.upgrade() else { return Ok(()) };
     if let Some(before) = &record.before_earlier_migration {
         check_migration(record, before, modules::V2, modules::V2.sound)?;
     }
-    let release = record.scenario.release();
+    let release = upgrade.release();
     let is_finished = |entry: &Final| {
         entry.layout == release.layout && entry.block.header.migration.phase == Phase::Finished
     };
     let Some(before) = record.before_migration.as_ref().filter(|_| record.chain.iter().any(is_finished))
     else {
-        ensure!(record.stall.is_some(), "the run ended without a finished migration");
+        ensure!(record.stall.is_some() || record.is_abandoned, "the run ended without a finished migration");
         return Ok(());
     };
-    check_migration(record, before, release, record.scenario.enacted())
+    check_migration(record, before, release, upgrade.enacted())
 }
 
 fn check_migration(record: &Record, before: &State, release: Release, enacted: &[u8]) -> Result<()> {

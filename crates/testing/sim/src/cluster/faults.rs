@@ -3,20 +3,21 @@
 use super::{BLOCK_TIME, Backup, Cluster, Folders, Marks};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_chain::Error;
-use stepwise_consensus::{Birthmarks, Provenance};
+use stepwise_consensus::Provenance;
 use stepwise_host::sim::{Choice, SignedVote};
 
 impl Cluster {
-    /// Ends the process. What it wrote without syncing stays in the page cache.
+    /// Ends the process. What it wrote without syncing stays in the page cache, and its mark in memory.
     pub async fn kill(&self, index: usize) {
         let site = &self.sites[index];
         site.endpoint.close();
         site.machine.crash().await;
     }
 
-    /// Cuts the power, which loses unsynced writes.
+    /// Cuts the power, which loses unsynced writes and the machine's memory. A later start is a reboot.
     pub async fn crash(&self, index: usize) {
         self.kill(index).await;
+        self.sites[index].memory.set(None);
         for disk in self.sites[index].folders.all() {
             disk.crash(u64::from_le_bytes(self.host().random()));
         }
@@ -75,16 +76,14 @@ impl Cluster {
 
     /// Takes an image of a machine's disks.
     pub fn back_up(&self, index: usize) -> Backup {
-        let site = &self.sites[index];
-        let last_vote = site.marks.as_ref().map_or(0, |marks| marks.last_vote());
-        Backup { folders: site.folders.copy(), image: site.machine.disk_image(), last_vote }
+        self.sites[index].backup()
     }
 
     /// Puts a home in place of a stopped validator's.
     pub fn put_back(&mut self, index: usize, backup: &Backup, provenance: Provenance) {
         let site = &mut self.sites[index];
-        site.machine.restore_disk(&backup.image);
-        (site.folders, site.marks) = (backup.folders.copy(), Some(Marks::new(provenance, backup.last_vote)));
+        site.restore(backup);
+        site.marks = Some(Marks::new(provenance, backup.last_vote));
         // It may repeat a vote that nobody saw.
         self.has_twins = true;
     }

@@ -12,11 +12,13 @@ mod recovery;
 mod site;
 mod upstream;
 mod waiting;
+mod witness;
 
 pub use founding::*;
 pub use payments::transfer;
 pub use process::Endpoint;
 pub use site::{Backup, Folders, Marks, Settings, Site};
+pub use witness::RemoteWitness;
 
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

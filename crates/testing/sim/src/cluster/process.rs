@@ -124,9 +124,10 @@ impl Cluster {
 
     /// Connects a validator's machine to the others.
     pub async fn connect(&self, host: &Host, index: usize) -> (Network, Links) {
-        let Site { machine, keys, settings: Settings { peers, address, .. }, .. } = &self.sites[index];
-        Network::start_at(host, keys, &self.genesis, machine.address(), peers, address.as_deref())
-            .await
-            .unwrap()
+        let site @ Site { machine, keys, settings: Settings { peers, address, .. }, .. } = &self.sites[index];
+        let started =
+            Network::start_at(host, keys, &self.genesis, machine.address(), peers, address.as_deref());
+        let (network, links) = started.await.expect("the keys and addresses are sound");
+        (network.with_witness(site.reach_witness(host)), links)
     }
 }

@@ -1,6 +1,6 @@
 //! One machine: its disks, its settings, and what stands between its node and the others.
 
-use super::Endpoint;
+use super::{Endpoint, RemoteWitness};
 use crate::modules::runtimes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -8,6 +8,7 @@ use stepwise_chain::{Disks, Options};
 use stepwise_consensus::{App, Birthmarks, Keys, Links, Network, Provenance};
 use stepwise_host::sim::{DiskImage, Machine};
 use stepwise_node::{Node, Storage};
+use stepwise_signer::MemoryWitness;
 use stepwise_state::MemDisk;
 use stepwise_types::PublicKey;
 
@@ -57,6 +58,13 @@ pub struct Backup {
     /// The storage of consensus.
     pub image: DiskImage,
     pub(super) last_vote: u64,
+}
+
+impl Backup {
+    /// A home with these files, which has never voted.
+    pub fn of(folders: Folders) -> Self {
+        Self { folders, ..Self::default() }
+    }
 }
 
 /// What a node's `config.toml` would say.
@@ -129,6 +137,10 @@ pub struct Site {
     pub keys: Keys,
     /// Its other disks.
     pub folders: Folders,
+    /// Its memory, which outlasts a process and which a crash erases.
+    pub memory: MemoryWitness,
+    /// The machine that holds its mark in place of that memory.
+    pub remote_witness: Option<RemoteWitness>,
     /// How many processes in a row a panic has ended.
     pub failed_runs: u32,
     /// What its home knows about itself.
@@ -152,12 +164,14 @@ type Tamper = Arc<dyn Fn(&mut Network, &mut Links) + Send + Sync>;
 pub(super) type Misinform = Arc<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>;
 
 impl Site {
-    /// An honest validator that knows no peers.
+    /// An honest validator with a new key and a remote witness, which knows no peers.
     pub fn new(machine: Machine, keys: Keys, folders: Folders) -> Self {
         Self {
             machine,
             keys,
             folders,
+            memory: MemoryWitness::default(),
+            remote_witness: Some(RemoteWitness::with_first_mark()),
             failed_runs: 0,
             provenance: Provenance::Original,
             marks: None,
@@ -167,6 +181,18 @@ impl Site {
             misinform: None,
             endpoint: Endpoint::default(),
         }
+    }
+
+    /// An image of its disks.
+    pub fn backup(&self) -> Backup {
+        let last_vote = self.marks.as_ref().map_or(0, |marks| marks.last_vote());
+        Backup { folders: self.folders.copy(), image: self.machine.disk_image(), last_vote }
+    }
+
+    /// Replaces its disks, while no process runs.
+    pub fn restore(&mut self, backup: &Backup) {
+        self.machine.restore_disk(&backup.image);
+        self.folders = backup.folders.copy();
     }
 
     /// The key by which validators know it.

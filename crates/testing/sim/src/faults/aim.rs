@@ -1,6 +1,6 @@
 //! The moments of a migration at which a fault is most likely to do harm.
 
-use crate::founding::{GIANT, account_id};
+use crate::run::{GIANT, account_id};
 use stepwise_engine::{Cursor, State, item::account_key};
 use stepwise_types::Phase;
 

@@ -1,6 +1,6 @@
 //! The faults that last, and their undoing.
 
-use crate::{run::Cluster, scenario::Character};
+use crate::{Character, run::Run};
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 /// The pause before a process that ended by itself is started again.
@@ -22,6 +22,7 @@ pub enum Effect {
     FailingDisk(usize),
     /// The power goes at the first write that fails.
     Doomed(usize),
+    WitnessDown(usize),
 }
 
 /// The effects that have not ended.
@@ -31,7 +32,7 @@ pub struct Effects {
     cuts: BTreeSet<(usize, usize)>,
 }
 
-impl Cluster {
+impl Run {
     /// Has an effect last for a span of time, counted from now.
     pub fn impose(&mut self, span: Range<Duration>, effect: Effect) {
         let now = self.world.now();
@@ -54,13 +55,19 @@ impl Cluster {
             | Effect::Skewed(hit)
             | Effect::Slow(hit)
             | Effect::FailingDisk(hit)
+            | Effect::WitnessDown(hit)
             | Effect::Doomed(hit) => hit == site,
         })
     }
 
-    pub fn should_run(&self, site: usize) -> bool {
+    /// Whether no fault lasts.
+    pub fn is_calm(&self) -> bool {
+        self.effects.spans.is_empty()
+    }
+
+    pub fn may_run(&self, site: usize) -> bool {
         !self.is_under(Effect::Off(site))
-            && (self.sites[site].character != Character::Twin || self.is_under(Effect::Twin))
+            && (self.watches[site].character != Character::Twin || self.is_under(Effect::Twin))
     }
 
     /// Keeps a machine off for a moment.
@@ -83,9 +90,10 @@ impl Cluster {
         let cut = |effect| if let Effect::Cut(from, to) = effect { Some((from, to)) } else { None };
         let cuts: BTreeSet<_> = self.active().filter_map(cut).collect();
         if cuts != self.effects.cuts {
-            self.sim.heal();
-            cuts.iter()
-                .for_each(|&(from, to)| self.sim.cut(&self.sites[from].machine, &self.sites[to].machine));
+            self.cluster.sim.heal();
+            cuts.iter().for_each(|&(from, to)| {
+                self.cluster.sim.cut(&self.cluster.sites[from].machine, &self.cluster.sites[to].machine)
+            });
             self.effects.cuts = cuts;
         }
     }
@@ -98,23 +106,28 @@ impl Cluster {
     fn undo(&mut self, effect: Effect) {
         match effect {
             Effect::Off(_) | Effect::Twin | Effect::Cut(..) | Effect::Doomed(_) => {}
-            Effect::Paused(site) => self.sites[site].machine.set_paused(false),
-            Effect::Overloaded(site) => self.sites[site].machine.set_work_time(self.world.scenario.work_time),
-            Effect::Skewed(site) => self.sites[site].machine.set_clock_offset_ms(0),
+            Effect::Paused(site) => self.cluster.sites[site].machine.set_paused(false),
+            Effect::Overloaded(site) => {
+                self.cluster.sites[site].machine.set_work_time(self.world.scenario.work_time)
+            }
+            Effect::Skewed(site) => self.cluster.sites[site].machine.set_clock_offset_ms(0),
             Effect::Slow(site) => self.world.slowness.lock()[site] = Duration::ZERO,
+            Effect::WitnessDown(site) => {
+                self.cluster.sites[site].remote_witness.iter().for_each(|witness| witness.set_down(false))
+            }
             Effect::Congested => {
-                self.sim.set_delay(Duration::from_millis(1)..=self.world.scenario.longest_delay)
+                self.cluster.sim.set_delay(Duration::from_millis(1)..=self.world.scenario.longest_delay)
             }
             Effect::FailingDisk(site) => {
-                let site = &mut self.sites[site];
+                let (site, watch) = (&self.cluster.sites[site], &mut self.watches[site]);
                 for disk in site.folders.all() {
                     disk.fail_after(None);
                     disk.set_capacity(None);
                 }
                 site.machine.set_disk_failing(false);
                 // A write that has failed may not have been noticed yet.
-                site.machine.allow_panics(site.may_panic);
-                site.has_failing_disk = false;
+                site.machine.allow_panics(watch.may_panic);
+                watch.has_failing_disk = false;
             }
         }
     }

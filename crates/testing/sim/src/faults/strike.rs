@@ -1,130 +1,33 @@
-//! The kinds of fault.
+//! Injects one fault.
 
-use super::Effect;
-use crate::{run::Cluster, scenario::Character, site::Backup};
+use super::{Effect, Fault, NOW};
+use crate::{Character, cluster::Backup, run::Run};
 use rand::RngExt;
 use std::time::Duration;
 use stepwise_state::Disk;
 
-/// A kind of fault. `docs/simulation.md` lists them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    Kill,
-    Pause,
-    Outage,
-    Overload,
-    PowerCut,
-    Blackout,
-    TornCommit,
-    FailedWrites,
-    FullDisk,
-    FailedVoteWrites,
-    Rollback,
-    Wipe,
-    FlippedBytes,
-    FlippedVoteByte,
-    Partition,
-    Isolation,
-    OneWayCut,
-    Congestion,
-    Skew,
-    Slowness,
-    Twins,
-    Restoration,
-    Discard,
-}
-
-impl Fault {
-    pub const ALL: [Self; 23] = [
-        Self::Overload,
-        Self::Pause,
-        Self::Outage,
-        Self::Kill,
-        Self::PowerCut,
-        Self::Blackout,
-        Self::TornCommit,
-        Self::FailedWrites,
-        Self::FullDisk,
-        Self::FailedVoteWrites,
-        Self::Rollback,
-        Self::Wipe,
-        Self::FlippedBytes,
-        Self::FlippedVoteByte,
-        Self::Partition,
-        Self::Isolation,
-        Self::OneWayCut,
-        Self::Congestion,
-        Self::Skew,
-        Self::Slowness,
-        Self::Twins,
-        Self::Restoration,
-        Self::Discard,
-    ];
-
-    fn name(self) -> &'static str {
-        match self {
-            Self::Kill => "kills",
-            Self::Overload => "overloads",
-            Self::Pause => "paused processes",
-            Self::Outage => "outages",
-            Self::PowerCut => "power cuts",
-            Self::Blackout => "blackouts",
-            Self::TornCommit => "doomed writes",
-            Self::FailedWrites => "failing disks",
-            Self::FullDisk => "full disks",
-            Self::FailedVoteWrites => "failing vote disks",
-            Self::Rollback => "rollbacks",
-            Self::Wipe => "wipes",
-            Self::FlippedBytes => "damaged disks",
-            Self::FlippedVoteByte => "damaged vote disks",
-            Self::Partition => "partitions",
-            Self::Isolation => "isolations",
-            Self::OneWayCut => "one-way cuts",
-            Self::Congestion => "congestions",
-            Self::Skew => "skewed clocks",
-            Self::Slowness => "slow machines",
-            Self::Twins => "twins",
-            Self::Restoration => "restored quorums",
-            Self::Discard => "discarded histories",
-        }
-    }
-
-    /// Whom it may hit without passing the bound of f.
-    fn victims(self) -> &'static [Character] {
-        use Character::{Follower, Frail, Liar, Steady, Twin};
-        match self {
-            Self::Rollback | Self::Wipe | Self::FlippedBytes => &[Frail, Follower],
-            Self::FlippedVoteByte | Self::Restoration | Self::Discard => &[Frail],
-            Self::Twins => &[Twin],
-            Self::FailedVoteWrites | Self::Isolation | Self::OneWayCut | Self::Slowness => {
-                &[Steady, Frail, Liar]
-            }
-            _ => &[Steady, Frail, Liar, Follower],
-        }
-    }
-}
-
 /// Long enough for peers with a short history to prune what the machine misses.
 const OUTAGE_BLOCKS: u32 = 14;
 
-const NOW: Duration = Duration::ZERO;
-
-impl Cluster {
+impl Run {
     /// Injects one of the scenario's faults, on `target` or on any machine, and says whether any could be.
-    pub(super) async fn strike(&mut self, target: Option<usize>, backups: &[Vec<Backup>]) -> bool {
+    pub(super) async fn strike(&mut self, target: Option<usize>) -> Result<bool, String> {
         let world = self.world.clone();
         // Until it has voted, a validator has no vote record, and so is one of the f itself.
-        let is_founded = self.sites[..world.scenario.validators].iter().all(|site| site.has_voted);
+        let is_founded = self.watches[..world.scenario.founders].iter().all(|site| site.has_voted);
+        let in_service = world.in_service();
         let victims = |fault: Fault| {
             let mut sites = world.scenario.playing(fault.victims());
             let is_allowed = is_founded || fault.victims().contains(&Character::Steady);
-            sites.retain(|&site| is_allowed && target.is_none_or(|target| target == site));
+            sites.retain(|&site| {
+                is_allowed && in_service.contains(&site) && target.is_none_or(|target| target == site)
+            });
             sites
         };
         let mut faults = world.scenario.faults.clone();
         faults.retain(|&fault| !victims(fault).is_empty());
         if faults.is_empty() {
-            return false;
+            return Ok(false);
         }
         let fault = world.pick(&faults);
         let site = world.pick(&victims(fault));
@@ -133,32 +36,32 @@ impl Cluster {
         world.count(fault.name());
         // A vote above view 1 follows the first certificate, with which the chain has begun.
         self.was_struck_at_founding |=
-            !matches!(fault, Fault::Twins) && self.sim.votes().iter().all(|vote| vote.view == 1);
-        self.inject(fault, site, time, &backups[site]).await;
+            !matches!(fault, Fault::Twins) && self.cluster.sim.votes().iter().all(|vote| vote.view == 1);
+        self.inject(fault, site, time).await?;
         self.update_effects();
-        true
+        Ok(true)
     }
 
-    async fn inject(&mut self, fault: Fault, site: usize, time: Duration, backups: &[Backup]) {
+    async fn inject(&mut self, fault: Fault, site: usize, time: Duration) -> Result<(), String> {
         let world = self.world.clone();
-        let validators: Vec<usize> = (0..world.scenario.validators).collect();
+        let validators = world.validators();
         match fault {
             Fault::Kill => {
-                self.sites[site].kill(&world).await;
+                self.kill(site).await;
                 self.impose(NOW..time, Effect::Off(site));
             }
             Fault::Pause => {
-                self.sites[site].machine.set_paused(true);
+                self.cluster.sites[site].machine.set_paused(true);
                 self.impose(NOW..time, Effect::Paused(site));
             }
             Fault::Outage => self.switch_off(site, time + OUTAGE_BLOCKS * world.block_time()).await,
             Fault::Overload => {
-                self.sites[site].machine.set_work_time(world.block_time());
+                self.cluster.sites[site].machine.set_work_time(world.block_time());
                 self.impose(NOW..2 * time, Effect::Overloaded(site));
             }
             Fault::PowerCut => self.switch_off(site, time).await,
             Fault::Blackout => {
-                for site in 0..self.sites.len() {
+                for site in 0..self.watches.len() {
                     self.switch_off(site, world.up_to(time)).await;
                 }
             }
@@ -167,12 +70,12 @@ impl Cluster {
             }
             Fault::Rollback => {
                 self.switch_off(site, time).await;
-                self.sites[site].restore(&backups[world.below(backups.len())]);
-                world.record.lock().excused.extend(self.sites[site].identity());
+                self.roll_back(site, false);
+                world.record.lock().excused.push(world.identity(site));
             }
             Fault::Wipe => {
                 self.switch_off(site, time).await;
-                self.sites[site].restore(&Backup::default());
+                self.restore(site, &Backup::default());
             }
             Fault::FlippedBytes => self.flip_bytes(site, time).await,
             Fault::FlippedVoteByte => self.flip_vote_byte(site, time).await,
@@ -191,7 +94,7 @@ impl Cluster {
                 }
             }
             Fault::Congestion => {
-                self.sim.set_delay(Duration::from_millis(1)..=world.block_time());
+                self.cluster.sim.set_delay(Duration::from_millis(1)..=world.block_time());
                 self.impose(NOW..time, Effect::Congested);
             }
             Fault::Skew => {
@@ -202,7 +105,7 @@ impl Cluster {
                 let others =
                     validators.into_iter().filter(|&other| other != site && is_shared && !world.one_in(4));
                 for site in Vec::from_iter(others.chain([site])) {
-                    self.sites[site].machine.set_clock_offset_ms(offset_ms);
+                    self.cluster.sites[site].machine.set_clock_offset_ms(offset_ms);
                     self.impose(NOW..time * world.pick(&[1, 2]), Effect::Skewed(site));
                 }
             }
@@ -215,15 +118,33 @@ impl Cluster {
             Fault::Twins => self.raise_twin(site, &validators).await,
             Fault::Restoration => self.restore_quorum(time).await,
             Fault::Discard => self.discard_newer(time).await,
+            Fault::Reboots => {
+                self.aim_at_a_vote(site).await;
+                for site in self.several(site) {
+                    self.switch_off(site, world.up_to(time)).await;
+                }
+            }
+            Fault::Images | Fault::LostHomes => {
+                self.restore_images(site, time, fault == Fault::LostHomes).await
+            }
+            Fault::Moves => self.move_homes(site, time).await,
+            Fault::Shutdown => self.shut_down(time).await?,
+            Fault::WitnessOutage | Fault::WitnessRestart => {
+                self.aim_at_a_vote(site).await;
+                for site in self.several(site) {
+                    self.fail_witness(site, time, fault == Fault::WitnessRestart);
+                }
+            }
         }
+        Ok(())
     }
 
-    async fn switch_off(&mut self, site: usize, time: Duration) {
-        self.sites[site].cut_power(&self.world).await;
+    pub(super) async fn switch_off(&mut self, site: usize, time: Duration) {
+        self.cut_power(site).await;
         self.impose(NOW..time, Effect::Off(site));
     }
 
-    fn separate(&mut self, span: std::ops::Range<Duration>, side: &[usize], other_side: &[usize]) {
+    pub(super) fn separate(&mut self, span: std::ops::Range<Duration>, side: &[usize], other_side: &[usize]) {
         for (&one, &other) in side.iter().flat_map(|one| other_side.iter().map(move |other| (one, other))) {
             self.impose(span.clone(), Effect::Cut(one, other));
             self.impose(span.clone(), Effect::Cut(other, one));
@@ -231,17 +152,17 @@ impl Cluster {
     }
 
     fn fail_disk(&mut self, fault: Fault, number: usize, time: Duration) {
-        let (world, site) = (&self.world, &mut self.sites[number]);
+        let (world, site, watch) = (&self.world, &self.cluster.sites[number], &mut self.watches[number]);
         let disk = world.pick(&[&site.folders.state, &site.folders.history]);
         match fault {
             Fault::FailedVoteWrites => {
                 site.machine.set_disk_failing(true);
-                site.may_panic = true;
+                watch.may_panic = true;
             }
             Fault::FullDisk => disk.set_capacity(Some(disk.used_bytes() + world.below(20_000) as u64)),
             _ => disk.fail_after(Some(world.below(24) as u64)),
         }
-        (site.has_failing_disk, site.had_failing_disk) = (true, true);
+        (watch.has_failing_disk, watch.had_failing_disk) = (true, true);
         if fault == Fault::TornCommit || world.one_in(2) {
             site.folders.home.fail_after(Some(0));
         }
@@ -257,8 +178,9 @@ impl Cluster {
         if world.one_in(2) {
             self.switch_off(number, time).await;
         }
-        let site = &mut self.sites[number];
-        site.had_damage = true;
+        let (site, watch) = (&self.cluster.sites[number], &mut self.watches[number]);
+        watch.had_damage = true;
+        watch.impair();
         let disk = world.pick(&[&site.folders.state, &site.folders.history]);
         let names = disk.list().expect("listing never fails");
         for _ in 0..world.pick(&[1, 4, 30]).min(4 * names.len()) {
@@ -272,21 +194,23 @@ impl Cluster {
 
     async fn flip_vote_byte(&mut self, number: usize, time: Duration) {
         self.switch_off(number, time).await;
-        let site = &mut self.sites[number];
+        let (site, watch) = (&self.cluster.sites[number], &mut self.watches[number]);
         let mut image = site.machine.disk_image();
         image.damage(self.world.random().random());
         site.machine.restore_disk(&image);
-        site.had_damaged_votes = true;
-        self.world.record.lock().excused.extend(site.identity());
+        watch.had_damaged_votes = true;
+        watch.lose_votes();
+        self.world.record.lock().excused.push(site.identity());
     }
 
     /// The twin starts while the original is cut off, as it must hear a quorum. Then they share the peers.
     async fn raise_twin(&mut self, twin: usize, validators: &[usize]) {
         let world = self.world.clone();
         let original = world.scenario.playing(&[Character::Liar])[0];
-        let backup = self.sites[original].backup();
-        self.sites[twin].kill(&world).await;
-        self.sites[twin].restore(&backup);
+        let (backup, mark) = (self.cluster.back_up(original), self.cluster.sites[original].witness().get());
+        self.kill(twin).await;
+        self.restore(twin, &backup);
+        self.cluster.sites[twin].memory.set(mark);
         let alone = Duration::from_secs(7) + 4 * world.block_time();
         let end = alone + Duration::from_secs(7) + 2 * validators.len() as u32 * world.block_time();
         let (side, rest): (Vec<_>, Vec<_>) = validators.iter().partition(|_| world.one_in(2));

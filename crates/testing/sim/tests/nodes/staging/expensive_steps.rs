@@ -36,7 +36,7 @@ fn model(cluster: &Cluster, nodes: &[usize], percent: u32, steps_in_budget: u32)
 }
 
 fn simulate(test: impl AsyncFnOnce(&mut Cluster)) {
-    simulate_from(genesis_of(4000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
+    simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
 }
 
 /// Node 3's work on a block, and the block's steps.
@@ -46,13 +46,16 @@ async fn work_on(cluster: &Cluster, height: Height) -> (Work, u32) {
     (cluster.node(3).work(height).unwrap(), header.sweep_steps)
 }
 
-/// Flips bytes in each of node 3's state files that is not among `committed`.
+/// Changes a byte of each of node 3's state files that is not among `committed`.
 fn damage_staged_files(cluster: &Cluster, committed: &[String]) {
     let disk = &cluster.sites[3].folders.state;
     let staged = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| !committed.contains(name)));
     assert!(!staged.is_empty());
     for name in staged {
-        (0..).step_by(97).take_while(|&offset| disk.flip(&name, offset)).for_each(drop);
+        let (file, mut first) = (disk.open(&name).unwrap(), [0]);
+        if file.read_at(0, &mut first).is_ok() {
+            file.write_at(0, &[!first[0]]).unwrap();
+        }
     }
 }
 
@@ -140,7 +143,7 @@ fn known_issue_a_replayed_block_of_two_steps_fits_the_budget() {
         model(cluster, OTHERS, NOISY, 7);
         model(cluster, &[3], HALF_SPEED, 7);
         cluster.traffic(13, ALL).await;
-        let enactment = cluster.upgrade_at_full_pace().await;
+        let enactment = cluster.upgrade_under(Ceiling { steps: Some(2), items: None }).await;
         cluster.reach(enactment - 3, ALL).await;
         cluster.kill(3).await;
         model(cluster, OTHERS, USUAL, 7);

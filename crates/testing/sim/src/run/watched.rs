@@ -1,6 +1,6 @@
 //! Stands between consensus and an honest node: notes what is final, and adds the time that work takes.
 
-use crate::world::World;
+use super::World;
 use futures::{FutureExt, future::BoxFuture};
 use std::sync::Arc;
 use stepwise_consensus::{Ancestors, App};
@@ -27,7 +27,7 @@ impl Watched {
 impl App for Watched {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
         // A node shows a block while it still stores it.
-        let shown = self.world.processes.lock()[self.site].as_ref().and_then(|it| it.node.health().header);
+        let shown = self.world.endpoints[self.site].node().and_then(|node| node.health().header);
         let stored = shown.map_or(0, |header| header.height.saturating_sub(1));
         let built = self.node.propose(ancestors, parent).inspect(move |block| {
             if let Some(Block { header, .. }) = block {

@@ -2,27 +2,20 @@
 
 use crate::{
     Answer, Call, Question, Said,
-    founding::{GIANT, MARKED, MARKED_HOLD, account_id},
-    world::World,
+    run::{GIANT, MARKED, MARKED_HOLD, World, account_id},
 };
 use rand::RngExt;
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 use stepwise_node::{Node, Refused, TransactionStatus, Unanswered};
 use stepwise_types::{Hash, Height, Nonce, Transaction};
-
-/// Each has one transaction under way at a time.
-pub const CLIENTS: usize = 10;
 
 /// The accounts past the ledger's that clients name, and may open.
 const UNOPENED: usize = 3;
 
-/// Sends one transaction after another, with reads in between, until `stop` is set.
-pub async fn client(world: Arc<World>, stop: Arc<AtomicBool>) {
+/// Sends one transaction after another, with reads in between, until the run settles.
+pub async fn client(world: Arc<World>) {
     let mut earlier: Vec<Transaction> = Vec::new();
-    while !stop.load(Ordering::Relaxed) {
+    while !world.is_settling() {
         // Now and then it sends an old one again, as after a lost answer.
         if earlier.is_empty() || !world.one_in(8) {
             let (account, call) = draw_call(&world);
@@ -37,20 +30,20 @@ pub async fn client(world: Arc<World>, stop: Arc<AtomicBool>) {
 
 /// Stays with a node for as long as that holds the transaction, and otherwise tries another.
 async fn follow(world: &World, transaction: &Transaction) {
-    let (id, sites) = (transaction.id(&world.founding.genesis.chain_id()), world.scenario.public());
+    let id = transaction.id(&world.founding.genesis.chain_id());
     loop {
-        let site = world.pick(&sites);
+        let site = world.pick(&world.public());
         let verdict = world.submit(site, transaction).await;
         loop {
             world.host.sleep(world.up_to(world.block_time())).await;
-            world.read(world.pick(&sites), draw_question(world)).await;
+            world.read(world.pick(&world.public()), draw_question(world)).await;
             match (&verdict, world.status(site, id)) {
-                (Some(Err(Refused::Invalid(_))), _) => return,
+                (Some(Err(Refused::Invalid(_) | Refused::Void(_))), _) => return,
                 (Some(Ok(_)), Some(TransactionStatus::Pending)) => {}
                 (_, None | Some(TransactionStatus::Unknown | TransactionStatus::Pending)) => break,
                 _ => {
                     // A second opinion must agree.
-                    world.status(world.pick(&sites), id);
+                    world.status(world.pick(&world.public()), id);
                     return;
                 }
             }
@@ -100,10 +93,16 @@ fn draw_question(world: &World) -> Question {
 impl World {
     /// Signs a call as an account's owner, to run within `blocks`.
     pub fn sign(&self, account: usize, call: Call, blocks: Height) -> Transaction {
-        let (chain_id, nonce) = (self.founding.genesis.chain_id(), Nonce(self.random().random()));
-        let expires = self.latest.borrow().height() + blocks;
-        let transaction =
-            Transaction::sign(&chain_id, self.founding.owner(account), expires, nonce, call.text());
+        self.sign_padded(account, call, 0, blocks)
+    }
+
+    /// The same, with so many spaces after the call.
+    pub fn sign_padded(&self, account: usize, call: Call, padding: usize, blocks: Height) -> Transaction {
+        let mut nodes = self.endpoints.iter().filter_map(|endpoint| endpoint.node());
+        let void = nodes.find_map(|node| node.void_after(node.serving().ok()?.header()));
+        let (chain_id, nonce) = (self.founding.genesis.chain_id(), Nonce(self.random().random()).after(void));
+        let (expires, text) = (self.latest.borrow().height() + blocks, call.text() + &" ".repeat(padding));
+        let transaction = Transaction::sign(&chain_id, self.founding.owner(account), expires, nonce, text);
         self.record.lock().calls.insert(transaction.id(&chain_id), call);
         transaction
     }
@@ -111,7 +110,7 @@ impl World {
     pub async fn submit(&self, site: usize, transaction: &Transaction) -> Option<Result<Hash, Refused>> {
         let (least, batch) = (self.least(site)?, vec![transaction.clone()]);
         let submit = async move |node: Node| (node.submit(batch).await.remove(0), *node.heights().borrow());
-        let (verdict, height) = self.request(site, submit).await?;
+        let (verdict, height) = self.endpoints[site].request(submit).await?;
         if let Err(Refused::Invalid(rejection)) = &verdict {
             let id = transaction.id(&self.founding.genesis.chain_id());
             self.hear(site, height, least, Said::Rejected(id, rejection.clone()));
@@ -120,9 +119,9 @@ impl World {
     }
 
     pub fn status(&self, site: usize, id: Hash) -> Option<TransactionStatus> {
-        let process = self.processes.lock()[site].clone()?;
-        let (status, height) = (process.node.transaction(&id).ok()?, *process.node.heights().borrow());
-        self.hear(site, height, process.least, Said::Status(id, status.clone()));
+        let node = self.endpoints[site].node()?;
+        let (status, height) = (node.transaction(&id).ok()?, *node.heights().borrow());
+        self.hear(site, height, self.least(site)?, Said::Status(id, status.clone()));
         Some(status)
     }
 
@@ -133,7 +132,7 @@ impl World {
             let before = *node.heights().borrow();
             (node.query(text).await, before..=*node.heights().borrow())
         };
-        let (height, said) = match self.request(site, read).await {
+        let (height, said) = match self.endpoints[site].request(read).await {
             Some((Ok((height, answer)), _)) => (height, Said::Read(question, Ok(answer))),
             Some((Err(Unanswered::Rejected(reason)), heights)) => {
                 (*heights.end(), Said::Read(question, Err(reason)))
@@ -157,7 +156,7 @@ impl World {
     }
 
     fn least(&self, site: usize) -> Option<Height> {
-        self.processes.lock()[site].as_ref().map(|process| process.least)
+        self.endpoints[site].node().map(|_| self.least.lock()[site])
     }
 
     fn hear(&self, site: usize, height: Height, least: Height, said: Said) {

@@ -4,13 +4,31 @@ use std::sync::LazyLock;
 use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, TransactionStatus, Work};
-use stepwise_sim::{Answer, Final, Record, Said, Stop, check::judge, simulate};
-use stepwise_types::{Hash, Outcome, Phase};
+use stepwise_sim::{
+    Answer, Character, Costs, Final, Migration, Record, Said, Scenario, Stop, Workload, check::judge,
+    simulate,
+};
+use stepwise_types::{Hash, Outcome, Phase, governance::Ceiling};
 
-static RECORD: LazyLock<Record> = LazyLock::new(|| simulate(20));
+static RECORD: LazyLock<Record> = LazyLock::new(|| migrate(false));
 
 /// A run that goes on to v3.
-static FOLDED: LazyLock<Record> = LazyLock::new(|| simulate(21));
+static FOLDED: LazyLock<Record> = LazyLock::new(|| migrate(true));
+
+/// Four honest validators migrate with no fault, under a ceiling on items. Several steps fit in their floor.
+fn migrate(folds: bool) -> Record {
+    let upgrade =
+        Migration { folds, ceiling: Ceiling { steps: None, items: Some(20) }, ..Migration::default() };
+    let usual = Scenario::migration(0);
+    simulate(Scenario {
+        founders: 4,
+        cast: vec![Character::Steady; 4],
+        workloads: vec![Workload::Upgrade(upgrade), Workload::Payments { clients: 10 }],
+        faults: Vec::new(),
+        costs: Costs::even(&usual.params),
+        ..usual
+    })
+}
 
 #[track_caller]
 fn catches(checker: &str, plant: impl FnOnce(&mut Record)) {
@@ -163,14 +181,12 @@ fn a_fold_that_goes_wrong_or_keeps_the_wrong_account_waiting() {
 
 #[test]
 fn a_fold_that_passes_its_ceiling() {
-    // This seed folds under a ceiling on items.
-    let record = simulate(1);
-    catches_in(&record, "counters", |record| {
+    catches_in(&FOLDED, "counters", |record| {
         let pending = record.before_migration.as_ref().unwrap().system().pending.clone().unwrap();
         near_enactment(record, 1).passed = pending.upgrade.ceiling.items.unwrap() + 1;
     });
     // The last block converts too many accounts, which the cursor does not show.
-    catches_in(&record, "counters", |record| {
+    catches_in(&FOLDED, "counters", |record| {
         let before_last = record.chain.iter_mut().rfind(|entry| entry.old_items > 0).unwrap();
         before_last.old_accounts.extend((0..1000).map(|number| format!("extra{number}")));
     });
@@ -195,10 +211,8 @@ fn a_validator_with_no_excuse_that_passes_its_budget_or_claims_to_recover() {
 
 #[test]
 fn a_migration_that_stands_still_or_stops_short_of_its_floor() {
-    // This seed's steps are so cheap that several fit in the floor.
-    let record = simulate(13);
     for (steps, weight) in [(0, 1_000_000), (1, 1)] {
-        catches_in(&record, "pace", |record| {
+        catches("pace", |record| {
             let entry = near_enactment(record, 1);
             (entry.block.header.sweep_steps, entry.weight_with_next_step) = (steps, Some(weight));
             entry.is_disturbed = false;

@@ -13,6 +13,7 @@ pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &St
     let block = block.clone();
     let mut entry = Final {
         block,
+        state: state.clone(),
         receipts,
         old_items: 0,
         old_accounts,

@@ -3,8 +3,8 @@
 use crate::{
     Books, Scenario,
     books::Account,
+    cluster::Folders,
     modules::{MARK, V1, runtimes},
-    site::Folders,
 };
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -27,6 +27,7 @@ pub const MARKED_HOLD: u64 = 70;
 /// Everything that exists before the first block.
 pub struct Founding {
     pub genesis: Genesis,
+    /// Each machine's keys.
     pub validators: Vec<Keys>,
     /// The operators' keys. The last is a spare, which replaces one of the others in some runs.
     pub operators: Vec<SecretKey>,
@@ -43,7 +44,7 @@ pub fn account_id(index: usize) -> String {
 
 impl Founding {
     pub fn new(scenario: &Scenario, random: &mut ChaCha8Rng) -> anyhow::Result<Self> {
-        let validators: Vec<_> = (0..scenario.validators).map(|_| Keys::from_seed(random.random())).collect();
+        let validators: Vec<_> = (0..scenario.cast.len()).map(|_| Keys::from_seed(random.random())).collect();
         let mut keys = |count| (0..count).map(|_| SecretKey::from_seed(random.random())).collect::<Vec<_>>();
         let (mut operators, members) = (keys(4), keys(3));
         let books = draw_accounts(scenario, &members, random);
@@ -56,7 +57,7 @@ impl Founding {
             code_hash: Hash::of(V1),
             members: members.iter().map(SecretKey::public).collect(),
             operators: operators.iter().map(SecretKey::public).collect(),
-            validators: validators.iter().map(Keys::validator).collect(),
+            validators: validators[..scenario.founders].iter().map(Keys::validator).collect(),
             params: scenario.params,
         };
         operators.push(SecretKey::from_seed(genesis.chain_id().0));
@@ -78,7 +79,7 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
         let count = if index == GIANT { scenario.giant_holds } else { 24 / index as u64 };
         let hold = |hold| {
             let is_marked =
-                (index, hold) == (GIANT, MARKED_HOLD) || scenario.folds && (index, hold) == (MARKED, 1);
+                (index, hold) == (GIANT, MARKED_HOLD) || scenario.folds() && (index, hold) == (MARKED, 1);
             let amount = if is_marked { MARK } else { random.random_range(0..500) };
             (hold, (amount, "m".repeat(random.random_range(0..scenario.longest_memo)).into()))
         };

@@ -1,6 +1,6 @@
 //! What work on blocks costs, on uneven and noisy machines.
 
-use crate::scenario::pick;
+use super::pick;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,14 +22,20 @@ pub struct Costs {
     /// A usual machine's time to convert a step's weight, and for an empty commit.
     step: Duration,
     commit: Duration,
-    /// Each machine's costs, in percent of the usual.
+    /// Each machine's costs, in percent of the usual. Further machines repeat them.
     percents: Vec<u32>,
     /// The most that noise adds to a piece of work, in percent.
     noise: u32,
 }
 
 impl Costs {
-    pub fn draw(seed: u64, params: &Params, machines: usize) -> Self {
+    /// Equal machines with no noise, on which a step takes what its weight says.
+    pub fn even(params: &Params) -> Self {
+        let (step, commit) = (params.budget() / 128, params.budget() / 50);
+        Self { step_weight: params.step_weight, step, commit, percents: vec![100], noise: 0 }
+    }
+
+    pub(crate) fn draw(seed: u64, params: &Params, machines: usize) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         Self {
             step_weight: params.step_weight,
@@ -42,16 +48,16 @@ impl Costs {
     }
 
     /// The costs of one process on a machine, with noise from `seed`.
-    pub fn on(&self, site: usize, seed: u64) -> impl Fn(Effort) -> Duration + Send + Sync + use<> {
+    pub(crate) fn on(&self, site: usize, seed: u64) -> impl Fn(Effort) -> Duration + Send + Sync + use<> {
         let (costs, random) = (self.clone(), Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         move |effort| {
             let noise = random.lock().random_range(0..=costs.noise);
-            costs.usual(effort) * costs.percents[site] * (100 + noise) / 10_000
+            costs.usual(effort) * costs.percents[site % costs.percents.len()] * (100 + noise) / 10_000
         }
     }
 
     /// The longest that any machine takes over steps of this weight, if none is staged.
-    pub fn longest_sweep(&self, steps: u32, weight: u64) -> Duration {
+    pub(crate) fn longest_sweep(&self, steps: u32, weight: u64) -> Duration {
         let slowest = self.percents.iter().copied().fold(100, u32::max);
         let usual = self.converting(weight + u64::from(steps) * self.step_weight / ADOPTION_PARTS);
         usual * slowest * (100 + self.noise) / 10_000

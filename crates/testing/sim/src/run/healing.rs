@@ -1,13 +1,7 @@
-//! Ends every fault, and demands that the cluster recovers with no help. Liars go on lying.
+//! Ends every fault, and demands that the cluster recovers. Liars go on lying, and operators help only past f.
 
-use crate::{
-    Call, Question,
-    founding::{GIANT, account_id},
-    run::{Cluster, TICK},
-    scenario::Character,
-    site::Site,
-    world::World,
-};
+use super::{GIANT, Run, TICK, World, account_id};
+use crate::{Call, Character, Question};
 use futures::{FutureExt, future::join_all};
 use std::{collections::BTreeSet, pin::pin, time::Duration};
 use stepwise_node::TransactionStatus;
@@ -23,55 +17,69 @@ const PROBE_BLOCKS: u64 = 40;
 const FIRST_VIEW: u64 = 3;
 
 /// Heals the cluster. The error says what it then failed to do.
-pub async fn recover(
-    cluster: &mut Cluster,
-    operators: impl Future,
-    clients: impl Future,
-) -> Result<(), String> {
-    let world = cluster.world.clone();
+pub async fn recover(run: &mut Run) -> Result<(), String> {
+    let world = run.world.clone();
     tracing::info!("HEALED");
-    cluster.heal();
+    run.heal();
     let (healed, mut blocks) = (world.now(), world.latest.subscribe());
-    cluster.demand("finalize a block", blocks.changed().map(drop)).await?;
+    run.demand("finalize a block", blocks.changed().map(drop)).await?;
     world.record.lock().resumed_after = world.now() - healed;
-    cluster.demand("finish the migration", operators).await?;
-    cluster.demand("settle every transaction", clients).await?;
-    let honest = world.scenario.honest();
+    run.finish_workloads(false).await?;
+    world.settle();
+    run.finish_workloads(true).await?;
+    let mut voters = world.seated();
+    voters.retain(|&site| world.scenario.cast[site].is_honest_validator());
+    let honest = [voters.clone(), world.scenario.playing(&[Character::Follower])].concat();
     let reads = join_all(honest.iter().map(|&site| read_everything(&world, site)));
-    cluster.demand("answer for every account on every honest node", reads).await?;
+    run.demand("answer for every account on every honest node", reads).await?;
     let probes = join_all(honest.iter().map(|&site| probe(&world, site)));
-    let outcomes = cluster.demand("take a transaction on every honest node", probes).await?;
+    let outcomes = run.demand("take a transaction on every honest node", probes).await?;
     if let Some((site, _)) = honest.iter().zip(outcomes).find(|(_, has_run)| !has_run) {
         return Err(format!("node {site} took a transaction and let it expire"));
     }
-    let voters = world.scenario.playing(&[Character::Steady, Character::Frail]);
-    cluster
-        .demand("vote on every honest validator", join_all(voters.iter().map(|&site| vote(&world, site))))
+    run.demand("vote on every honest validator", join_all(voters.iter().map(|&site| vote(&world, site))))
         .await?;
     Ok(())
 }
 
-impl Cluster {
+impl Run {
     /// Whether the chain stands still after a fault made it begin without some validators, which have not
     /// been able to vote since, and which with the liars that forged a block make more than f.
-    pub fn is_past_bound(&self) -> bool {
-        let (validators, votes) = (&self.sites[..self.world.scenario.validators], self.sim.votes());
+    pub(super) fn is_past_bound(&self) -> bool {
+        let (founders, votes) = (self.world.scenario.founders, self.cluster.sim.votes());
         let voters: BTreeSet<_> =
             votes.iter().filter(|vote| vote.view >= FIRST_VIEW).map(|vote| vote.signer).collect();
         let has_forged = self.world.record.lock().counts.contains_key("forged blocks");
-        let is_faulty = |site: &&Site| {
-            has_forged && site.character == Character::Liar
-                || site.identity().is_some_and(|identity| !voters.contains(&identity))
+        let is_faulty = |&site: &usize| {
+            has_forged && self.watches[site].character == Character::Liar
+                || !voters.contains(&self.world.identity(site))
         };
-        let mut idle = self.health.iter().flatten().filter_map(|health| health.since_last_block);
         self.was_struck_at_founding
-            && voters.len() >= quorum(validators.len())
-            && validators.iter().filter(is_faulty).count() > faults(validators.len())
-            && idle.all(|idle| idle > PATIENCE / 2)
+            && voters.len() >= quorum(founders)
+            && (0..founders).filter(is_faulty).count() > faults(founders)
+            && self.idle_times().all(|idle| idle > PATIENCE / 2)
+    }
+
+    /// How long each running node has seen no block.
+    pub fn idle_times(&self) -> impl Iterator<Item = Duration> {
+        self.watches.iter().filter_map(|watch| watch.health.as_ref()?.since_last_block)
+    }
+
+    async fn finish_workloads(&mut self, in_background: bool) -> Result<(), String> {
+        while let Some(workload) = self.unfinished(in_background) {
+            let (goal, end) = (workload.goal(), self.world.now() + PATIENCE);
+            while self.unfinished(in_background).is_some_and(|first| first.goal() == goal) {
+                if self.world.now() >= end {
+                    return Err(self.stall(goal));
+                }
+                self.pass(TICK).await;
+            }
+        }
+        Ok(())
     }
 
     /// Keeps the cluster running until `goal` is reached.
-    async fn demand<T>(&mut self, what: &str, goal: impl Future<Output = T>) -> Result<T, String> {
+    pub async fn demand<T>(&mut self, what: &str, goal: impl Future<Output = T>) -> Result<T, String> {
         let (end, mut goal) = (self.world.now() + PATIENCE, pin!(goal));
         while self.world.now() < end {
             self.tend().await;
@@ -79,16 +87,24 @@ impl Cluster {
                 return Ok(output);
             }
         }
-        let conditions = self.health.iter().enumerate().filter_map(|(site, health)| {
-            let health = health.as_ref()?;
+        Err(self.stall(what))
+    }
+
+    /// Says what the cluster has failed to do, and the condition of each machine.
+    fn stall(&self, what: &str) -> String {
+        let conditions = self.watches.iter().filter_map(|watch| {
+            let (site, character, health) = (watch.number, watch.character, watch.health.as_ref()?);
             let (height, view) = (health.header.as_ref().map(|header| header.height), health.view);
-            let (character, voting) = (self.sites[site].character, health.voting);
             Some(format!(
-                "\n  {site} {character:?}: {height:?}, view {view}, voting {voting}, {:?}",
-                health.unavailable
+                "\n  {site} {character:?}: {height:?}, view {view}, voting {}, impaired {}, {:?}",
+                health.voting, watch.is_impaired, health.unavailable
             ))
         });
-        Err(format!("the cluster did not {what} in {PATIENCE:?}{}", conditions.collect::<String>()))
+        let operators = match (self.needs_person(), &self.operators.obstacle) {
+            (false, _) => "no person should be needed".to_owned(),
+            (true, obstacle) => format!("operators may help, and last met {obstacle:?}"),
+        };
+        format!("the cluster did not {what} in {PATIENCE:?}; {operators}{}", conditions.collect::<String>())
     }
 }
 
@@ -122,7 +138,7 @@ async fn probe(world: &World, site: usize) -> bool {
 }
 
 async fn vote(world: &World, site: usize) {
-    while !world.processes.lock()[site].as_ref().is_some_and(|process| process.node.health().voting) {
+    while !world.endpoints[site].node().is_some_and(|node| node.health().voting) {
         world.host.sleep(TICK).await;
     }
 }

@@ -1,6 +1,6 @@
 //! A lying validator is an honest node whose words are changed on their way out.
 
-use crate::world::World;
+use crate::{cluster::Site, run::World};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use std::sync::Arc;
@@ -16,10 +16,22 @@ use stepwise_types::{Block, Hash, Seal, encode};
 /// How the node's sync link marks an answer.
 const ANSWER: u8 = 1;
 
+/// Makes a validator lie in every process that it starts.
+pub fn corrupt(world: &Arc<World>, site: &mut Site) {
+    world.record.lock().excused.push(site.identity());
+    let ([for_blocks, for_links, for_followers], inner) = ([(); 3].map(|()| world.clone()), site.wrap.take());
+    site.wrap = Some(Arc::new(move |node, app| {
+        let node = inner.iter().fold(app, |app, wrap| wrap(node.clone(), app));
+        Arc::new(Forger { world: for_blocks.clone(), node })
+    }));
+    site.tamper = Some(Arc::new(move |network, links| tamper(&for_links, network, links)));
+    site.misinform = Some(Arc::new(move |answer| false_answer(&for_followers, answer)));
+}
+
 /// Spoils its own proposals, and votes for anybody's.
-pub struct Forger {
-    pub world: Arc<World>,
-    pub node: Arc<dyn App>,
+struct Forger {
+    world: Arc<World>,
+    node: Arc<dyn App>,
 }
 
 impl App for Forger {
@@ -89,7 +101,7 @@ fn forge(world: &World, mut block: Block) -> Block {
 }
 
 /// Falsifies what a node says beside its votes and proposals.
-pub fn corrupt(world: &Arc<World>, network: &mut Network, links: &mut Links) {
+fn tamper(world: &Arc<World>, network: &mut Network, links: &mut Links) {
     for link in [&mut links.transactions, &mut links.governance, roll_call(network)] {
         let world = world.clone();
         rewrite_sent(link, move |message| garble(&world, message));
@@ -133,7 +145,7 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
 }
 
 /// What a liar sends in place of an encoded [`Response`]. Some truth keeps peers asking it.
-pub fn false_answer(world: &World, mut answer: Vec<u8>) -> Vec<u8> {
+fn false_answer(world: &World, mut answer: Vec<u8>) -> Vec<u8> {
     let lie = match Response::decode(&answer).expect("the node sends answers here") {
         Response::Chunk(_) if !world.one_in(4) => "false chunks",
         _ if world.one_in(2) => return answer,

@@ -1,0 +1,175 @@
+//! Operators who help a stopped chain. They tell the truth, and act only where the product says that a person is
+//! needed, so any other stall fails the run.
+
+use super::Run;
+use crate::{Draft, cluster::Backup};
+use std::time::Duration;
+use stepwise_node::Node;
+use stepwise_trust::{Ending, RecoveryFile};
+use stepwise_types::{Height, faults};
+
+/// They step in after this many block times without a block, and wait as many after a recovery.
+const STALL_BLOCKS: u32 = 12;
+
+/// After so many drafts in a row have failed, they restore a snapshot into the homes that are behind.
+const DRAFTS_BEFORE_RESTORING: u32 = 4;
+
+#[derive(Default)]
+pub struct Operators {
+    next_visit: Duration,
+    /// The validators that they have vouched for in this stall.
+    vouched: Vec<usize>,
+    failed_drafts: u32,
+    /// Why the last one failed.
+    pub obstacle: Option<String>,
+}
+
+impl Run {
+    /// Whether more than f validators of a roster lie, or have not voted since they lost their mark or their data.
+    pub fn needs_person(&self) -> bool {
+        let is_past_f = |roster: &Vec<usize>| {
+            roster.iter().filter(|&&site| self.watches[site].counts_as_faulty()).count()
+                > faults(roster.len())
+        };
+        self.world.rosters().iter().any(is_past_f)
+    }
+
+    /// Takes the operators' next step, if one is due.
+    pub(super) async fn attend(&mut self) {
+        let (world, now) = (self.world.clone(), self.world.now());
+        if now < *world.last_block.lock() + STALL_BLOCKS * world.block_time() {
+            self.operators = Operators::default();
+            return;
+        }
+        if now < self.operators.next_visit || !self.needs_person() {
+            return;
+        }
+        let blocks = match self.vouch_for_one().await {
+            true => 2,
+            // They first mend machines and links.
+            false if !self.is_calm() => 1,
+            false => match self.recover().await {
+                Ok(()) => STALL_BLOCKS,
+                Err(obstacle) => self.work_around(obstacle).await,
+            },
+        };
+        self.operators.next_visit =
+            world.now() + world.block_time() * blocks + world.up_to(world.block_time());
+    }
+
+    /// Each operator acts at a moment of its own, for a home that is its latest, and releases any other.
+    async fn vouch_for_one(&mut self) -> bool {
+        let mut due = self.world.validators();
+        due.retain(|site| {
+            let watch = &self.watches[*site];
+            watch.is_impaired && watch.has_latest_home() && !self.operators.vouched.contains(site)
+        });
+        if due.is_empty() {
+            return false;
+        }
+        let site = self.world.pick(&due);
+        tracing::info!(site, "VOUCHED");
+        self.world.count("homes vouched for");
+        self.watches[site].left_homes.iter_mut().for_each(|home| home.memory = None);
+        self.cluster.vouch(site).await;
+        self.operators.vouched.push(site);
+        true
+    }
+
+    /// A word that was given is lost with the memory that held it.
+    pub fn forget_word(&mut self, site: usize) {
+        self.operators.vouched.retain(|vouched| *vouched != site);
+    }
+
+    /// Drafts a recovery from what all validators report, signs it, and gives it to each.
+    async fn recover(&mut self) -> Result<(), String> {
+        let (world, mut testimonies) = (self.world.clone(), Vec::new());
+        let validators = world.validators();
+        for &site in &validators {
+            let report = world.endpoints[site].request(async |node: Node| node.testify().await);
+            match world.host.timeout(world.block_time(), report).await.flatten() {
+                Some(Ok(testimony)) => testimonies.push(testimony),
+                // They wait for a silent validator, until they have tried all else.
+                _ if self.operators.failed_drafts > DRAFTS_BEFORE_RESTORING => {}
+                silence => return Err(format!("node {site} does not testify: {silence:?}")),
+            }
+        }
+        let mut file =
+            Ending::of(&testimonies).and_then(|it| it.draft()).map_err(|error| error.to_string())?;
+        for key in &world.founding.operators {
+            if file.operators.contains(&key.public()) {
+                file.approve(key);
+            }
+        }
+        self.note_recovery(&file).await;
+        for site in validators {
+            let file = file.clone();
+            let apply =
+                world.endpoints[site].request(async move |node: Node| node.recover(file).await.map(drop));
+            if let Some(Some(Err(refusal))) = world.host.timeout(world.block_time(), apply).await {
+                tracing::info!(site, %refusal, "REFUSED");
+                self.operators.obstacle = Some(format!("node {site} refused the recovery: {refusal}"));
+            }
+        }
+        Ok(())
+    }
+
+    async fn note_recovery(&mut self, file: &RecoveryFile) {
+        let (world, recovery) = (self.world.clone(), &file.signed.recovery);
+        let (admits_loss, base) = (file.loss().is_some(), recovery.last.height);
+        tracing::info!(recovery.epoch, recovery.number, base, end = recovery.end(), admits_loss, "RECOVERY");
+        world.count(if admits_loss { "recoveries with a loss" } else { "recoveries with no loss" });
+        let last_final = world.latest().header().clone();
+        let follows_loss = world.accepted_loss.lock().is_some();
+        world.record.lock().drafts.push(Draft {
+            recovery: recovery.clone(),
+            admits_loss,
+            follows_loss,
+            last_final,
+        });
+        if admits_loss {
+            *world.accepted_loss.lock() = Some(recovery.clone());
+            self.give_up_blocks_after(base).await;
+        }
+    }
+
+    /// Nobody need serve those blocks any more, and every copy of them is deleted.
+    async fn give_up_blocks_after(&mut self, base: Height) {
+        self.well_known = self.well_known.min(base);
+        self.past.clear();
+        self.world.least.lock().iter_mut().for_each(|least| *least = base.min(*least));
+        for site in 0..self.watches.len() {
+            if self.stored_height(site) > Some(base) {
+                self.cut_power(site).await;
+                self.restore(site, &Backup::default());
+            }
+            self.watches[site].give_up_blocks_after(base);
+        }
+    }
+
+    /// Says how many block times they wait before the next draft.
+    async fn work_around(&mut self, obstacle: String) -> u32 {
+        tracing::info!(obstacle, "NO DRAFT");
+        self.operators.obstacle = Some(obstacle);
+        self.operators.failed_drafts += 1;
+        if self.operators.failed_drafts != DRAFTS_BEFORE_RESTORING {
+            return 3;
+        }
+        let validators = self.world.validators();
+        let best = validators.iter().copied().max_by_key(|&site| self.stored_height(site));
+        let (height, folders) = match best.and_then(|site| Some((self.stored_height(site)?, site))) {
+            Some((height, site)) => (height, self.cluster.sites[site].folders.copy()),
+            None => (0, self.world.founding.folders.copy()),
+        };
+        for site in validators {
+            if self.stored_height(site) < Some(height) {
+                tracing::info!(site, height, "RESTORED A SNAPSHOT");
+                self.world.count("snapshots restored");
+                self.kill(site).await;
+                let own = &mut self.cluster.sites[site].folders;
+                (own.state, own.history) = (folders.state.copy(), folders.history.copy());
+            }
+        }
+        STALL_BLOCKS
+    }
+}

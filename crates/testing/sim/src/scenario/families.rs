@@ -1,0 +1,147 @@
+//! The families of scenarios that are drawn from a seed.
+
+use super::{Character, Costs, Scenario, Witnesses, pick};
+use crate::{Fault, Migration, Workload, check, modules};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use stepwise_chain::Retention;
+use stepwise_types::{Params, faults, governance::Ceiling};
+
+impl Scenario {
+    /// Ten clients and an upgrade, under ordinary faults. At most f validators lie or lose data.
+    pub fn migration(seed: u64) -> Self {
+        let random = &mut generator(seed, 0);
+        let founders = pick(random, &[4, 4, 4, 4, 4, 5, 6, 7, 7]);
+        let block_time = Duration::from_millis(pick(random, &[1000, 1000, 2000]));
+        // Large memos make a state of several chunks.
+        let longest_memo = if random.random_ratio(1, 10) { 16_000 } else { 200 };
+        let ceiling = match longest_memo < 1000 && random.random() {
+            true => Ceiling { steps: Some(random.random_range(2..5)), items: None },
+            false => Ceiling { steps: None, items: Some(random.random_range(15..40)) },
+        };
+        let short_history = Retention { max_bytes: 4096, min_blocks: random.random_range(2..12) };
+        let faults = some_of(random, &Fault::ORDINARY, 3);
+        let cast = draw_cast(random, founders);
+        let params =
+            Params { step_weight: random.random_range(8_000..16_000), ..Params::for_devnet(block_time, 1) };
+        Self {
+            seed,
+            founders,
+            costs: Costs::draw(seed, &params, cast.len()),
+            cast,
+            witnesses: Witnesses::Remote,
+            params,
+            retention: if random.random_ratio(2, 3) { short_history } else { Retention::default() },
+            longest_delay: Duration::from_millis(pick(random, &[2, 20, 120])),
+            work_time: Duration::from_millis(pick(random, &[0, 2, 30])),
+            accounts: random.random_range(20..80),
+            giant_holds: random.random_range(150..300),
+            longest_memo,
+            workloads: vec![
+                Workload::Upgrade(Migration {
+                    // A late upgrade falls where the window of remembered transactions starts to slide.
+                    from: if random.random_ratio(1, 20) { 100 } else { random.random_range(0..8) },
+                    folds: seed % 5 % 2 == 1,
+                    ceiling,
+                    faulty_runtime: random
+                        .random_ratio(1, 4)
+                        .then(|| random.random_range(0..modules::FAULTY)),
+                    repairs_early: random.random(),
+                    pauses: random.random_ratio(1, 8),
+                }),
+                Workload::Payments { clients: 10 },
+            ],
+            faults,
+            longest_calm: block_time * pick(random, &[3, 8, 20]),
+            restored_for: Duration::from_secs(20),
+            checkers: check::ALL.to_vec(),
+        }
+    }
+
+    /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
+    pub fn disasters(seed: u64) -> Self {
+        let (random, usual) = (&mut generator(seed, 1), Self::migration(seed));
+        let (founders, changes) = (pick(random, &[4, 4, 4, 4, 4, 4, 5, 7]), pick(random, &[0, 1, 1, 2]));
+        let mut cast = vec![Character::Frail; founders + 2 * changes];
+        if random.random_ratio(1, 6) {
+            cast[0] = Character::Liar;
+            cast.push(Character::Twin);
+        }
+        cast.extend(random.random_ratio(1, 3).then_some(Character::Follower));
+        let ordinary = [
+            Fault::Kill,
+            Fault::PowerCut,
+            Fault::Blackout,
+            Fault::Rollback,
+            Fault::Wipe,
+            Fault::FlippedBytes,
+            Fault::FlippedVoteByte,
+            Fault::Partition,
+            Fault::Isolation,
+            Fault::Pause,
+            Fault::Twins,
+        ];
+        let mut faults = some_of(random, &ordinary, 0);
+        faults.truncate(4);
+        faults.extend(some_of(random, &Fault::DISASTERS, 2));
+        Self {
+            founders,
+            cast,
+            witnesses: pick(
+                random,
+                &[Witnesses::Local, Witnesses::Local, Witnesses::Remote, Witnesses::Mixed],
+            ),
+            workloads: vec![
+                Workload::Blocks(24),
+                Workload::Roster { changes },
+                Workload::Payments { clients: 2 },
+                Workload::Seals,
+            ],
+            faults,
+            longest_calm: usual.params.block_time() * pick(random, &[4, 10]),
+            accounts: 8,
+            giant_holds: 4,
+            longest_memo: 20,
+            ..usual
+        }
+    }
+
+    /// A migration beside a Byzantine validator, an overload, a change of roster and disasters.
+    pub fn everything(seed: u64) -> Self {
+        let (random, mut scenario) = (&mut generator(seed, 2), Self::migration(seed));
+        scenario.cast = vec![Character::Frail; scenario.founders + 2];
+        scenario.cast[0] = Character::Liar;
+        scenario.cast.extend([Character::Twin, Character::Follower]);
+        scenario.witnesses = pick(random, &[Witnesses::Local, Witnesses::Remote, Witnesses::Mixed]);
+        // Small blocks are cheap to fill.
+        scenario.params.block_weight = 3_000_000;
+        scenario.workloads.extend([Workload::Overload, Workload::Roster { changes: 1 }, Workload::Seals]);
+        scenario.faults.extend(some_of(random, &Fault::DISASTERS, 1));
+        scenario
+    }
+}
+
+/// Each family draws from its own stream, so that a change to one leaves the others' seeds alone.
+fn generator(seed: u64, family: u64) -> ChaCha8Rng {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    random.set_stream(family);
+    random
+}
+
+fn some_of(random: &mut ChaCha8Rng, faults: &[Fault], fewest: usize) -> Vec<Fault> {
+    let mut faults = faults.to_vec();
+    faults.shuffle(random);
+    faults.truncate(random.random_range(fewest..=faults.len()));
+    faults
+}
+
+fn draw_cast(random: &mut ChaCha8Rng, validators: usize) -> Vec<Character> {
+    let mut cast = vec![Character::Steady; validators];
+    for part in &mut cast[..faults(validators)] {
+        *part = pick(random, &[Character::Frail, Character::Liar]);
+    }
+    cast.extend(cast.contains(&Character::Liar).then_some(Character::Twin));
+    cast.extend(random.random_ratio(1, 3).then_some(Character::Follower));
+    cast
+}

@@ -1,0 +1,117 @@
+//! Everything that is decided before a seeded run begins.
+
+mod costs;
+mod families;
+
+pub use costs::Costs;
+
+use crate::{Fault, Migration, Workload, check::Checker};
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+use stepwise_chain::Retention;
+use stepwise_types::Params;
+
+/// What a machine is, and what may happen to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Character {
+    /// An honest validator that keeps what it has synced.
+    Steady,
+    /// An honest validator whose disks may be emptied, rolled back or damaged.
+    Frail,
+    /// A Byzantine validator. There may be at most f.
+    Liar,
+    /// A second machine with the first liar's keys.
+    Twin,
+    /// A node that does not vote. Its disks are frail.
+    Follower,
+}
+
+/// Where validators keep their marks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Witnesses {
+    /// In their own machines' memory, as by default.
+    Local,
+    /// On other machines.
+    Remote,
+    /// Every other validator has a remote witness.
+    Mixed,
+}
+
+/// A network, and the workloads, faults and checkers of one run on it. These combine freely.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    /// Decides the keys, the accounts, and every choice during the run.
+    pub seed: u64,
+    /// How many machines found the chain.
+    pub founders: usize,
+    /// The founders, and then any other machines. Validators among those wait for a change of roster.
+    pub cast: Vec<Character>,
+    /// Where the validators keep their marks.
+    pub witnesses: Witnesses,
+    /// What clients and operators do. Faults end when these have.
+    pub workloads: Vec<Workload>,
+    /// The kinds of fault that strike. A few at a time reach states that all together would not.
+    pub faults: Vec<Fault>,
+    /// The longest time between two faults, while the chain moves.
+    pub longest_calm: Duration,
+    /// How long [`Fault::Restoration`] leaves a quorum on its old disks.
+    pub restored_for: Duration,
+    /// What judges the run.
+    pub checkers: Vec<Checker>,
+    /// The chain's parameters.
+    pub params: Params,
+    /// What work on blocks costs.
+    pub costs: Costs,
+    /// How much history nodes keep.
+    pub retention: Retention,
+    /// The longest that a message takes on a link with no fault.
+    pub longest_delay: Duration,
+    /// The longest that a blocking call takes on a machine that is not overloaded.
+    pub work_time: Duration,
+    /// How many accounts the ledger begins with.
+    pub accounts: usize,
+    /// The holds of the largest.
+    pub giant_holds: u64,
+    /// The most bytes in a first hold's memo.
+    pub longest_memo: usize,
+}
+
+impl Character {
+    pub(crate) fn is_honest_validator(self) -> bool {
+        matches!(self, Self::Steady | Self::Frail)
+    }
+}
+
+impl Scenario {
+    /// The upgrade among the workloads, if there is one.
+    pub fn upgrade(&self) -> Option<Migration> {
+        self.workloads.iter().find_map(|workload| match workload {
+            Workload::Upgrade(migration) => Some(*migration),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn folds(&self) -> bool {
+        self.upgrade().is_some_and(|upgrade| upgrade.folds)
+    }
+
+    /// The machines that play one of these parts.
+    pub(crate) fn playing(&self, parts: &[Character]) -> Vec<usize> {
+        (0..self.cast.len()).filter(|&site| parts.contains(&self.cast[site])).collect()
+    }
+
+    pub(crate) fn has_remote_witness(&self, site: usize) -> bool {
+        match self.witnesses {
+            _ if matches!(self.cast[site], Character::Twin | Character::Follower) => false,
+            Witnesses::Local => false,
+            Witnesses::Remote => true,
+            Witnesses::Mixed => site.is_multiple_of(2),
+        }
+    }
+}
+
+/// One of `choices`, which must not be empty.
+fn pick<T: Copy>(random: &mut ChaCha8Rng, choices: &[T]) -> T {
+    *choices.choose(random).expect("there is a choice")
+}

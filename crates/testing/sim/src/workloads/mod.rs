@@ -1,0 +1,72 @@
+//! What clients and operators do during a seeded run. Each workload is one task, and knows of no other.
+
+mod motions;
+mod overload;
+mod payments;
+mod roster;
+mod seals;
+mod upgrade;
+
+pub use upgrade::Migration;
+
+use crate::run::World;
+use futures::future::join_all;
+use std::sync::Arc;
+use stepwise_types::Height;
+
+/// One activity of a run.
+#[derive(Clone, Copy, Debug)]
+pub enum Workload {
+    /// Clients that pay, retry and read through any node, until the other workloads have ended.
+    Payments {
+        /// Each has one transaction under way at a time.
+        clients: usize,
+    },
+    /// A client that shows each node the latest seal that it holds, and then reads there.
+    Seals,
+    /// An upgrade that changes the layout. A scenario may have one.
+    Upgrade(Migration),
+    /// Motions that add and remove validators. Each may seat two of the cast's spare ones.
+    Roster {
+        /// How many changes must take effect.
+        changes: usize,
+    },
+    /// Three times the calls that blocks hold, until pools refuse some.
+    Overload,
+    /// Nothing but waiting for this height, so that a run has a least length.
+    Blocks(Height),
+}
+
+impl Workload {
+    /// What the cluster must do for it to end.
+    pub(crate) fn goal(self) -> &'static str {
+        match self {
+            Self::Payments { .. } | Self::Seals => "settle every transaction",
+            Self::Upgrade(_) => "finish the migration",
+            Self::Roster { .. } => "change the roster",
+            Self::Overload => "work off the overload",
+            Self::Blocks(_) => "reach the last height",
+        }
+    }
+
+    /// Whether it goes on until it is told to stop.
+    pub(crate) fn is_background(self) -> bool {
+        matches!(self, Self::Payments { .. } | Self::Seals)
+    }
+
+    /// Runs it. Unless it is in the background, it starts over whenever operators have given up blocks,
+    /// and must then find out from the chain what is left to do.
+    pub(crate) async fn run(self, world: Arc<World>) {
+        match self {
+            Self::Payments { clients } => {
+                join_all((0..clients).map(|_| world.host.spawn("client", payments::client(world.clone()))))
+                    .await;
+            }
+            Self::Seals => seals::run(&world).await,
+            Self::Upgrade(migration) => upgrade::run(&world, migration).await,
+            Self::Roster { changes } => roster::run(&world, changes).await,
+            Self::Overload => overload::run(&world).await,
+            Self::Blocks(height) => world.wait(|state| state.height() >= height).await,
+        }
+    }
+}
