@@ -35,6 +35,14 @@ fn model(cluster: &Cluster, nodes: &[usize], percent: u32, steps_in_budget: u32)
     }
 }
 
+/// Each piece that node 3 stages takes three block times, as if it were busy with a large account.
+fn hold_up_stager(cluster: &Cluster, percent: u32, steps_in_budget: u32) {
+    cluster.node(3).model_costs(move |effort| match effort {
+        Effort::Staging { .. } => 3 * BLOCK_TIME,
+        _ => cost(effort, steps_in_budget) * percent / 100,
+    });
+}
+
 fn simulate(test: impl AsyncFnOnce(&mut Cluster)) {
     simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
 }
@@ -46,17 +54,18 @@ async fn work_on(cluster: &Cluster, height: Height) -> (Work, u32) {
     (cluster.node(3).work(height).unwrap(), header.sweep_steps)
 }
 
-/// Changes a byte of each of node 3's state files that is not among `committed`.
-fn damage_staged_files(cluster: &Cluster, committed: &[String]) {
-    let disk = &cluster.sites[3].folders.state;
-    let staged = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| !committed.contains(name)));
-    assert!(!staged.is_empty());
-    for name in staged {
-        let (file, mut first) = (disk.open(&name).unwrap(), [0]);
-        if file.read_at(0, &mut first).is_ok() {
-            file.write_at(0, &[!first[0]]).unwrap();
-        }
-    }
+/// Node 3's files of state, from the oldest.
+fn segments(cluster: &Cluster) -> Vec<String> {
+    let names = cluster.sites[3].folders.state.list().unwrap();
+    names.into_iter().filter(|name| name.ends_with(".segment")).collect()
+}
+
+/// Changes the last byte of one, unless it is empty.
+fn damage(cluster: &Cluster, segment: &str) -> bool {
+    let (file, mut byte) = (cluster.sites[3].folders.state.open(segment).unwrap(), [0]);
+    let Some(last) = file.size().unwrap().checked_sub(1) else { return false };
+    file.read_at(last, &mut byte).unwrap();
+    file.write_at(last, &[!byte[0]]).is_ok()
 }
 
 /// The others stage 72 steps in a slot. Unstaged, a quarter of those take node 3 one and a half budgets.
@@ -65,10 +74,7 @@ fn a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budget() {
     simulate(async |cluster| {
         before_a_fold(cluster, &[300]).await;
         model(cluster, OTHERS, USUAL, 24);
-        cluster.node(3).model_costs(|effort| match effort {
-            Effort::Staging { .. } => 3 * BLOCK_TIME,
-            _ => cost(effort, 24) * HALF_SPEED / 100,
-        });
+        hold_up_stager(cluster, HALF_SPEED, 24);
         let enactment = authorize_fold(cluster, Ceiling::default()).await;
         let (work, steps) = work_on(cluster, enactment + 5).await;
         assert_within_budget(cluster, 3, enactment..enactment + 6);
@@ -123,9 +129,8 @@ fn known_issue_a_validator_that_waits_for_staging_keeps_its_budget() {
         model(cluster, &[3], HALF_SPEED, 6);
         cluster.reach(enactment + 6, ALL).await;
         cluster.node(3).stored().await;
-        let committed = cluster.sites[3].folders.state.list().unwrap();
         cluster.pass(BLOCK_TIME * 5 / 6).await;
-        damage_staged_files(cluster, &committed);
+        assert!(segments(cluster).iter().rev().any(|newest| damage(cluster, newest)));
         for height in enactment + 7..enactment + 10 {
             let (work, _) = work_on(cluster, height).await;
             let fits = work.total() + work.recovery <= BUDGET;
@@ -140,16 +145,16 @@ fn known_issue_a_validator_that_waits_for_staging_keeps_its_budget() {
 #[should_panic(expected = "known issue: ten-thousand-seeds")]
 fn known_issue_a_replayed_block_of_two_steps_fits_the_budget() {
     simulate(async |cluster| {
-        model(cluster, OTHERS, NOISY, 7);
-        model(cluster, &[3], HALF_SPEED, 7);
+        model(cluster, OTHERS, NOISY, 6);
+        model(cluster, &[3], HALF_SPEED, 6);
         cluster.traffic(13, ALL).await;
         let enactment = cluster.upgrade_under(Ceiling { steps: Some(2), items: None }).await;
         cluster.reach(enactment - 3, ALL).await;
         cluster.kill(3).await;
-        model(cluster, OTHERS, USUAL, 7);
+        model(cluster, OTHERS, USUAL, 6);
         cluster.reach(enactment + 12, OTHERS).await;
         cluster.start(3).await;
-        model(cluster, &[3], HALF_SPEED_AND_NOISY, 7);
+        hold_up_stager(cluster, HALF_SPEED_AND_NOISY, 6);
         for height in enactment..enactment + 12 {
             let (work, steps) = work_on(cluster, height).await;
             let fits = work.total() + work.recovery <= BUDGET;
@@ -169,10 +174,11 @@ fn known_issue_a_staged_file_that_is_damaged_just_before_its_commit_halts_no_nod
         cluster.reach(enactment - 1, ALL).await;
         cluster.node(3).stored().await;
         let (folders, view) = (&cluster.sites[3].folders, cluster.node(3).health().view);
-        let committed = folders.state.list().unwrap();
+        let committed = segments(cluster);
         // It has run the next block, which is not final yet.
         cluster.until("notarized", || cluster.node(3).health().view > view).await;
-        damage_staged_files(cluster, &committed);
+        let staged = segments(cluster).into_iter().filter(|name| !committed.contains(name));
+        assert!(staged.filter(|name| damage(cluster, name)).count() > 0);
         let halt = || recorded_halt(&folders.home);
         cluster.until("went on or halted", || halt().is_some() || cluster.held(3) > enactment).await;
         match halt() {
@@ -189,7 +195,7 @@ fn fold_ends_in_time(is_one_silent: bool) -> bool {
     let mut has_ended = false;
     simulate(async |cluster| {
         before_a_fold(cluster, &[300]).await;
-        model(cluster, ALL, USUAL, 6);
+        model(cluster, ALL, NOISY, 6);
         let enactment = authorize_fold(cluster, Ceiling::default()).await;
         cluster.reach(enactment, ALL).await;
         if is_one_silent {
