@@ -1,6 +1,6 @@
 # A lying leader can stop validators on 0.4.0
 
-**Found by** a model that wrote none of the code, by reading. **It is open, and no fix is possible.**
+**Found by** a model that wrote none of the code, by reading. **No fix is possible.** It no longer applies from 0.7.0 on, since that release does not run beside 0.4.0.
 
 **How it shows.** With one operator's approval of a change of protocol, a leader can put that in a block although a validator lacks the protocol. Later releases vote for the block. 0.4.0 cannot decode it, and stops until it is upgraded. No answer is wrong.
 
@@ -9,4 +9,4 @@ A verdict must be the same on every node, since split ones stop the chain for go
 
 **What avoids it.** Operators sign no change of protocol while a validator runs 0.4.0.
 
-**Test.** `known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read`, in `crates/node/node/tests/node/motions.rs`.
+**Test.** `known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read` showed it, and [went with the code for 0.4.0](../../decisions/replaced-tests-node.md).

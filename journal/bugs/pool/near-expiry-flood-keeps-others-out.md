@@ -37,3 +37,6 @@ That was with the first form. On 0.5.0 it was 4,388 of 30,444, in one run each. 
 
 With the first form, the model also loses payments beside several flooders, and where a few members fill 70% of each block, whether the flood is resent or not. Of its 192 cases with one flooder, 52 lose some, where 84 did before this fix and 152 do with no line.
 In one of them, one of the flooder's own accepted payments expires.
+
+With the final form, three members that fill 70% of each block still give payments up beside a resent flood that expires 30 blocks ahead. If that flood is not resent, their longest refusal is 16 blocks.
+`known_issue_a_resent_flood_does_not_keep_out_a_few_members_that_fill_most_of_each_block` shows both.

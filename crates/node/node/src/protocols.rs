@@ -1,7 +1,7 @@
 //! Which protocols the other validators' binaries have.
 //!
-//! A validator stops at a protocol that it lacks, and a release before 0.5.0 already at the motion. Such a release sends
-//! no advert. So the motion is taken only once every validator's advert has the protocol.
+//! A validator stops at a protocol that it lacks. So a motion for one is taken only once every validator's advert has it.
+//! An advert also shows a release that is too old to vote beside this one.
 
 use crate::env::Env;
 use parking_lot::Mutex;
@@ -15,14 +15,18 @@ use stepwise_consensus::Link;
 use stepwise_engine::State;
 use stepwise_types::{Epoch, Protocol, PublicKey, encode};
 
-/// Adverts share the governance link. As the length of a batch this is too large, so older releases drop them.
+/// Adverts share the governance link. As the length of a batch this is too large, so neither is taken for the other.
 const TAG: [u8; 4] = [0xff; 4];
 
 /// The protocols that are kept of one advert.
 const MAX_PROTOCOLS: usize = 64;
 
-/// A connected peer that has been silent for this many periods has gone back to an older release.
+/// A connected peer that has been silent for this many periods may have gone back to an older release.
 const SILENT_PERIODS: u32 = 3;
+
+/// The oldest release that may vote beside this one, and the protocol that it brought.
+const OLDEST_RELEASE: &str = "0.6.0";
+const OLDEST_RELEASES_PROTOCOL: u32 = 3;
 
 /// Tells peers which protocols this binary has, and remembers what they say.
 pub struct Protocols {
@@ -58,7 +62,22 @@ impl Protocols {
 
     /// Takes a message from the governance link if it is an advert.
     pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
-        self.adverts.lock().hear(peer, message, self.env.host.elapsed())
+        let was_too_old = self.is_too_old(&peer);
+        let is_advert = self.adverts.lock().hear(peer, message, self.env.host.elapsed());
+        if !was_too_old && self.is_too_old(&peer) {
+            tracing::error!(
+                validator = %peer,
+                "refusing the votes of a validator that runs a release before {OLDEST_RELEASE}. Update every validator \
+                 to {OLDEST_RELEASE} before any to this release"
+            );
+        }
+        is_advert
+    }
+
+    /// Whether a peer's advert is that of a release which this one cannot vote beside.
+    pub fn is_too_old(&self, peer: &PublicKey) -> bool {
+        let is_old = |peer: &Peer| peer.protocols.iter().all(|it| it.version < OLDEST_RELEASES_PROTOCOL);
+        self.adverts.lock().heard.get(peer).is_some_and(is_old)
     }
 
     /// Tells each peer which protocols this binary has. A large network repeats that less often.

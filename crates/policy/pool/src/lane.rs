@@ -1,15 +1,14 @@
 //! The waiting transactions of one size: what is accepted, and in which turn.
 
-use super::{
-    Admitted, COMMON_BYTES,
+use crate::{
+    admitted::{Admitted, COMMON_BYTES, size},
     line::{Line, Rank},
     outbox::Outbox,
     rest::Wait,
     room::{Drained, LATE_BLOCKS, Room},
     samples::Samples,
-    size,
+    shares::{Shares, subtract},
 };
-use crate::shares::{Shares, subtract};
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,

@@ -8,8 +8,7 @@
 //!
 //! A flood that is never resent, or that gets in, does not grow old. It shows by having more than its part.
 
-use super::{room::LEAST_BLOCKS, size};
-use crate::shares::Shares;
+use crate::{admitted::size, room::LEAST_BLOCKS, shares::Shares};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, Height, PublicKey, Transaction, limits::PROMISED_EXPIRY};

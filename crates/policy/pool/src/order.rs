@@ -1,10 +1,10 @@
 //! The order in which a leader takes waiting transactions.
 
-use super::{
-    Queue,
+use crate::{
+    admitted::size,
     lane::{Entry, Lane, Shelf, Turn},
+    queue::Queue,
     room::LATE_BLOCKS,
-    size,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_engine::Checked;

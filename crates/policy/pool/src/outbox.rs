@@ -1,9 +1,9 @@
 //! What each leader, or upstream node, has yet to be sent. Each gets clients' transactions in their turn.
 
-use super::{
-    Queue,
+use crate::{
+    admitted::size,
     lane::{FRONT, Lane, Shelf, Turn},
-    size,
+    queue::Queue,
 };
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 use stepwise_engine::Checked;

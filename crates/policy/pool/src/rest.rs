@@ -1,6 +1,6 @@
 //! Transactions that cannot run yet. They are neither forwarded nor offered, so they take no time from a block.
 
-use super::{
+use crate::{
     lane::{Entry, FRONT, Lane, Shelf, Turn},
     room::LATE_BLOCKS,
 };

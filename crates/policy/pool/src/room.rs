@@ -3,7 +3,7 @@
 //! A node sees only its own backlog. But the shares of all nodes add up to one block, so together they hold
 //! a few whole blocks, however many they are. Sizes are loads: bytes, of which a dear call counts more than it has.
 
-use super::line::Rank;
+use crate::line::Rank;
 use std::collections::VecDeque;
 use stepwise_types::{Height, limits::PROMISED_EXPIRY};
 

@@ -7,11 +7,13 @@ mod rest;
 mod room;
 
 use super::{
+    admitted::COMMON_BYTES,
     lane::{COPY_BLOCKS, Shelf},
     *,
 };
 use std::{collections::BTreeSet, iter};
-use stepwise_types::{Nonce, Outcome};
+use stepwise_engine::Checked;
+use stepwise_types::{Hash, Height, Nonce, Outcome, PublicKey, Receipt, Transaction};
 
 const CAPACITY: usize = 100;
 const VALIDATORS: usize = 20;

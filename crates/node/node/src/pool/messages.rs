@@ -12,9 +12,8 @@ use stepwise_engine::{MessageError, State};
 use stepwise_types::{
     Hash, PublicKey,
     correction::WINDOW,
-    governance::{Action, Approval, Message},
+    governance::{Action, Approval, Message, ProtocolChange},
     limits::MAX_OPEN_APPROVALS,
-    quorum,
 };
 
 /// The messages that one operator or validator may have waiting. Only one upload is ever valid.
@@ -31,8 +30,6 @@ struct Held {
     message: Message,
     /// Whether this node forwards it.
     is_local: bool,
-    /// The approvals of its motion that must be waiting before any goes into a block.
-    together: usize,
 }
 
 /// Messages that the next block can hold, by arrival number.
@@ -44,17 +41,11 @@ struct Waiting {
 
 impl Waiting {
     fn candidates(&self) -> Vec<Message> {
-        let motion = |held: &Held| match &held.message {
-            Message::Approval(approval) => Some(approval.motion.hash()),
-            _ => None,
-        };
-        let company = |held: &Held| self.held.values().filter(|other| motion(other) == motion(held)).count();
-        let due = self.held.values().filter(|held| held.together <= 1 || company(held) >= held.together);
         let as_in_block = |held: &Held| match held.message.clone() {
             Message::Approval(approval) => Message::Approval(Approval { branch_signature: None, ..approval }),
             other => other,
         };
-        due.map(as_in_block).collect()
+        self.held.values().map(as_in_block).collect()
     }
 
     /// The next batch of this node's own messages from an arrival number on, and the number after
@@ -90,7 +81,7 @@ impl Waiting {
         self.held.values().filter(|held| share(&held.message) == share(message)).count() >= most
     }
 
-    fn insert(&mut self, id: Hash, message: Message, is_local: bool, together: usize) -> bool {
+    fn insert(&mut self, id: Hash, message: Message, is_local: bool) -> bool {
         if self.held.values().any(|held| held.id == id && (held.is_local || !is_local)) {
             return true;
         }
@@ -98,7 +89,7 @@ impl Waiting {
         if self.is_full_for(&message) {
             return false;
         }
-        self.held.insert(self.next_number, Held { id, message, is_local, together });
+        self.held.insert(self.next_number, Held { id, message, is_local });
         self.next_number += 1;
         true
     }
@@ -154,13 +145,14 @@ impl Messages {
         if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.life.fault(fault))? {
             return Err(Refused::Rejected(harm));
         }
-        let (id, together) = (message.id(), self.company_needed(state, &message)?);
+        self.check_all_have_protocol(state, &message)?;
+        let id = message.id();
         let (mut waiting, latest) = (self.waiting.lock(), self.life.state());
         // The pool may be a block behind, and what that block holds takes no room.
         if let Some(latest) = latest.filter(|_| waiting.is_full_for(&message)) {
             waiting.finalized(&latest);
         }
-        waiting.insert(id, message, is_local, together).then_some(id).ok_or(Refused::Full)
+        waiting.insert(id, message, is_local).then_some(id).ok_or(Refused::Full)
     }
 
     /// The messages that the next block can hold.
@@ -185,26 +177,20 @@ impl Messages {
     }
 
     /// Keeps a motion for a protocol out of blocks while some validator lacks it, unless the motion says to leave those
-    /// behind. The oldest releases cannot even read such a motion, so the approvals of a chain's first one then go in
-    /// only all together, and no minority can stop a node.
-    fn company_needed(&self, state: &State, message: &Message) -> Result<usize, Refused> {
-        let Message::Approval(approval) = message else { return Ok(1) };
-        let (Action::Protocol(terms), system) = (&approval.motion.action, state.system()) else {
-            return Ok(1);
+    /// behind.
+    fn check_all_have_protocol(&self, state: &State, message: &Message) -> Result<(), Refused> {
+        let Message::Approval(approval) = message else { return Ok(()) };
+        let Action::Protocol(terms @ ProtocolChange { leave_behind: false, .. }) = &approval.motion.action
+        else {
+            return Ok(());
         };
-        let is_on_chain =
-            system.ballots.open.iter().any(|open| matches!(open.motion.action, Action::Protocol(_)));
-        if terms.leave_behind && (is_on_chain || system.protocols != Default::default()) {
-            return Ok(1);
-        }
         let Some(lacking) = self.protocols.lacking(state, terms.protocol) else {
             return Err(Refused::Rejected(
                 "a follower cannot tell who has the protocol; send this to a validator".into(),
             ));
         };
         match lacking.first() {
-            None => Ok(1),
-            Some(_) if terms.leave_behind => Ok(quorum(state.epoch().operators.len())),
+            None => Ok(()),
             Some(first) => Err(Refused::Early(format!(
                 "{} of the validators, such as {first}, have not said that they have {}; install it there, or draft \
                  the motion with --leave-behind",

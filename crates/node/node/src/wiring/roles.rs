@@ -5,9 +5,15 @@ use crate::{
     life::Event,
     links::{Exchange, Turns, Upstream, Vouching},
     membership::Contacts,
+    protocols::Protocols,
 };
 use futures::FutureExt;
-use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    future::{pending, ready},
+    sync::Arc,
+    time::Duration,
+};
 use stepwise_chain::{Data, Peers, Result, Source};
 use stepwise_consensus::{Keys, Links, Network, Vet};
 use stepwise_lifecycle::Halt;
@@ -89,7 +95,7 @@ async fn validate(
     let is_seated = watch::Sender::new(true);
     parts.life.tell(Event::Unseated);
     contacts.peers.attach(&data);
-    network.vet_peers(vet(contacts.peers.clone()));
+    network.vet_peers(vet(parts.protocols.clone(), contacts.peers.clone()));
     parts.stranded.return_if_noted(network, &data).await?;
     let voting = async {
         parts.cure.cure(network, &data, *failed_runs).await?;
@@ -135,9 +141,12 @@ async fn validate(
     )
 }
 
-/// After a loss that 0.5.0 signed, an old home's certificates may be valid, so consensus must not hear it.
-fn vet(peers: Peers) -> Vet {
+/// Whom consensus may hear. After a loss that 0.5.0 signed, an old home's certificates may be valid.
+fn vet(protocols: Arc<Protocols>, peers: Peers) -> Vet {
     Box::new(move |validator| {
+        if protocols.is_too_old(&validator) {
+            return Some(ready(false).boxed());
+        }
         peers.epochs().branchless_loss()?;
         let peers = peers.clone();
         Some(async move { peers.shares_branch(validator).await }.boxed())

@@ -137,10 +137,10 @@ fn after_an_outage_one_flood_does_not_keep_out_a_few_members() {
 fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
     let near_the_outages = |height: Height| (height + 12).max(47);
     let longest = [
-        longest_refusal_of_few(3, 2, 200, false, near_the_outages),
-        longest_refusal_of_few(3, 5, 200, false, near_the_outages),
-        longest_refusal_of_few(3, 2, 80, false, near_the_outages),
-        longest_refusal_of_few(3, 2, 200, false, |height| height + 12),
+        longest_refusal_of_few((3, 40), 2, 200, false, near_the_outages),
+        longest_refusal_of_few((3, 40), 5, 200, false, near_the_outages),
+        longest_refusal_of_few((3, 40), 2, 80, false, near_the_outages),
+        longest_refusal_of_few((3, 40), 2, 200, false, |height| height + 12),
     ];
     assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
 }
@@ -150,16 +150,25 @@ fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
 #[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
 fn known_issue_a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage() {
     let expiries: [fn(Height) -> Height; 3] = [|it| it + 20, |it| it + 30, |it| it + 42];
-    let longest = expiries.map(|expiry| longest_refusal_of_few(1, 2, 200, true, expiry));
+    let longest = expiries.map(|expiry| longest_refusal_of_few((1, 40), 2, 200, true, expiry));
     let all_got_in = longest.iter().all(|blocks| *blocks < 40);
     assert!(all_got_in, "known issue: near-expiry-flood-keeps-others-out: refused for {longest:?} blocks");
 }
 
-/// So many `members` send two fifths of what blocks take, also through an outage of 25 blocks. After it another sends
+/// Their backlog is so large that the flood does not stand out beside it. They lose nothing unless it is resent.
+#[test]
+#[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
+fn known_issue_a_resent_flood_does_not_keep_out_a_few_members_that_fill_most_of_each_block() {
+    let longest = |flood, resends| longest_refusal_of_few((3, 70), 2, flood, resends, |height| height + 30);
+    assert!(longest(0, false).max(longest(200, false)) < 40);
+    assert!(longest(200, true) < 40, "known issue: near-expiry-flood-keeps-others-out");
+}
+
+/// So many `members` send `share` percent of what blocks take, also through an outage of 25 blocks. After it another sends
 /// `flood` percent, and comes first to free room. As on real nodes, the first blocks are small, and clients `rest`
 /// for some blocks between their tries. Nothing that is accepted may expire.
 fn longest_refusal_of_few(
-    members: u64,
+    (members, share): (u64, usize),
     rest: u64,
     flood: usize,
     resends: bool,
@@ -169,7 +178,7 @@ fn longest_refusal_of_few(
     let (mut queue, mut numbers, mut forwarded, mut longest) = (queue_among(4), 0u64.., 0, 0);
     let each_tick = |percent| TRAFFIC * percent / 100 / TICKS as usize;
     let member = |number| 1 + (number % members) as u8;
-    let stranded = numbers.by_ref().take(25 * TRAFFIC * 2 / 5);
+    let stranded = numbers.by_ref().take(25 * TRAFFIC * share / 100);
     let mut unsent = Vec::from_iter(stranded.map(|it| (member(it), it, 51, it % (rest * TICKS))));
     queue.note_outage();
     for block in 0..100 {
@@ -178,7 +187,9 @@ fn longest_refusal_of_few(
         for tick in block * TICKS..(block + 1) * TICKS {
             unsent.retain(|&(signer, _, expires, _)| (signer > 0 || resends) && expires >= height + 10);
             unsent.extend(numbers.by_ref().take(each_tick(flood)).map(|it| (0, it, expiry(height), tick)));
-            unsent.extend(numbers.by_ref().take(each_tick(40)).map(|it| (member(it), it, height + 50, tick)));
+            unsent.extend(
+                numbers.by_ref().take(each_tick(share)).map(|it| (member(it), it, height + 50, tick)),
+            );
             unsent.sort_by_cached_key(|&(signer, number, ..)| (signer > 0, draw(number << 12 | tick)));
             unsent.retain(|&(signer, number, expires, first)| {
                 tick.abs_diff(first) % (rest * TICKS) != 0 || !queue.insert(admitted(signer, number, expires))

@@ -1,10 +1,11 @@
 //! What validators make of changes of protocol and roster.
 
-use stepwise_consensus::{Ancestors, App};
+use std::sync::Arc;
+use stepwise_consensus::hooks;
 use stepwise_node::{MIN_FREE_BYTES, Unavailable};
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, keys, operators, simulate, simulate_on};
 use stepwise_types::{
-    Hash, Height, Protocol, RosterChange, SecretKey,
+    Hash, Height, Protocol, RosterChange, SecretKey, encode,
     governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},
     limits::ROLL_CALL_BLOCKS,
 };
@@ -143,23 +144,27 @@ fn a_newcomer_that_has_no_room_for_a_pending_upgrade_is_not_ready() {
     });
 }
 
-/// A validator that is away stands in for one on 0.4.0: neither has said that it has the protocol.
 #[test]
-#[should_panic(expected = "known issue: lying-leader-stops-old-release")]
-fn known_issue_a_leader_cannot_put_in_an_approval_that_a_validator_could_not_read() {
-    simulate_on(Protocol::numbered(1).unwrap(), 4, 63, async |cluster| {
+fn the_votes_of_a_release_before_0_6_0_are_refused_until_it_is_updated() {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, 63, async |cluster| {
         cluster.crash(3).await;
-        cluster.reach(8, &[0]).await;
-        let terms = ProtocolChange { protocol: Protocol::newest(), height: 50, leave_behind: false };
-        let (node, chain_id) = (cluster.node(0), cluster.genesis.chain_id());
-        let motion = Motion { chain_id, sequence: 0, expires: 40, action: Action::Protocol(terms) };
-        let approval = Message::Approval(motion.approve(&operators()[0]));
-        assert!(node.govern(approval.clone()).await.is_err());
+        cluster.sites[3].tamper = Some(Arc::new(|_, links| {
+            let advert = encode(&([0xff_u8; 4], &Protocol::known()[..2]));
+            hooks::rewrite_sent(&mut links.governance, move |message| {
+                if message.starts_with(&advert[..4]) { advert.clone().into() } else { message }
+            });
+        }));
+        cluster.start(3).await;
+        cluster.reach(cluster.held(0) + 10, &[0, 1, 2, 3]).await;
+        cluster.crash(2).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        let stalled = cluster.held(0);
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert_eq!(cluster.held(0), stalled, "its votes made a quorum");
 
-        let parent = node.serving().unwrap();
-        let time_ms = parent.header().time_ms + cluster.genesis.params.block_time_ms;
-        let proposal = parent.draft().unwrap().propose(0, time_ms, vec![approval], Vec::new(), &|| true);
-        let is_valid = node.verify(proposal.unwrap().block.into(), Ancestors::from_blocks(Vec::new())).await;
-        assert!(!is_valid, "known issue: lying-leader-stops-old-release");
+        cluster.kill(3).await;
+        cluster.sites[3].tamper = None;
+        cluster.start(3).await;
+        cluster.reach(stalled + 3, &[0, 1, 3]).await;
     });
 }

@@ -264,7 +264,8 @@ struct Listener {
 impl Wake for Listener {
     fn wake(self: Arc<Self>) {
         let (node, (answer, answered)) = (self.node.clone(), mpsc::channel());
-        let asking = thread::spawn(move || answer.send(node.is_rejoining()));
+        // These need the lock on what consensus reports, and the lifecycle's.
+        let asking = thread::spawn(move || answer.send((node.is_rejoining(), node.validators())));
         answered.recv_timeout(60 * SECOND).expect("the condition is not locked during an announcement");
         // The simulation must not end while that thread still holds the node.
         asking.join().unwrap().unwrap();
