@@ -54,7 +54,10 @@ impl Marks {
         let is_table = spelling != Spelling::Json;
         let mut weigh = |convention, fits: Option<bool>| match fits {
             Some(true) => {
-                self.signs.entry((convention, field)).or_insert_with(|| (line, shown(text), 0)).2 += 1
+                self.signs
+                    .entry((convention, field))
+                    .or_insert_with(|| (line, shown(text).replace(r"\\", r"\"), 0))
+                    .2 += 1
             }
             // A program guards the columns that it is told to, and escapes all.
             Some(false) if convention == Convention::Guard => _ = self.disproved.insert((convention, field)),
