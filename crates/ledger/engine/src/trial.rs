@@ -10,7 +10,7 @@ use crate::{
     sweep::describe,
 };
 use std::sync::Arc;
-use stepwise_state::Range;
+use stepwise_state::{Range, Tree};
 use stepwise_types::{
     Genesis, Hash, Layout, Params, Protocol, account_in_words,
     governance::{Ceiling, Upgrade},
@@ -140,6 +140,13 @@ impl State {
         converters.iter().map(Vec::as_slice).chain([code]).for_each(|code| changes.code(code));
         (state.tree, state.system) = (changes.apply(&self.tree)?, Arc::new(system));
         Ok(state)
+    }
+
+    /// This state with other items. Its header and its counters no longer fit them, so it is for a rehearsal on a copy.
+    pub fn with_tree(&self, tree: Tree) -> Self {
+        let mut state = self.clone();
+        state.tree = tree;
+        state
     }
 
     /// An upgrade that nothing keeps from its height.

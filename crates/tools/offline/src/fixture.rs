@@ -52,6 +52,29 @@ pub fn module(name: &str) -> Vec<u8> {
     fs::read(format!("{}/../../../runtimes/dist/{name}.wasm", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
 
+/// Where the section with a module's schema begins. It is the last one.
+pub fn schema_start(code: &[u8]) -> usize {
+    let mut section = Vec::new();
+    stepwise_inspect::embed(&mut section, &stepwise_inspect::describe(code).unwrap().unwrap());
+    assert!(code.ends_with(&section));
+    code.len() - section.len()
+}
+
+/// A module as an older SDK would have built it. An empty section keeps it from being a shipped one.
+pub fn without_schema(code: &[u8]) -> Vec<u8> {
+    [&code[..schema_start(code)], &[0, 2, 1, b'-']].concat()
+}
+
+/// A module whose author wrote other expectations.
+pub fn redescribed(code: &[u8], edit: impl FnOnce(&mut serde_json::Value)) -> Vec<u8> {
+    let mut json = serde_json::to_value(stepwise_inspect::describe(code).unwrap()).unwrap();
+    edit(&mut json);
+    let description = stepwise_inspect::Description::from_json(json.to_string().as_bytes()).unwrap();
+    let mut code = code[..schema_start(code)].to_vec();
+    stepwise_inspect::embed(&mut code, &description);
+    code
+}
+
 /// A genesis folder inside a temporary one.
 pub struct Ledger {
     pub root: TempDir,

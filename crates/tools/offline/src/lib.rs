@@ -3,6 +3,7 @@
 //! Each streams in bounded memory, uses rayon's threads and shows progress on stderr. None links ledger
 //! logic: stored bytes are made and read by a runtime's `import`, `export` and `holdings`.
 
+mod compare;
 mod correct;
 mod error;
 mod export;
@@ -19,6 +20,10 @@ pub mod report;
 pub mod traffic;
 mod verify;
 
+pub use compare::{
+    Change, Review,
+    script::{Endings, Played},
+};
 pub use correct::{
     CorrectionOptions, Prepared, WrongRecords, prepare_correction,
     unfinished::{Uncorrected, Unheld},
@@ -42,7 +47,7 @@ pub use migrate::{
     totals::{AssetChange, Money, Total, Totals},
 };
 pub use rehearse::{
-    BlockCost, CalibrateOptions, Calibration, Change, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
+    BlockCost, CalibrateOptions, Calibration, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
     RehearseOptions, Speed, Wait, Writes, calibrate, rehearse,
 };
 pub use verify::{

@@ -5,13 +5,13 @@
 
 use crate::{
     Error, Finding, Findings,
+    compare::Differences,
     ledger::{
         reader::Names,
         scan::{Unit, items_in, ledger_items, scan_units},
     },
     meter::Meter,
     migrate::overruled::{Rivals, Verdict},
-    rehearse::Differences,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;

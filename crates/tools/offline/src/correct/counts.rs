@@ -1,14 +1,19 @@
-//! Finds the accounts whose counts of holds a correction would leave wrong.
+//! Finds the accounts whose counts or sums a correction would leave wrong, by their invariants.
 //!
 //! Calls that each succeed can still merge wrongly, as when a module subtracts an entry that a call has removed already.
 
 use super::calls::Record;
-use crate::{Error, Findings, rehearse::Comparison};
+use crate::{
+    Error, Findings,
+    compare::{Comparison, Invariants},
+    ledger::reader::Logic,
+};
 use rayon::prelude::*;
 use std::collections::BTreeSet;
 use stepwise_engine::State;
+use stepwise_inspect::Description;
 
-/// The accounts whose counts would not be those of their rows.
+/// The accounts whose counts would not be those of their entries.
 #[derive(Default)]
 pub struct Miscounts {
     /// Those that the module's conversion counts rightly.
@@ -20,25 +25,31 @@ pub struct Miscounts {
 impl Miscounts {
     /// Runs `calls` on `now`. They hold all the remaining records of their accounts. `converted` is the ledger of H-1, as
     /// the module converts it.
-    pub fn look(&mut self, calls: &[String], now: &State, converted: &State) -> Result<(), Error> {
+    pub fn look(
+        &mut self,
+        calls: &[String],
+        [now, converted]: [&State; 2],
+        description: Option<&Description>,
+    ) -> Result<(), Error> {
+        let broken = |state: &State, accounts: &BTreeSet<String>| {
+            let (mut found, logic) = (Comparison::accepting(&[]), &Logic::of(state)?);
+            let of = Invariants { tree: state.tree(), logic, description, when: "" };
+            found.invariants_of(of, accounts.iter().map(String::as_str)).map(|()| found.invariants.listed)
+        };
         let try_out = |calls: &[String]| {
-            let (mut state, mut found) = (now.clone(), Comparison::accepting(&[]));
+            let mut state = now.clone();
             for call in calls {
                 // The trial of each call alone reports one that fails or waits.
                 let Some(next) = state.after_operators_call(call)? else { return Ok(Vec::new()) };
                 state = next;
             }
             let records = calls.iter().flat_map(|call| Record::all_in(call));
-            let accounts = BTreeSet::from_iter(records.map(|record| record.account));
-            found.counts_of(&state, accounts.iter().map(String::as_str))?;
-            Ok::<_, Error>(found.answers.listed)
+            broken(&state, &records.map(|record| record.account).collect())
         };
         let groups = Vec::from_iter(calls.chunk_by(|first, second| share_an_account(first, second)));
         for finding in groups.into_par_iter().map(try_out).collect::<Result<Vec<_>, _>>()?.concat() {
-            let mut at_first = Comparison::accepting(&[]);
-            at_first.counts_of(converted, [finding.account.as_str()])?;
-            if at_first.answers.count == 0 { &mut self.by_merging } else { &mut self.by_converting }
-                .push(finding);
+            let was_right = broken(converted, &[finding.account.clone()].into())?.is_empty();
+            if was_right { &mut self.by_merging } else { &mut self.by_converting }.push(finding);
         }
         Ok(())
     }

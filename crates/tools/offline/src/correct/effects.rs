@@ -3,10 +3,11 @@
 //! A correction's root fixes only its calls. What they do is up to the module.
 
 use super::calls::{Bytes, Record};
-use crate::{Error, Findings, rehearse::shortened};
+use crate::{Error, Findings, compare::shortened};
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{Bodies, State};
+use stepwise_inspect::{Description, Item};
 use stepwise_vm::Instance;
 
 /// What calls of a correction have done.
@@ -26,7 +27,7 @@ impl Effects {
         call: &str,
         writes: &Bodies,
         (state, earlier): (&State, &Bodies),
-        after: &State,
+        (after, description): (&State, Option<&Description>),
     ) -> Result<Self, Error> {
         let mut records = BTreeMap::from_iter(Record::all_in(call).into_iter().map(|it| (it.name(), it)));
         let names = BTreeSet::from_iter(records.keys().chain(writes.keys()));
@@ -50,7 +51,15 @@ impl Effects {
             };
             if is_changed(&record) || adjusted.contains(name) {
                 effects.merged += 1;
-                effects.check_merge(&record, was, is, &mut exporter)?;
+                let mut merge = Self::default();
+                merge.check_merge(&record, was, is, &mut exporter)?;
+                // Invariants judge the counts in a header that is adjusted.
+                if let Some(description) =
+                    description.filter(|_| merge.odd.is_empty() && !adjusted.contains(name))
+                {
+                    merge.check_merged_fields(&record, [was, is], description);
+                }
+                effects.add(merge);
             } else if is != body(&record.right) {
                 match is_named {
                     true => effects.note(
@@ -115,6 +124,35 @@ impl Effects {
         Ok(())
     }
 
+    /// The same for the stored fields, which a row need not show.
+    fn check_merged_fields(
+        &mut self,
+        record: &Record,
+        [was, is]: [Option<&[u8]>; 2],
+        description: &Description,
+    ) {
+        let [Some(wrong), Some(right), Some(was), Some(is)] =
+            [body(&record.wrong), body(&record.right), was, is]
+        else {
+            return;
+        };
+        let differing = |one, other| {
+            let [one, other] = [one, other].map(|version| [Item { key: body(&record.key), body: version }]);
+            BTreeSet::from_iter(
+                description.differing(&record.account, &one, &other).into_iter().map(|it| it.kind),
+            )
+        };
+        let (wrong_fields, changed) = (differing(wrong, right), differing(wrong, was));
+        let mut odd = &differing(was, is) - &wrong_fields;
+        if record.subject() != "entry" {
+            odd.extend(&(&wrong_fields - &changed) & &differing(right, is));
+        }
+        for field in odd {
+            let reason = format!("`{field}` gets neither its right value nor the one that calls gave it");
+            self.note("merged", field.trim_start_matches(record.subject()), record, &reason);
+        }
+    }
+
     fn note(&mut self, how: &str, suffix: &str, record: &Record, reason: &str) {
         self.odd
             .entry(format!("{how}-{}{suffix}", record.subject()))
@@ -142,8 +180,8 @@ impl Effects {
         let Self { merged, unread, .. } = self;
         let merged = (*merged > 0).then(|| {
             format!(
-                "how {whose} merges a wrong field that calls have changed, a changed entry's wrong field, or what no \
-                 row shows, but for money and counts of holds (merged records: {merged})"
+                "how {whose} merges a wrong field that calls have changed, or a changed entry's wrong field, but for \
+                 money and invariants (merged records: {merged})"
             )
         });
         let unread = (*unread > 0).then(|| {

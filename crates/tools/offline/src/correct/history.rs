@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     Error, Findings,
+    compare::description_of,
     folder::Folder,
     meter::Meter,
     migrate::reference::{self, Spill},
@@ -128,6 +129,8 @@ impl History {
                 }),
             }
         }
+        let corrects = block.body.governance.iter().any(|it| matches!(it, Message::Correction(_)));
+        let description = if corrects { description_of(&after.state)? } else { None };
         let mut earlier = Bodies::new();
         for Traced { operators_call, writes } in &after.trace {
             let is_correction = |call: &&String| {
@@ -140,7 +143,12 @@ impl History {
             let correction = operators_call.as_ref().filter(is_correction);
             correction.map(|call| self.check(before, call)).transpose()?;
             if let Some((call, latest)) = correction.zip(self.corrections.last_mut()) {
-                latest.effects.add(Effects::of(call, writes, (before, &earlier), &after.state)?);
+                latest.effects.add(Effects::of(
+                    call,
+                    writes,
+                    (before, &earlier),
+                    (&after.state, description.as_ref()),
+                )?);
             }
             if operators_call.is_some() {
                 earlier.extend(writes.clone());

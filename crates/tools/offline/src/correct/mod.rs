@@ -12,9 +12,9 @@ pub use calls::WrongRecords;
 
 use crate::{
     Error, Finding, Findings,
+    compare::{NO_SCHEMA, description_of},
     folder::Folder,
     migrate::overruled::Rivals,
-    rehearse::gives_counts,
     remote::{Remote, Unusable},
     report::{show_not_covered, show_verdict},
     verify::{Meaning, Modules},
@@ -30,6 +30,7 @@ use std::{fmt, path::PathBuf, sync::Arc};
 use stepwise_chain::{Snapshot, Source};
 use stepwise_client::correction::{CorrectionWriter, Seen};
 use stepwise_engine::{Bodies, State, authorized_corrections};
+use stepwise_inspect::Description;
 use stepwise_types::{
     Hash, Height,
     correction::{Correcting, Correction},
@@ -143,11 +144,13 @@ pub fn prepare_correction(
     let enacting = now.rehearsal(code, Ceiling::default(), *now.params())?.map_err(Error::Refused)?;
     let enacted = enacting.draft()?.propose(0, now.header().time_ms, Vec::new(), Vec::new(), &|| true)?;
     // Only a fold can have made or dropped an entry, and only its calls keep an account's records together.
-    let counts = rivals.folds() && gives_counts(&enacted.applied.state)?;
+    let description = description_of(&enacted.applied.state)?;
+    let counts = rivals.folds() && description.is_some();
     let mut trial = Trial {
         converted: counts.then(|| before.read_by(code, &[code.to_vec()])).transpose()?,
         miscounts: Miscounts::default(),
         state: enacted.applied.state,
+        description,
         later: past.later,
         waiting: Vec::new(),
         failing: Findings::default(),
@@ -162,7 +165,7 @@ pub fn prepare_correction(
         if open.is_some_and(|open| open.has_run(index - 1)) { Ok(()) } else { trial.add(call) }
     })?;
     trial.run()?;
-    let meaning = Meaning::of(&before, &Modules::correcting(code, &right), &options.accepted)?;
+    let meaning = Meaning::of(&before, &Modules::correcting(now, code, &right)?, &options.accepted)?;
     let untried_calls = trial.effects.unread;
 
     let (tree, code_hash) = (tree.following(past.follows), right.hash());
@@ -203,6 +206,9 @@ pub fn prepare_correction(
         .flatten(),
     );
     problems.extend(meaning.problems("the module's conversion".into()));
+    if !meaning.has_schemas && !options.accepted.iter().any(|kind| kind == NO_SCHEMA) {
+        problems.push(format!("a module has no schema, so only rows and answers were compared; to go on, give --accept {NO_SCHEMA}"));
+    }
     problems.extend(trial.effects.problems("the module", &options.accepted));
     let not_covered =
         Vec::from_iter(meaning.not_covered.iter().cloned().chain(trial.effects.not_covered("the module")));
@@ -331,6 +337,7 @@ fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
 /// Runs calls on the recent snapshot. No two touch one record, so each can run alone.
 struct Trial {
     state: State,
+    description: Option<Description>,
     /// The ledger of H-1 as the module converts it, if there are counts to check.
     converted: Option<State>,
     miscounts: Miscounts,
@@ -355,12 +362,13 @@ impl Trial {
 
     fn run(&mut self) -> Result<(), Error> {
         if let Some(converted) = &self.converted {
-            self.miscounts.look(&self.waiting, &self.state, converted)?;
+            self.miscounts.look(&self.waiting, [&self.state, converted], self.description.as_ref())?;
         }
-        let state = &self.state;
+        let (state, description) = (&self.state, self.description.as_ref());
         let outcomes = self.waiting.par_iter().map(|call| match state.try_operators_call(call)? {
             Some(Ok(traced)) => {
-                Effects::of(call, &traced.writes, (state, &Bodies::new()), state).map(|it| Some(Ok(it)))
+                Effects::of(call, &traced.writes, (state, &Bodies::new()), (state, description))
+                    .map(|it| Some(Ok(it)))
             }
             Some(Err(reason)) => Ok(Some(Err(reason))),
             None => Ok(None),

@@ -132,7 +132,7 @@ pub struct Reader<'a> {
 /// A unit in the layout that gives it its meaning, with the code that reads that layout.
 pub struct Opened<'a> {
     pub account: &'a str,
-    unit: &'a Unit,
+    pub unit: &'a Unit,
     instance: &'a mut Instance,
     /// Whether it is old and was not converted.
     pub is_parked: bool,
@@ -193,15 +193,35 @@ impl<'a> Opened<'a> {
         rows.filter(|row| !row.as_ref().is_ok_and(String::is_empty)).collect()
     }
 
+    /// Every item's sub-key and body.
+    pub fn items(&self) -> Result<Vec<stepwise_inspect::Item<'a>>, Error> {
+        let mut items = Vec::with_capacity(self.unit.len());
+        for item in self.unit.items() {
+            items.push(item.map(|item| stepwise_inspect::Item { key: item.entry, body: item.body })?);
+        }
+        Ok(items)
+    }
+
     /// Every item, exported.
     pub fn records(&mut self) -> Result<Vec<Record<'a>>, Error> {
+        self.records_where(|_| true)
+    }
+
+    /// The same for the items whose sub-key is wanted.
+    pub fn records_where(
+        &mut self,
+        is_wanted: impl Fn(Option<&[u8]>) -> bool,
+    ) -> Result<Vec<Record<'a>>, Error> {
         let (unit, account) = (self.unit, self.account);
         let export = |item: Result<Item<'a>, _>| {
             let Item { entry, body, .. } = item?;
             let exported = self.instance.export(account, entry, body)?.result.map_err(|it| it.to_string());
             Ok(Record { entry, body, exported })
         };
-        unit.items().map(export).collect()
+        unit.items()
+            .filter(|item| item.as_ref().map_or(true, |item| is_wanted(item.entry)))
+            .map(export)
+            .collect()
     }
 
     /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the

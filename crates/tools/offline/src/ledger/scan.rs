@@ -88,17 +88,6 @@ pub fn part(entry: Option<&[u8]>) -> String {
 /// An item's sub-key, if it is an entry, and what the runtime stores.
 pub type Body<'a> = (Option<&'a [u8]>, &'a [u8]);
 
-/// The whole account of each lone header in a batch, if its entries fit a page. Nothing for a batch of entries.
-pub fn with_few_entries(tree: &Tree, units: &[Unit]) -> Result<Vec<Option<Unit>>, Error> {
-    let prefix = |unit: &Unit| Item::parse(Range::Headers, &unit.first.0, &unit.first.1)?.entry_prefix(0);
-    let prefixes =
-        units.iter().filter(|unit| unit.has_header()).map(prefix).collect::<Result<Vec<_>, _>>()?;
-    let whole = |(unit, entries): (&Unit, Option<_>)| {
-        entries.is_some().then(|| Unit { range: Range::Headers, first: unit.first.clone(), entries })
-    };
-    Ok(units.iter().zip(tree.few_under(Range::Entries, &prefixes)?).map(whole).collect())
-}
-
 /// The keys of the runtime's settings. In the middle of a fold, one may come twice.
 pub fn setting_keys(tree: &Tree) -> Result<Vec<Vec<u8>>, Error> {
     let (account, mut keys) = (account_key(SETTINGS).0, Vec::new());

@@ -5,8 +5,9 @@
 
 use crate::{
     Error,
+    compare::script::transaction,
     remote::{Blocks, Unusable},
-    traffic::{self, SAMPLE_ACCOUNTS, Traffic},
+    traffic::{self, SAMPLE_ACCOUNTS, Traffic, script::Step},
 };
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
@@ -31,6 +32,8 @@ pub struct Calls {
     /// In order. The chain runs nobody else's calls.
     members: Arc<[PublicKey]>,
     sample: Sample,
+    /// The members' calls of a script, each with the block that it arrives for.
+    scripted: Vec<(Height, Transaction)>,
 }
 
 /// The first calls of the traffic, for both the old and the new code to run.
@@ -64,11 +67,26 @@ impl Calls {
             salt: state.header().hash(),
             members,
             sample: Sample::default(),
+            scripted: Vec::new(),
         })
+    }
+
+    /// Adds a script that starts with block `first`. It is compared apart, so it is no part of the sample.
+    pub fn add_script(&mut self, steps: &[Step], first: Height, block_time_ms: u64) {
+        let due =
+            |step: &Step| first.saturating_add((step.after.as_millis() / u128::from(block_time_ms)) as u64);
+        self.scripted.extend(steps.iter().filter_map(|step| Some((due(step), transaction(step)?))));
     }
 
     /// The transactions that arrive in time for block `height`.
     pub fn arriving(&mut self, height: Height) -> Result<Vec<Transaction>, Error> {
+        let mut calls = self.of_traffic(height)?;
+        let due = self.scripted.extract_if(.., |(due, _)| *due <= height);
+        calls.extend(due.map(|(_, call)| Transaction { expires: height + EXPIRY_WINDOW / 2, ..call }));
+        Ok(calls)
+    }
+
+    fn of_traffic(&mut self, height: Height) -> Result<Vec<Transaction>, Error> {
         let recorded =
             self.recorded.as_mut().and_then(Iterator::next).transpose().map_err(Unusable::into_error)?;
         let calls: Vec<_> = match (recorded, &mut self.synthetic) {
@@ -110,9 +128,8 @@ impl Calls {
         while self.recorded.is_some() && self.sample.calls.len() < SAMPLE_CALLS
             || self.synthetic.is_some() && self.sample.calls.is_empty()
         {
-            self.arriving(height)?;
+            self.of_traffic(height)?;
         }
-        self.sample.calls.iter_mut().for_each(|call| call.expires = height + EXPIRY_WINDOW);
         Ok(self.sample)
     }
 }

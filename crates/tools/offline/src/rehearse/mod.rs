@@ -2,7 +2,6 @@
 
 mod calibrate;
 mod calls;
-mod compare;
 mod machine;
 mod outlook;
 mod pool;
@@ -13,13 +12,12 @@ mod validator;
 mod waits;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
-pub(crate) use compare::{Comparison, Differences, gives_counts, shortened};
-pub(crate) use report::show_changes;
-pub use report::{BlockCost, Change, Outcomes, Reads, Rehearsal, Writes};
+pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use waits::Wait;
 
 use crate::{
-    Converted, Error, Money, Overruled, Totals,
+    Change, Converted, Error, Money, Overruled, Totals,
+    compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
     folder::Folder,
     ledger::{reader::Logic, scan::ledger_items},
     meter::Meter,
@@ -29,12 +27,17 @@ use crate::{
     },
     remote::{Blocks, Remote, Unusable},
     report::Spread,
-    traffic::STANDARD_RATE,
+    traffic::{
+        STANDARD_RATE,
+        script::{self, Action, Step},
+    },
 };
 use calls::{Calls, Sample};
 use outlook::{Outlook, Slot};
 use pool::Pool;
 use std::{
+    collections::BTreeSet,
+    fs::File,
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::Arc,
@@ -43,7 +46,7 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
-use stepwise_types::{Genesis, Header, Params, Phase, governance::Ceiling};
+use stepwise_types::{Genesis, Header, Params, Phase, Transaction, governance::Ceiling};
 use validator::{Peaks, Validator};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
@@ -56,7 +59,7 @@ const LOGIC_ONLY_BLOCKS: usize = 10;
 const UNUSED_CONVERSION: &str = "unused-conversion";
 
 /// What no rehearsal covers.
-const UNTRIED: &str = "any call that the traffic lacks, and any query but those of Marrow's clients";
+const UNTRIED: &str = "calls that are in neither the traffic, a script nor an example";
 
 /// Consensus's folder was measured at 8 to 24 times the size of a block.
 const CONSENSUS_BLOCKS: u64 = 24;
@@ -76,6 +79,9 @@ pub struct RehearseOptions {
     /// Use the calls that this node finalized after the snapshot, for as long as there are any
     #[arg(long, value_name = "URL", value_parser = node)]
     pub recorded: Option<Arc<dyn Source>>,
+    /// Also play these calls and queries, as `load --script` takes them. No private key is needed
+    #[arg(long, value_name = "FILE")]
+    pub script: Option<PathBuf>,
     /// The cores of the validator to stand in for [default: the chain's --cores; all for a genesis folder]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -110,20 +116,36 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let params = params(snapshot.state(), options, threads)?;
     let old = snapshot.state();
     let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
-    let sides = [old.unhindered(params)?, enacting(old)?];
+    let sides = Sides { states: [old.unhindered(params)?, enacting(old)?], time_ms: old.header().time_ms };
+    let enacted = sides.after_a_block()?.states;
+    let terms = Terms::between(&enacted[0], &enacted[1], None, &options.accepted)?;
+    let mut review = Review::of(&compare::code(old, &old.system().code_hash)?, code)?;
+    let script = read_script(options, &enacted)?;
     let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, supplies, costs, sample, pool, peaks, slots } =
-        run_live(&snapshot, params, enacting, options, threads, &scratch, &history)?;
+    let Live { last, supplies, costs, sample, mut pool, peaks, slots } =
+        run_live(&snapshot, params, enacting, (options, &script), threads, &scratch, &history)?;
     scratch.remove("live")?;
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
     let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
-    let mut comparison = Comparison::of(sides, &enacting, sample.calls, &options.accepted)?;
-    outcomes.compared = comparison.calls;
+    let (mut comparison, rules) =
+        (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic });
+    comparison.every_record(&terms, &enacted[0], &enacted[1])?;
+    let played;
+    (outcomes.compared, played) =
+        compare_calls(&mut comparison, rules, (sides, &enacted[1]), sample.calls, &script)?;
+    pool.traps.merge(played.traps.clone());
+    // An author's own list excuses no example that fails or is missing.
+    review.problems.retain(|problem| {
+        let accepted = options.accepted.contains(&problem.kind);
+        comparison.changes.entry(problem.kind.clone()).or_insert(Change { count: 1, accepted }).accepted =
+            accepted;
+        !accepted
+    });
     let Offline { conversion, at_finish, disagreement } =
-        run_offline(&old.unhindered(params)?, &logic, &last, &history, &scratch)?;
+        run_offline(&old.unhindered(params)?, rules, &last, &history, &scratch, &mut comparison)?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -150,10 +172,13 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         problems: Vec::new(),
         warnings: (warnings.into_iter().chain(untried).chain(comparison.warnings()))
             .chain(outcomes.warnings())
+            .chain(played.warnings())
             .chain(overruled.as_ref().and_then(Overruled::warning))
             .chain(inexact.iter().map(ToString::to_string))
             .collect(),
-        not_covered: comparison.not_covered().into_iter().chain([UNTRIED.to_owned()]).collect(),
+        not_covered: (review.not_covered.iter().cloned().chain(comparison.not_covered(&terms)))
+            .chain([INTENT, UNTRIED].map(str::to_owned))
+            .collect(),
         code_hash: logic.current.hash(),
         threads: threads.get(),
         block_time_ms: params.block_time_ms,
@@ -179,6 +204,11 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             refused: comparison.refused,
         },
         outcomes,
+        script: options.script.is_some().then_some(played),
+        review,
+        records_compared: comparison.records,
+        different_fields: comparison.fields,
+        broken_invariants: comparison.invariants,
         different_answers: comparison.answers,
         different_rows: comparison.rows,
         different_outcomes: comparison.outcomes,
@@ -195,9 +225,44 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         peak_disk_bytes,
         costs,
     };
-    let uncompared = Vec::from_iter(outcomes.problem(options));
+    let uncompared = Vec::from_iter(outcomes.problem(options, comparison.has_parked));
     let problems = [unaccepted, report::problems(&report, disagreement), uncompared].concat();
     Ok(Rehearsal { passed: problems.is_empty(), problems, ..report })
+}
+
+/// The lines of the script, if there is one. `enacted` is the snapshot under the old and the new code.
+fn read_script(options: &RehearseOptions, enacted: &[State; 2]) -> Result<Vec<Step>, Error> {
+    let Some(path) = &options.script else { return Ok(Vec::new()) };
+    let (file, old) =
+        (File::open(path).map_err(Error::io(format!("cannot open {}", path.display())))?, &enacted[0]);
+    let rate = if options.rate == 0 { STANDARD_RATE } else { options.rate };
+    let steps =
+        script::read(file, old.members().first().copied(), rate, |account| script::owner_in(old, account))?;
+    compare::script::check(enacted.each_ref(), &steps).map(|()| steps)
+}
+
+/// Puts the sampled calls, and apart from them the script, to both sides. Gives the number of calls that both ran.
+fn compare_calls(
+    comparison: &mut Comparison,
+    rules: Rules,
+    (mut sides, enacted): (Sides, &State),
+    sample: Vec<Transaction>,
+    script: &[Step],
+) -> Result<(u64, Played), Error> {
+    let (mut calls, mut named) = (Vec::from_iter(sample.iter().map(|it| it.call.as_str())), BTreeSet::new());
+    for step in script {
+        match &step.action {
+            Action::Call(_, call) | Action::OperatorsCall(call) => calls.push(call),
+            Action::Read(query) => _ = named.insert(compare::account_in(query)),
+            Action::Settle => {}
+        }
+    }
+    if rules.logic.folds() {
+        named.extend(enacted.accounts_named(&calls)?.into_iter().flatten());
+        sides.states[1] = compare::with_large_accounts_converted(&sides.states[1], enacted, &named)?;
+    }
+    let played = comparison.same_script(rules, sides.after_a_block()?, script)?;
+    Ok((comparison.same_calls(rules, &mut sides, sample)?, played))
 }
 
 /// What a running validator holds beyond a fresh copy: the dead pages that its store tolerates, and
@@ -245,7 +310,7 @@ fn run_live(
     snapshot: &Snapshot,
     params: Params,
     enacting: impl Fn(&State) -> Result<State, Error>,
-    options: &RehearseOptions,
+    (options, script): (&RehearseOptions, &[Step]),
     threads: NonZeroUsize,
     scratch: &Folder,
     history: &History,
@@ -255,6 +320,7 @@ fn run_live(
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
     let mut validator = Validator::new(old.unhindered(params)?, store.clone(), history.clone())?;
     let mut calls = Calls::new(snapshot.state(), recorded, options.rate, options.seed, params.block_time_ms)?;
+    calls.add_script(script, old.height() + 1, params.block_time_ms);
     let (first, earlier) = (old.height() + 1, old.system().progress());
     let (mut costs, mut arriving) = (Vec::new(), calls.arriving(first)?);
 
@@ -303,13 +369,14 @@ struct Offline {
     disagreement: Option<String>,
 }
 
-/// Converts in one shot and replays the rehearsal's calls, up to `last`.
+/// Converts in one shot and replays the rehearsal's calls, up to `last`. The result must keep the invariants.
 fn run_offline(
     before: &State,
-    logic: &Logic,
+    Rules { logic, terms }: Rules,
     last: &Header,
     history: &History,
     scratch: &Folder,
+    comparison: &mut Comparison,
 ) -> Result<Offline, Error> {
     let (mut reference, conversion) = Reference::build(before, before.tree(), logic, scratch)?;
     if last.migration.phase.is_open() {
@@ -325,6 +392,8 @@ fn run_offline(
         meter.add(1);
     }
     drop(meter);
+    let (tree, description) = (reference.tree(), terms.new.as_ref());
+    comparison.every_invariant(Invariants { tree, logic, description, when: " after the traffic" })?;
     let (root, money) = reference.recount(&logic.current)?;
     let disagreement =
         (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root));

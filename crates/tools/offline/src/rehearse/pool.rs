@@ -1,11 +1,10 @@
 //! The calls that wait for a rehearsal's blocks, and what became of them.
 
-use super::{
-    Writes,
-    compare::{is_trap, shortened},
-    waits::Waits,
+use super::{Writes, waits::Waits};
+use crate::{
+    Error, Finding, Findings,
+    compare::{is_breakdown, shortened},
 };
-use crate::{Error, Finding, Findings};
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::{Applied, State};
 use stepwise_types::{Block, Hash, Outcome, Transaction, reason::in_words};
@@ -51,8 +50,7 @@ impl Pool {
             let Outcome::Failed(stored) = &receipt.outcome else { continue };
             let reason = in_words(stored.clone());
             self.writes.failed += 1;
-            // Only the host's reasons are coded, such as that a call would create money.
-            if is_trap(&reason) || reason != *stored {
+            if is_breakdown(stored) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =
                     places.iter().map(|place| place.account.to_owned()).find(|account| !account.is_empty());

@@ -2,7 +2,8 @@
 
 use super::{RehearseOptions, Wait};
 use crate::{
-    Converted, Findings, Money, Overruled,
+    Change, Converted, Findings, Money, Overruled, Played, Review,
+    compare::show_changes,
     report::{Spread, counters, show_not_covered, show_verdict},
 };
 use indicatif::{DecimalBytes, HumanCount};
@@ -66,13 +67,23 @@ pub struct Rehearsal {
     pub reads: Reads,
     /// The calls that both were to run.
     pub outcomes: Outcomes,
+    /// What the script's lines did.
+    pub script: Option<Played>,
+    /// How the two modules' schemas differ, and what the examples show.
+    pub review: Review,
+    /// The records that were compared field by field.
+    pub records_compared: u64,
+    /// The stored fields that have neither their old value nor the declared one.
+    pub different_fields: Findings,
+    /// The records that break an invariant, before or after the traffic.
+    pub broken_invariants: Findings,
     /// The queries that the two answer differently.
     pub different_answers: Findings,
     /// The rows that the two export differently.
     pub different_rows: Findings,
     /// The compared calls that end differently under the two.
     pub different_outcomes: Findings,
-    /// Every difference by its kind. Accepted ones are in none of the three lists above.
+    /// Every difference by its kind. Accepted ones are in none of the lists above.
     pub changes: BTreeMap<String, Change>,
     /// The fields that only the new logic gives, and how often.
     pub added_fields: BTreeMap<String, u64>,
@@ -98,15 +109,6 @@ pub struct Rehearsal {
     pub peak_disk_bytes: u64,
     /// Every block, in order.
     pub costs: Vec<BlockCost>,
-}
-
-/// The differences of one kind between the old and the new logic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Change {
-    /// How many there are.
-    pub count: u64,
-    /// Whether the caller said that they are intended.
-    pub accepted: bool,
 }
 
 /// What one block cost.
@@ -172,7 +174,7 @@ pub struct Outcomes {
     pub sampled: u64,
     /// Of those, the recorded ones.
     pub recorded: u64,
-    /// Of those sampled, the ones that both ran. The others need a parked item, or a large account in a fold.
+    /// Of those sampled, the ones that both ran. The others need a parked item.
     pub compared: u64,
     /// Recorded calls that were passed over, because their signer is no member in the snapshot.
     pub of_strangers: u64,
@@ -180,7 +182,7 @@ pub struct Outcomes {
 
 impl Outcomes {
     /// Why the calls that the caller asked for have shown nothing.
-    pub(super) fn problem(&self, options: &RehearseOptions) -> Option<String> {
+    pub(super) fn problem(&self, options: &RehearseOptions, has_parked: bool) -> Option<String> {
         let has_traffic = options.rate > 0 || options.recorded.is_some();
         let cause = if options.recorded.is_some() && self.recorded == 0 {
             "no recorded call was compared: the node has none after the snapshot from any of its members"
@@ -188,6 +190,8 @@ impl Outcomes {
             "no call was compared: no member owns an account. `--rate 0` rehearses the conversion alone"
         } else if has_traffic && self.compared == 0 {
             "no call was compared: each needs an account that is parked, or too large to convert at once"
+        } else if self.compared < self.sampled && !has_parked {
+            "some calls were not compared: they do not fit a block, or need a large account that `prepare` does not name"
         } else {
             return None;
         };
@@ -199,11 +203,10 @@ impl Outcomes {
         let waiting = sampled - compared;
         let warnings = [
             (sampled == 0).then(|| "no call was tried on the new code".to_owned()),
-            (waiting > 0).then(|| {
-                format!("calls not compared, as their account is parked or too large to convert at once: {waiting}")
+            (waiting > 0).then(|| format!("calls not compared, as they would have to wait: {waiting}")),
+            (of_strangers > 0).then(|| {
+                format!("recorded calls left out, as their signer joined after the snapshot: {of_strangers}")
             }),
-            (of_strangers > 0)
-                .then(|| format!("recorded calls left out, as their signer joined after the snapshot: {of_strangers}")),
         ];
         warnings.into_iter().flatten()
     }
@@ -217,6 +220,9 @@ pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String>
         phase
             .is_open()
             .then(|| format!("the migration does not finish: it ends in {phase}, with {parked} parked")),
+        report.different_fields.problem("stored fields that differ"),
+        report.broken_invariants.problem("records that break an invariant"),
+        report.script.as_ref().and_then(Played::problem),
         report.different_answers.problem("answers that differ"),
         report.different_rows.problem("exported rows that differ"),
         report.different_outcomes.problem("calls that end differently"),
@@ -230,7 +236,13 @@ pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String>
         (refused > 0 && !phase.is_open())
             .then(|| format!("calls refused because blocks did not keep up: {refused}")),
     ];
-    report.conversion.problems().into_iter().chain(others.into_iter().flatten()).collect()
+    report
+        .conversion
+        .problems()
+        .into_iter()
+        .chain(others.into_iter().flatten())
+        .chain(report.review.sentences())
+        .collect()
 }
 
 impl fmt::Display for Rehearsal {
@@ -288,6 +300,21 @@ impl fmt::Display for Rehearsal {
             f,
             "  outcomes     {compared} compared, of the first {sampled} calls ({recorded} recorded): {differ} differ"
         )?;
+        let [records, differ] = [self.records_compared, self.different_fields.count].map(HumanCount);
+        writeln!(f, "  records      {records} compared field by field: {differ} fields differ")?;
+        if let Some(Played { compared, added, calls, .. }) = &self.script {
+            writeln!(
+                f,
+                "  script       {compared} lines compared, and {added} that only the new code knows"
+            )?;
+            for (name, endings) in calls {
+                writeln!(
+                    f,
+                    "               {name:?}: {} succeeded, {} failed",
+                    endings.succeeded, endings.failed
+                )?;
+            }
+        }
         let [before, peak] = [self.disk_bytes_before, self.peak_disk_bytes].map(DecimalBytes);
         writeln!(f, "  disk         {before} before, {peak} at the peak")?;
         if let Some(bytes) = self.peak_rss_bytes {
@@ -312,6 +339,7 @@ impl fmt::Display for Rehearsal {
                 HumanCount(repaired)
             )?;
         }
+        write!(f, "{}", self.review)?;
         for (field, count) in &self.added_fields {
             writeln!(f, "  new field    {field:?}: {}", HumanCount(*count))?;
         }
@@ -320,6 +348,8 @@ impl fmt::Display for Rehearsal {
             None => write!(f, "{}", self.conversion.totals)?,
         }
         self.conversion.failing.show(f, "items that do not convert")?;
+        self.different_fields.show(f, "stored fields that differ")?;
+        self.broken_invariants.show(f, "records that break an invariant")?;
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;
         self.different_outcomes.show(f, "calls that end differently")?;
@@ -329,18 +359,6 @@ impl fmt::Display for Rehearsal {
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)
     }
-}
-
-/// Lists the differences by the kinds that `--accept` takes.
-pub fn show_changes(f: &mut fmt::Formatter<'_>, changes: &BTreeMap<String, Change>) -> fmt::Result {
-    if !changes.is_empty() {
-        writeln!(f, "changes by kind; if you intend one, give --accept KIND")?;
-    }
-    for (kind, Change { count, accepted }) in changes {
-        let verdict = if *accepted { "accepted" } else { "NOT accepted" };
-        writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
-    }
-    Ok(())
 }
 
 impl fmt::Display for BlockCost {

@@ -62,6 +62,12 @@ pub fn owner_in(state: &State, account: &str) -> Option<PublicKey> {
     serde_json::from_str::<Value>(&row).ok()?["owner"].as_str()?.parse().ok()
 }
 
+/// The account that a call or a query is about.
+pub(crate) fn account_in(request: &Value) -> Option<&str> {
+    let fields = request.as_object()?.values().next()?;
+    fields["from"].as_str().or(fields["account"].as_str())
+}
+
 /// Reads a whole script before anything is sent. Lines without a time follow each other at `rate` a
 /// second. A call without a signer is signed by the owner of its account, or else by `anyone`.
 pub fn read(
@@ -126,15 +132,14 @@ impl Reader<'_> {
             return Err(format!("the call is longer than the limit of {MAX_CALL_BYTES} bytes").into());
         }
         let value: Value = serde_json::from_str(&call)?;
-        let (name, fields) =
-            value.as_object().and_then(|call| call.iter().next()).ok_or("a call is an object")?;
+        let (name, _) = value.as_object().and_then(|call| call.iter().next()).ok_or("a call is an object")?;
         let named = match line.signer.as_deref() {
             Some("operators") => return Ok(Action::OperatorsCall(call)),
             key => {
                 key.map(str::parse).transpose().map_err(|_| "`signer` is 64 hex digits, or `operators`")?
             }
         };
-        let account = fields["from"].as_str().or(fields["account"].as_str());
+        let account = account_in(&value);
         let owner = account.filter(|_| name != "open");
         let owner = owner.and_then(|account| (self.owner)(account).or(self.opened.get(account).copied()));
         let signer = named.or(owner).or(self.anyone).ok_or("a call needs --keys")?;

@@ -1,8 +1,11 @@
 //! Runs finalized blocks through the engine and, during a migration, through the offline reference.
 
-use super::{Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules};
+use super::{
+    Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules, modules,
+};
 use crate::{
     Error, Money, Totals,
+    compare::{Comparison, Invariants, Review, code, description_of},
     correct::takes_corrections,
     folder::Folder,
     ledger::reader::Logic,
@@ -123,10 +126,22 @@ impl<'a> Auditor<'a> {
         let authorization = state.decision(pending.sequence)?;
         let authorization =
             authorization.ok_or_else(|| Error::Fault("an upgrade has no motion".to_owned()))?;
-        self.report.upgrades.push(Enactment { height, kind, code_hash, authorization });
+        if kind == EnactmentKind::Migration {
+            self.end_layout()?;
+        }
+        let replaces = state.system().code_hash;
+        let review = Review::of(&code(&state, &replaces)?, &code(&state, &code_hash)?)?;
+        self.report.upgrades.push(Enactment {
+            height,
+            kind,
+            code_hash,
+            replaces,
+            review,
+            mended: Vec::new(),
+            authorization,
+        });
 
         if kind == EnactmentKind::Migration {
-            self.note_last_modules()?;
             let meaning = Meaning::of(&state, &Modules::first(&state, code_hash)?, self.accepted)?;
             let (reference, converted) = Reference::build(&state, state.tree(), &logic, self.scratch)?;
             (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
@@ -160,7 +175,23 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    /// Records what stands of the last migration, before the next begins or the audit ends.
+    /// Judges what the upgrades of one layout have left, before the next migration begins or the audit ends.
+    fn end_layout(&mut self) -> Result<(), Error> {
+        if self.report.upgrades.is_empty() {
+            return Ok(());
+        }
+        modules::judge(&self.state, self.accepted, self.report)?;
+        let (logic, description) = (Logic::of(&self.state)?, description_of(&self.state)?);
+        let (mut found, when) =
+            (Comparison::accepting(self.accepted), format!(" at height {}", self.height()));
+        let (tree, description) = (self.state.tree(), description.as_ref());
+        found.every_invariant(Invariants { tree, logic: &logic, description, when: &when })?;
+        self.report.broken_invariants.merge(found.invariants);
+        self.report.invariant_changes.extend(found.changes);
+        self.note_last_modules()
+    }
+
+    /// Records what stands of the last migration.
     fn note_last_modules(&mut self) -> Result<(), Error> {
         let Some(migration) = self.report.migrations.last_mut() else { return Ok(()) };
         let mut corrections = self.report.corrections.iter().map(|it| &it.progress);
@@ -207,7 +238,7 @@ impl<'a> Auditor<'a> {
 
     /// Ends the audit after the last block.
     pub fn finish(mut self) -> Result<(), Error> {
-        self.note_last_modules()?;
+        self.end_layout()?;
         let header = self.state.header().clone();
         if self.reference.take().is_some() {
             let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));

@@ -8,7 +8,6 @@ use crate::{
     },
     folder::Folder,
     migrate::overruled::Rivals,
-    rehearse::Comparison,
     remote::{Remote, Unusable},
 };
 use stepwise_chain::Snapshot;
@@ -57,13 +56,6 @@ pub fn audit(
                 "headers that the module of the correction of height {} is too old to judge",
                 found.height
             )));
-        }
-        if let Some(last) = audits.last().filter(|it| it.progress.is_finished()) {
-            // The module has merged what calls had changed, and no state of H-1 shows how that should end.
-            let mut counts = Comparison::accepting(accepted);
-            counts.every_count(&state)?;
-            let what = format!("accounts that the correction of height {} leaves miscounted", last.height);
-            report.problems.extend(counts.answers.problem(&what));
         }
     }
     Ok(())

@@ -1,14 +1,14 @@
 //! Holds a conversion against the one witness that owes nothing to it: the old code, on the ledger of H-1.
 //!
-//! Equal roots show only that the chain ran the author's conversion. So every record is also exported and asked for,
+//! Equal roots show only that the chain ran the author's conversion. So every record is also decoded, exported and asked for,
 //! under the old code as it was stored, and under the new code as it was converted.
 
 use super::Audit;
 use crate::{
     Change, Error, Findings,
+    compare::{Comparison, Terms, description_of, show_changes},
     correct::history::state_at,
     folder::Folder,
-    rehearse::{Comparison, show_changes},
     remote::{Remote, Unusable},
 };
 use indicatif::HumanCount;
@@ -16,6 +16,7 @@ use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 use stepwise_chain::Snapshot;
 use stepwise_engine::State;
+use stepwise_inspect::Description;
 use stepwise_types::Hash;
 use stepwise_vm::Runtime;
 
@@ -25,6 +26,8 @@ pub struct Modules {
     /// The one that answers.
     code: Vec<u8>,
     converters: Vec<Vec<u8>>,
+    /// The new layout as the enacted modules describe it, in case these do not.
+    layout: Option<Description>,
 }
 
 impl Modules {
@@ -39,20 +42,28 @@ impl Modules {
             Some(hash) => vec![hash; attempts_of(&state.compiled(&hash)?)],
             None => state.system().migration.iter().flat_map(|it| it.converters.clone()).collect(),
         };
-        Self::load(state, state.system().code_hash, &converters)
+        Ok(Self {
+            layout: description_of(state)?,
+            ..Self::load(state, state.system().code_hash, &converters)?
+        })
     }
 
-    /// Those that would stand after a correction by `code`.
-    pub fn correcting(code: &[u8], compiled: &Runtime) -> Self {
-        Self { code: code.to_vec(), converters: vec![code.to_vec(); attempts_of(compiled)] }
+    /// Those that would stand after a correction of `now` by `code`.
+    pub fn correcting(now: &State, code: &[u8], compiled: &Runtime) -> Result<Self, Error> {
+        Ok(Self {
+            code: code.to_vec(),
+            converters: vec![code.to_vec(); attempts_of(compiled)],
+            layout: description_of(now)?,
+        })
     }
 
     fn load(state: &State, code: Hash, converters: &[Hash]) -> Result<Self, Error> {
-        let load = |hash: &Hash| {
-            let code = state.code(hash)?.map(|code| code.to_vec());
-            code.ok_or_else(|| Error::Fault(format!("module {hash} is not on chain")))
-        };
-        Ok(Self { code: load(&code)?, converters: converters.iter().map(load).collect::<Result<_, _>>()? })
+        let load = |hash: &Hash| crate::compare::code(state, hash);
+        Ok(Self {
+            code: load(&code)?,
+            converters: converters.iter().map(load).collect::<Result<_, _>>()?,
+            layout: None,
+        })
     }
 }
 
@@ -68,28 +79,43 @@ pub struct Meaning {
     pub code_hash: Hash,
     /// The modules that converted, in order.
     pub converters: Vec<Hash>,
+    /// The records that were compared field by field.
+    pub records_compared: u64,
+    /// The stored fields that have neither their old value nor the declared one.
+    pub different_fields: Findings,
+    /// The converted records that break an invariant.
+    pub broken_invariants: Findings,
     /// The queries that were put to both the old and the new code.
     pub answers_compared: u64,
     /// Those that they answer differently.
     pub different_answers: Findings,
     /// The rows that they export differently.
     pub different_rows: Findings,
-    /// Every difference by its kind. Accepted ones are in neither list.
+    /// Every difference by its kind. Accepted ones are in none of the lists.
     pub changes: BTreeMap<String, Change>,
     /// What could not be compared.
     #[serde(skip)]
     pub(crate) not_covered: Vec<String>,
+    /// Whether the fields of both layouts are known.
+    #[serde(skip)]
+    pub(crate) has_schemas: bool,
 }
 
 impl Meaning {
     /// `before` is the state of H-1.
     pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
-        let mut comparison = Comparison::accepting(accepted);
-        comparison.every_record(before, &before.read_by(&modules.code, &modules.converters)?)?;
+        let converted = before.read_by(&modules.code, &modules.converters)?;
+        let terms = Terms::between(before, &converted, modules.layout.as_ref(), accepted)?;
+        let mut comparison = Comparison::accepting(&terms.accepted);
+        comparison.every_record(&terms, before, &converted)?;
         Ok(Self {
             code_hash: Hash::of(&modules.code),
             converters: modules.converters.iter().map(|code| Hash::of(code)).collect(),
-            not_covered: comparison.warnings().chain(comparison.not_covered()).collect(),
+            not_covered: comparison.warnings().chain(comparison.not_covered(&terms)).collect(),
+            has_schemas: terms.upgrade.is_some(),
+            records_compared: comparison.records,
+            different_fields: comparison.fields,
+            broken_invariants: comparison.invariants,
             answers_compared: comparison.checked,
             different_answers: comparison.answers,
             different_rows: comparison.rows,
@@ -99,9 +125,14 @@ impl Meaning {
 
     /// `whose` names the conversion.
     pub(crate) fn problems(&self, whose: String) -> impl Iterator<Item = String> {
-        let lists = [("answers", &self.different_answers), ("exported rows", &self.different_rows)];
+        let lists = [
+            ("answers", &self.different_answers),
+            ("exported rows", &self.different_rows),
+            ("stored fields", &self.different_fields),
+        ];
+        let broken = self.broken_invariants.problem(&format!("records in which {whose} breaks an invariant"));
         let describe = move |what| format!("{what} that {whose} changes");
-        lists.into_iter().filter_map(move |(what, found)| found.problem(&describe(what)))
+        lists.into_iter().filter_map(move |(what, found)| found.problem(&describe(what))).chain(broken)
     }
 
     fn is_by(&self, modules: &Modules) -> bool {
@@ -138,8 +169,13 @@ pub fn audit(
 
 impl fmt::Display for Meaning {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let compared = HumanCount(self.answers_compared);
-        writeln!(f, "  records of H-1  every row and {compared} answers compared, old code against new")?;
+        let [records, answers] = [self.records_compared, self.answers_compared].map(HumanCount);
+        writeln!(
+            f,
+            "  records of H-1  {records} compared field by field, with every row and {answers} answers"
+        )?;
+        self.different_fields.show(f, "stored fields that differ")?;
+        self.broken_invariants.show(f, "records that break an invariant")?;
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;
         show_changes(f, &self.changes)

@@ -8,6 +8,7 @@
 mod auditor;
 mod corrections;
 mod meaning;
+mod modules;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -19,6 +20,7 @@ pub use report::{Audit, CorrectionAudit, Enactment, EnactmentKind, MigrationAudi
 
 use crate::{
     AssetChange, Error, Money,
+    compare::INTENT,
     folder::Folder,
     meter::Meter,
     migrate::reference,
@@ -115,7 +117,9 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         passed: false,
         problems: Vec::new(),
         warnings: Vec::new(),
-        not_covered: vec!["what new rules do with calls and queries; `rehearse` compares that".to_owned()],
+        not_covered: ["how new rules treat real calls; `rehearse` compares that", INTENT]
+            .map(str::to_owned)
+            .into(),
         chain_id: genesis.chain_id(),
         chain_id_pinned: true,
         snapshot_height: state.height(),
@@ -132,6 +136,8 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         upgrades: Vec::new(),
         migrations: Vec::new(),
         corrections: Vec::new(),
+        broken_invariants: Default::default(),
+        invariant_changes: Default::default(),
         decisions: Vec::new(),
         genesis: genesis.clone(),
         handovers: Vec::new(),
@@ -169,6 +175,8 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
         .map(|(index, it)| it.problem(report.corrections.get(index + 1)));
     report.problems.extend(judged.flatten());
     report.problems.extend(report.migrations.iter().flat_map(MigrationAudit::problems));
+    report.problems.extend(report.broken_invariants.problem("records that break an invariant"));
+    report.problems.extend(report.upgrades.iter().flat_map(Enactment::problems));
     let agrees = |migration: &MigrationAudit| {
         migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
     };

@@ -2,12 +2,13 @@
 
 use super::{Meaning, meaning::Modules};
 use crate::{
-    Converted, Money,
+    Change, Converted, Findings, Money, Review,
+    compare::show_changes,
     report::{show_not_covered, show_verdict},
 };
 use indicatif::HumanCount;
 use serde::Serialize;
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 use stepwise_engine::State;
 use stepwise_types::{
     Genesis, Hash, Header, Height, Layout, Progress, Seal,
@@ -58,6 +59,10 @@ pub struct Audit {
     pub migrations: Vec<MigrationAudit>,
     /// Each correction of a conversion, in order.
     pub corrections: Vec<CorrectionAudit>,
+    /// The records that break an invariant after the last replayed block of each layout.
+    pub broken_invariants: Findings,
+    /// The same by kind, with the accepted ones.
+    pub invariant_changes: BTreeMap<String, Change>,
     /// Every motion that was decided in the replayed blocks, with its signatures.
     pub decisions: Vec<Decision>,
     /// The document that names the first validators and operators.
@@ -76,8 +81,20 @@ pub struct Enactment {
     pub kind: EnactmentKind,
     /// The SHA-256 of the module.
     pub code_hash: Hash,
+    /// That of the module before it.
+    pub replaces: Hash,
+    /// How the two differ, and what the examples show.
+    pub review: Review,
+    /// The kinds of problem that it had, and that a later module of its layout does not have.
+    pub mended: Vec<String>,
     /// The motion that authorized it, with the operators' signatures.
     pub authorization: Decision,
+}
+
+impl Enactment {
+    pub(super) fn problems(&self) -> impl Iterator<Item = String> {
+        self.review.sentences().map(|it| format!("in the module of height {}, {it}", self.height))
+    }
 }
 
 /// What new code did to the stored items.
@@ -193,11 +210,13 @@ impl fmt::Display for Audit {
         writeln!(f, "heights {} to {}: {seals} seals checked", self.snapshot_height, self.checked_height)?;
         let replayed = self.replayed_height;
         writeln!(f, "replayed {blocks} blocks with {transactions} transactions, up to height {replayed}")?;
-        for Enactment { height, kind, code_hash, authorization } in &self.upgrades {
+        for Enactment { height, kind, code_hash, review, mended, authorization, .. } in &self.upgrades {
             let kind = ["migration", "repair", "logic-only upgrade"][*kind as usize];
             writeln!(f, "{kind} at height {height}, code {code_hash}")?;
             writeln!(f, "  authorized at height {} by", authorization.height)?;
             authorization.approvals.iter().try_for_each(|(operator, _)| writeln!(f, "    {operator}"))?;
+            write!(f, "{review}")?;
+            mended.iter().try_for_each(|kind| writeln!(f, "  mended later {kind:?}"))?;
         }
         for Decision { motion, height, approvals, refusal, .. } in &self.decisions {
             let what = match &motion.action {
@@ -220,6 +239,8 @@ impl fmt::Display for Audit {
             writeln!(f, "  authorized root {}", progress.terms.root)?;
             recomputed_root.iter().try_for_each(|root| writeln!(f, "  root from H-1   {root}"))?;
         }
+        self.broken_invariants.show(f, "records that break an invariant")?;
+        show_changes(f, &self.invariant_changes)?;
         show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         if self.passed {

@@ -36,7 +36,7 @@ async fn a_module_that_writes_other_values_than_its_calls_give_is_refused_and_fa
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_module_whose_own_conversion_differs_from_the_old_code_is_refused() {
-    for (wrong, half, words) in [(V2_WRONG, "v2", "`memo` was"), (V3_WRONG, "v3", "hold counts")] {
+    for (wrong, half, words) in [(V2_WRONG, "v2", "`memo` was"), (V3_WRONG, "v3", "hold_counts")] {
         let (chain, code) = (quiet_after(wrong, 3), module(&format!("faulty/marrow-{half}-half")));
         let (report, path) = try_accepting(&chain, &code, &[]).await.unwrap();
         assert!(!path.exists() && report.problems.concat().contains(words), "{report}");

@@ -205,7 +205,7 @@ async fn a_module_that_would_subtract_it_twice_is_refused_and_fails_the_audit() 
     chain.decide(Action::Correct(untouched.terms));
     chain.block(messages_in(&file));
     let audit = audit(&chain).await;
-    assert!(hold_count(&chain, "a1") == 42 && audit.problems[0].contains("leaves miscounted: 1"), "{audit}");
+    assert!(hold_count(&chain, "a1") == 42 && audit.problems[0].contains("break an invariant: 1"), "{audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

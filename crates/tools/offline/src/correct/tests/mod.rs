@@ -19,7 +19,8 @@ use stepwise_types::{
 /// It accepts what the modules that cure only half are known to leave.
 async fn try_preparing(chain: &Chain, code: &[u8]) -> Result<(Prepared, PathBuf), Error> {
     let is_half = ["v2", "v3"].iter().any(|it| code == module(&format!("faulty/marrow-{it}-half")));
-    let left = ["exported-hold.memo", "hold.memo", "holds.memo", "hold_counts-miscounted"];
+    let left =
+        ["entry.memo", "exported-hold.memo", "hold.memo", "holds.memo", "invariant.header.hold_counts"];
     try_accepting(chain, code, if is_half { &left } else { &[] }).await
 }
 

@@ -171,7 +171,14 @@ async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
     let verify = async |chain: &mut Chain, until| {
         (0..130).for_each(|_| chain.block(Vec::new()));
         // Without these, the wrong conversion itself would fail the audit.
-        let kinds = ["account.owner", "exported-account.owner", "hold.memo", "exported-hold.memo"];
+        let kinds = [
+            "header.owner",
+            "entry.memo",
+            "account.owner",
+            "exported-account.owner",
+            "hold.memo",
+            "exported-hold.memo",
+        ];
         let options =
             VerifyOptions { until, accepted: kinds.map(str::to_owned).into(), ..Default::default() };
         crate::verify(&archive, vec![chain.node()], &options).await

@@ -1,3 +1,6 @@
+mod schemas;
+mod scripts;
+
 use super::*;
 use crate::{
     Format, MARROW_V1, MARROW_V2, Profile, Recipe,
@@ -16,6 +19,7 @@ fn options() -> RehearseOptions {
         rate: 2,
         seed: 1,
         recorded: None,
+        script: None,
         threads: NonZeroUsize::new(2),
         block_time: Some(Duration::from_secs(60)),
         real_time: false,
@@ -135,6 +139,7 @@ fn intended_changes_pass_only_if_every_kind_is_accepted() {
         "after-calls.owner",
         "exported-account.owner",
         "fails: the signer does not own the account",
+        "header.owner",
     ];
     let report = accepting(&kinds);
     assert!(report.passed, "{report}");
@@ -290,7 +295,7 @@ async fn running_code_that_cannot_export_a_setting_does_not_keep_its_fix_from_a_
     chain.sweep();
     let snapshot = chain.save().await;
     // Another block time would bring the newest protocol, which enacts neither module.
-    let options = || RehearseOptions { block_time: None, ..options() };
+    let options = || RehearseOptions { block_time: None, accepted: vec!["no-schema".into()], ..options() };
     let report = rehearse(&snapshot, &older_module("limits-merge-bug"), &options()).unwrap();
     assert!(report.passed && report.warnings[0].contains("running code, not the new one"), "{report}");
     let report = rehearse(&snapshot, &broken, &options()).unwrap();
@@ -309,10 +314,10 @@ async fn rehearse_recorded(mut chain: Chain, quiet: usize, call: &str, code: &[u
     tokio::task::block_in_place(|| rehearse(&snapshot, code, &options)).unwrap()
 }
 
-/// `marrow-v2` with other words of the same length.
+/// `marrow-v2` with other words of the same length in its code, and its examples as they were.
 fn reworded(was: &str, is: &str) -> Vec<u8> {
-    let mut code = MARROW_V2.to_vec();
-    while let Some(start) = code.windows(was.len()).position(|window| window == was.as_bytes()) {
+    let (mut code, end) = (MARROW_V2.to_vec(), crate::fixture::schema_start(MARROW_V2));
+    while let Some(start) = code[..end].windows(was.len()).position(|window| window == was.as_bytes()) {
         code[start..][..was.len()].copy_from_slice(is.as_bytes());
     }
     code
@@ -402,13 +407,14 @@ fn a_block_that_rewrites_a_whole_small_ledger_damages_nothing() {
     assert!(rehearse(&path, MARROW_V2, &options).unwrap().offline_root_matches);
 }
 
+/// Each account counts twice: after its conversion, and after the traffic.
 #[test]
 fn counts_that_a_fold_adds_must_match_its_rows() {
     let ledger = ledger();
     let v2 = ledger.root.path().join("v2");
     assert!(migrate(&ledger.path, MARROW_V2, Default::default(), &v2).unwrap().passed);
     let report = rehearse(&v2, &module("faulty/marrow-v3-half"), &options()).unwrap();
-    assert!(!report.passed && report.changes["hold_counts-miscounted"].count == 7, "{report}");
+    assert!(!report.passed && report.changes["invariant.header.hold_counts"].count == 7 + 7, "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -421,14 +427,7 @@ async fn the_counts_of_an_account_that_a_repair_converts_must_match_its_rows() {
     let right = rehearse(&snapshot, &module("faulty/marrow-v3-repair"), &options).unwrap();
     assert!(right.passed, "{right}");
     let wrong = rehearse(&snapshot, &module("faulty/marrow-v3-half"), &options).unwrap();
-    assert!(!wrong.passed && wrong.changes["hold_counts-miscounted"].count == 1, "{wrong}");
-}
-
-/// The query `currency` is new in v2, and here its answer lacks a field that clients need.
-#[test]
-fn the_first_answer_about_the_original_currency_must_describe_cents() {
-    let report = rehearse(&ledger().path, &reworded("decimals", "decimalz"), &options()).unwrap();
-    assert!(!report.passed && report.changes.contains_key("currency.decimals"), "{report}");
+    assert!(!wrong.passed && wrong.changes["invariant.header.hold_counts"].count == 1 + 1, "{wrong}");
 }
 
 /// The module's calls add up what each account has spent, and its conversion starts that at zero.
@@ -442,32 +441,13 @@ async fn an_added_field_must_be_the_same_whether_calls_precede_or_follow_the_upg
     assert!(!report.passed && report.changes.contains_key("account.spent-diverges"), "{report}");
     let accepted = Vec::from_iter(report.changes.into_keys());
     assert!(
-        accepted.iter().all(|kind| kind.starts_with("account.") && kind.ends_with("-diverges")),
+        accepted
+            .iter()
+            .all(|kind| kind == "no-schema" || kind.starts_with("account.") && kind.ends_with("-diverges")),
         "{accepted:?}"
     );
     let report = rehearse(&snapshot, &code, &RehearseOptions { accepted, ..options() }).unwrap();
     assert!(report.passed && report.not_covered.concat().contains("added fields [\"account."), "{report}");
-}
-
-#[test]
-fn the_report_names_the_added_calls_and_queries_as_not_covered() {
-    let report = rehearse(&ledger().path, MARROW_V2, &options()).unwrap().to_string();
-    for added in [r#"calls ["add_currency", "issue"]"#, r#"queries ["currency"]"#] {
-        assert!(
-            report.contains(&format!("NOT COVERED: what the author meant by the added {added}")),
-            "{report}"
-        );
-    }
-}
-
-/// The call `issue` is new in v2, and here it gives a wrong cause for a refusal.
-#[test]
-#[should_panic(expected = "known issue: rehearse-passes-wrong-additions")]
-fn known_issue_an_added_call_that_is_not_what_its_author_meant_fails() {
-    let code = reworded("the signer is not the currency's issuer", "the account is closed for this currency");
-    assert_ne!(code, MARROW_V2);
-    let report = rehearse(&ledger().path, &code, &options()).unwrap();
-    assert!(!report.passed, "known issue: rehearse-passes-wrong-additions");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,47 +1,74 @@
-//! Puts the same queries and calls to the old and the new logic.
+//! Holds a new module against the old one on a real ledger, for rehearsals, audits and corrections.
 //!
-//! The holdings check sees only money. A conversion that swaps two other fields passes it, and so does
-//! a new rule that misplaces a cent. Both show in what clients are told.
+//! The holdings check sees only money. So every stored field is compared by name, the author's invariants are checked,
+//! and both modules get the same queries and calls.
 //!
-//! Each difference has a kind, such as `hold.memo`. An author accepts the kinds that the upgrade means to
+//! Each difference has a kind, such as `entry.memo`. An author accepts the kinds that the upgrade means to
 //! bring, since nobody can look for the one mistake among millions of intended differences.
 
-mod additions;
 mod calls;
 mod differences;
+mod invariants;
 mod lists;
+mod modules;
 mod questions;
 mod records;
+pub mod script;
+mod terms;
+mod writes;
 
+pub use calls::{Rules, Sides, account_in, with_large_accounts_converted};
 pub use differences::{Differences, shortened};
-pub use questions::gives_counts;
+pub use invariants::Invariants;
+pub use modules::{NO_SCHEMA, Review};
+pub use terms::{Terms, code, description_of};
 
-use super::Change;
-use crate::{Error, Finding, Findings};
+use crate::{Error, Finding, Findings, ledger::scan::part};
 use differences::Difference;
-use std::collections::BTreeMap;
-use stepwise_engine::{Proposal, QueryError, State};
-use stepwise_types::Transaction;
+use indicatif::HumanCount;
+use serde::Serialize;
+use std::{collections::BTreeMap, fmt};
+use stepwise_engine::{QueryError, State};
+use stepwise_inspect::Problem;
+use stepwise_types::reason::in_words;
 use stepwise_vm::Failure;
 
-/// Changes a state so that its next block enacts the new code.
-pub type Enacting<'a> = dyn Fn(&State) -> Result<State, Error> + 'a;
+/// The query that lists an account's holds, in pages.
+const LISTING: &str = "holds";
+
+/// What no comparison covers.
+pub const INTENT: &str =
+    "whether the author's declarations, examples and invariants are what the author meant";
+
+/// The differences of one kind between the old and the new logic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Change {
+    /// How many there are.
+    pub count: u64,
+    /// Whether the caller or the author said that they are intended.
+    pub accepted: bool,
+}
 
 /// What the comparison found so far.
 #[derive(Default)]
 pub struct Comparison<'a> {
     accepted: &'a [String],
+    /// The queries that both sides answered.
     pub checked: u64,
+    /// Those that the new side refused.
     pub refused: u64,
-    /// The calls that ran on both sides.
-    pub calls: u64,
+    /// The records that were compared field by field.
+    pub records: u64,
+    /// Whether either side has a record that does not convert.
+    pub has_parked: bool,
+    pub fields: Findings,
+    pub invariants: Findings,
     pub answers: Findings,
     pub rows: Findings,
     pub outcomes: Findings,
     pub changes: BTreeMap<String, Change>,
+    /// The fields that only the new code's answers and rows have.
     pub added_fields: BTreeMap<String, u64>,
-    /// The calls and the queries that only the new code has.
-    added_names: [Vec<String>; 2],
     /// The items on which the old code's `export` fails.
     pub unexported: Findings,
     /// The entries without a row under the old and the new code, in the units where those differ.
@@ -54,41 +81,25 @@ impl<'a> Comparison<'a> {
         Self { accepted, ..Self::default() }
     }
 
-    /// Compares `old` with `start`, whose next block enacts the new code. Neither is changed.
-    pub fn of(
-        [old, start]: [State; 2],
-        enacting: &Enacting,
-        calls: Vec<Transaction>,
-        accepted: &'a [String],
-    ) -> Result<Self, Error> {
-        let mut comparison = Self::accepting(accepted);
-        let new = run(&start, Vec::new())?.applied.state;
-        comparison.every_record(&old, &new)?;
-        comparison.added_names = additions::added_names(&old, &new)?;
-        comparison.same_calls([old, start], enacting, calls)?;
-        Ok(comparison)
-    }
-
     /// What could not be compared.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         let unexported =
             self.unexported.problem("items that the running code, not the new one, cannot export");
         let [before, after] = self.rowless;
-        let rowless = (before + after > 0).then(|| {
+        let rowless = (before + after > 0 && self.records == 0).then(|| {
             format!("entries without a row change, from {before} to {after}, and only queries show whether rightly")
         });
         unexported.into_iter().chain(rowless)
     }
 
-    /// What only the new code gives, so that only its author knows whether it is right.
-    pub fn not_covered(&self) -> Vec<String> {
-        let ([calls, queries], fields) = (
-            &self.added_names,
-            Vec::from_iter(self.added_fields.keys().filter(|it| !it.starts_with("after-calls")).cloned()),
-        );
-        let lists = [("calls", calls), ("queries", queries), ("fields", &fields)];
-        let added = lists.into_iter().filter(|(_, names)| !names.is_empty());
-        added.map(|(kind, names)| format!("what the author meant by the added {kind} {names:?}")).collect()
+    /// The added fields that no example has had to state.
+    pub fn not_covered(&self, terms: &Terms) -> Option<String> {
+        let is_unstated = |field: &&String| match terms.upgrade {
+            Some(_) => field.starts_with("exported-"),
+            None => !field.starts_with("after-calls"),
+        };
+        let fields = Vec::from_iter(self.added_fields.keys().filter(is_unstated));
+        (!fields.is_empty()).then(|| format!("what the author meant by the added fields {fields:?}"))
     }
 
     /// Counts differences of one kind, and says whether that kind is accepted.
@@ -101,6 +112,10 @@ impl<'a> Comparison<'a> {
     fn merge(&mut self, other: Self) {
         self.checked += other.checked;
         self.refused += other.refused;
+        self.records += other.records;
+        self.has_parked |= other.has_parked;
+        self.fields.merge(other.fields);
+        self.invariants.merge(other.invariants);
         self.answers.merge(other.answers);
         self.rows.merge(other.rows);
         self.outcomes.merge(other.outcomes);
@@ -153,7 +168,7 @@ impl<'a> Comparison<'a> {
 type Answer = Option<Result<String, String>>;
 
 /// Whether the code broke down, and gave no reason of its own.
-pub fn is_trap(error: &str) -> bool {
+fn is_trap(error: &str) -> bool {
     [Failure::Trapped(String::new()), Failure::OutOfGas].iter().any(|it| error.starts_with(&it.to_string()))
 }
 
@@ -162,9 +177,25 @@ fn is_same_error(was: &str, is: &str) -> bool {
     was == is || is_trap(was) && is_trap(is)
 }
 
-/// A block of calls on a fork, with no sweep.
-fn run(state: &State, calls: Vec<Transaction>) -> Result<Proposal, Error> {
-    Ok(state.draft()?.propose(0, 0, Vec::new(), calls, &|| true)?)
+/// Whether a call trapped, or the host failed it. Only the host's reasons are coded, such as that it would create money.
+pub fn is_breakdown(stored: &str) -> bool {
+    is_trap(stored) || in_words(stored.to_owned()) != stored
+}
+
+fn finding(account: &str, Problem { key, reason, .. }: Problem, when: &str) -> Finding {
+    Finding { account: account.to_owned(), item: part(key.as_deref()) + when, reason }
+}
+
+/// Lists the differences by the kinds that `--accept` takes.
+pub fn show_changes(f: &mut fmt::Formatter<'_>, changes: &BTreeMap<String, Change>) -> fmt::Result {
+    if !changes.is_empty() {
+        writeln!(f, "changes by kind; if you intend one, give --accept KIND")?;
+    }
+    for (kind, Change { count, accepted }) in changes {
+        let verdict = if *accepted { "accepted" } else { "NOT accepted" };
+        writeln!(f, "  {kind:?}: {}, {verdict}", HumanCount(*count))?;
+    }
+    Ok(())
 }
 
 fn answer(state: &State, request: &str) -> Result<Answer, Error> {

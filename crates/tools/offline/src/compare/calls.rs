@@ -1,0 +1,166 @@
+//! Runs the same calls under the old and the new logic.
+
+use super::{Comparison, Terms, is_same_error, shortened, writes::written};
+use crate::{
+    Error, Finding,
+    ledger::{reader::Logic, scan::account},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_engine::{Proposal, State};
+use stepwise_types::{Outcome, Transaction, limits::EXPIRY_WINDOW, reason::in_words};
+
+/// The new code, and the terms on which it is compared with the old.
+#[derive(Clone, Copy)]
+pub struct Rules<'a> {
+    pub terms: &'a Terms,
+    pub logic: &'a Logic,
+}
+
+/// Forks of one ledger that get the same calls.
+#[derive(Clone)]
+pub struct Sides {
+    /// Under the old code, and under the new.
+    pub states: [State; 2],
+    /// The time of their next blocks.
+    pub time_ms: u64,
+}
+
+impl Sides {
+    /// The same after an empty block.
+    pub fn after_a_block(&self) -> Result<Self, Error> {
+        let [old, new] = self.states.each_ref().map(|state| block(state, self.time_ms, Vec::new()));
+        Ok(Self { states: [old?.applied.state, new?.applied.state], time_ms: self.time_ms })
+    }
+}
+
+/// A block of calls on a fork, with no sweep. None of them has expired.
+pub fn block(state: &State, time_ms: u64, mut calls: Vec<Transaction>) -> Result<Proposal, Error> {
+    calls.iter_mut().for_each(|call| call.expires = state.height() + EXPIRY_WINDOW / 2);
+    Ok(state.draft()?.tracing().propose(0, time_ms, Vec::new(), calls, &|| true)?)
+}
+
+/// `state`, with those of the `named` accounts converted that a fold would make calls wait for. `enacted` is
+/// the same ledger under the new code.
+pub fn with_large_accounts_converted(
+    state: &State,
+    enacted: &State,
+    named: &BTreeSet<String>,
+) -> Result<State, Error> {
+    let (logic, mut tree) = (Logic::of(enacted)?, state.tree().clone());
+    let mut reader = logic.reader(state.tree())?;
+    for name in named {
+        if enacted.needs_job(name)?
+            && let Some(old) = account(state.tree(), name)?
+        {
+            let removed = old.stored().map(|(range, (key, _))| (range, key.clone(), None));
+            let new = reader.open(&old)?.unit.stored();
+            let mut changes = BTreeMap::<_, BTreeMap<_, _>>::new();
+            for (range, key, value) in
+                removed.chain(new.map(|(range, it)| (range, it.0.clone(), Some(it.1.to_vec()))))
+            {
+                changes.entry(range).or_default().insert(key, value);
+            }
+            for (range, changes) in changes {
+                tree = tree.apply(range, Vec::from_iter(changes))?;
+            }
+        }
+    }
+    Ok(state.with_tree(tree))
+}
+
+impl Comparison<'_> {
+    /// Runs the same calls on both sides, in as many blocks as they need. Gives the number that both could run.
+    pub fn same_calls(
+        &mut self,
+        rules: Rules,
+        sides: &mut Sides,
+        mut calls: Vec<Transaction>,
+    ) -> Result<u64, Error> {
+        let mut count = 0;
+        loop {
+            let mut compared = BTreeSet::new();
+            sides.states = self.same_block(rules, sides, calls.clone(), &mut compared)?;
+            count += compared.len() as u64;
+            calls.retain(|call| !compared.contains(&call.nonce.0));
+            if calls.is_empty() || compared.is_empty() {
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Compares the outcomes of one block's calls, and then what they wrote. It adds their nonces to `compared`, and
+    /// gives the states after it.
+    fn same_block(
+        &mut self,
+        rules: Rules,
+        Sides { states: [old, new], time_ms }: &Sides,
+        calls: Vec<Transaction>,
+        compared: &mut BTreeSet<[u8; 16]>,
+    ) -> Result<[State; 2], Error> {
+        // Either side may leave some out, for a parked item or for lack of room. A call whose new outcome
+        // is accepted is left out too, so that it hides no other change in the accounts that it names.
+        let (mut before, mut after): (Proposal, Proposal);
+        let mut calls = calls;
+        loop {
+            before = block(old, *time_ms, calls)?;
+            after = block(new, *time_ms, before.block.body.transactions.clone())?;
+            calls = std::mem::take(&mut after.block.body.transactions);
+            if calls.len() < before.block.body.transactions.len() {
+                continue;
+            }
+            let mut receipts = before.applied.receipts.iter().zip(&after.applied.receipts);
+            calls.retain(|call| {
+                let changed = receipts.next().and_then(|(was, is)| new_outcome(&was.outcome, &is.outcome));
+                let is_accepted =
+                    changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1));
+                compared.extend(is_accepted.then_some(call.nonce.0));
+                !is_accepted
+            });
+            if calls.len() == before.block.body.transactions.len() {
+                break;
+            }
+        }
+        compared.extend(calls.iter().map(|call| call.nonce.0));
+        for (call, (was, is)) in calls.iter().zip(before.applied.receipts.iter().zip(&after.applied.receipts))
+        {
+            if let Some((kind, reason)) = new_outcome(&was.outcome, &is.outcome) {
+                self.count(kind, 1);
+                self.outcomes.push(Finding {
+                    account: account_in(&call.call),
+                    item: shortened(&call.call),
+                    reason,
+                });
+            }
+        }
+        let written = written(before.applied.trace.iter().chain(&after.applied.trace));
+        let sides = [before.applied.state, after.applied.state];
+        self.same_writes(rules, old, &sides, &written).map(|()| sides)
+    }
+}
+
+/// The account that a call or a query is about, for a finding.
+pub fn account_in(request: &str) -> String {
+    let request = serde_json::from_str(request).unwrap_or_default();
+    crate::traffic::script::account_in(&request).unwrap_or_default().to_owned()
+}
+
+/// The kind and the description of a change from success to failure, back, or to another error.
+pub fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
+    match (was, is) {
+        (Outcome::Succeeded, Outcome::Failed(reason)) => {
+            let reason = in_words(reason.clone());
+            Some((format!("fails: {reason}"), format!("succeeded, and now fails: {reason}")))
+        }
+        (Outcome::Failed(reason), Outcome::Succeeded) => {
+            let reason = in_words(reason.clone());
+            Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
+        }
+        (Outcome::Failed(was), Outcome::Failed(is)) => {
+            let [was, is] = [was, is].map(|reason| in_words(reason.clone()));
+            (!is_same_error(&was, &is)).then(|| {
+                (format!("error: {was} -> {is}"), format!("failed with {was:?}, and now with {is:?}"))
+            })
+        }
+        (Outcome::Succeeded, Outcome::Succeeded) => None,
+    }
+}

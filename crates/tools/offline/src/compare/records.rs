@@ -1,0 +1,292 @@
+//! Compares every stored record in both directions: what the new code drops or changes, and what it adds.
+
+use super::{
+    Answer, Comparison, Terms, answer,
+    calls::account_in,
+    differences::{Differences, shortened},
+    finding,
+    questions::{hold_in, name_of},
+};
+use crate::{
+    Error, Finding,
+    ledger::{
+        lookup::block_of,
+        reader::{Logic, Opened, Reader, Record},
+        scan::{Unit, items_in, ledger_items, scan_units},
+    },
+    meter::Meter,
+};
+use rayon::prelude::*;
+use std::collections::{BTreeMap, HashSet};
+use stepwise_engine::{State, item::SETTINGS};
+use stepwise_vm::Block;
+
+/// Outside a fold, the rows of a larger account are compared in parts of this many, on all cores.
+const PART_ITEMS: usize = 2048;
+
+/// One unit under one of the two logics.
+pub struct Side<'a> {
+    pub opened: Opened<'a>,
+    pub state: &'a State,
+    /// The same on both sides.
+    pub block: Block,
+}
+
+impl Side<'_> {
+    pub fn ask(&mut self, request: &str) -> Result<Answer, Error> {
+        self.opened
+            .answer(request, self.block)?
+            .map_or_else(|| answer(self.state, request), |it| Ok(Some(it)))
+    }
+}
+
+/// What makes an old and a new record the same one.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Identity<'a> {
+    Header,
+    /// A fold may give it another key.
+    Hold(&'a str),
+    Keyed(&'a [u8]),
+}
+
+/// The same stored items, under the old and the new code.
+struct Pair<'a> {
+    terms: &'a Terms,
+    states: [&'a State; 2],
+    logics: [Logic; 2],
+    folds: bool,
+}
+
+impl<'a> Pair<'a> {
+    fn readers(&self) -> Result<[Reader<'a>; 2], Error> {
+        let tree = self.states[0].tree();
+        Ok([self.logics[0].reader(tree)?, self.logics[1].reader(tree)?])
+    }
+
+    fn open<'s>(&'s self, [old, new]: &'s mut [Reader; 2], unit: &'s Unit) -> Result<[Side<'s>; 2], Error> {
+        let side = |opened, state| Side { opened, state, block: block_of(self.states[0]) };
+        Ok([side(old.open(unit)?, self.states[0]), side(new.open(unit)?, self.states[1])])
+    }
+}
+
+impl Comparison<'_> {
+    /// Compares the fields, the row and the answers of every record. The two states store the same items.
+    pub fn every_record(&mut self, terms: &Terms, old: &State, new: &State) -> Result<(), Error> {
+        let logics = [Logic::of(old)?, Logic::of(new)?];
+        let pair = Pair { terms, states: [old, new], folds: logics[1].folds(), logics };
+        for request in &terms.questions.fixed {
+            let item = || format!("query {}", shortened(request));
+            self.judge(
+                &name_of(request),
+                &account_in(request),
+                item,
+                answer(old, request)?,
+                answer(new, request)?,
+            );
+        }
+        let (accepted, meter) =
+            (self.accepted, Meter::new("comparing records", ledger_items(old.tree()), "items"));
+        let work = |accounts: Vec<Unit>| {
+            let (mut found, mut readers, mut asked) =
+                (Self::accepting(accepted), pair.readers()?, HashSet::new());
+            for unit in &accounts {
+                found.same_account(&pair, unit, pair.open(&mut readers, unit)?, &mut asked)?;
+            }
+            meter.add(items_in(&accounts));
+            Ok(found)
+        };
+        scan_units(old.tree(), true, work, |found| {
+            self.merge(found);
+            Ok(())
+        })
+    }
+
+    fn same_account(
+        &mut self,
+        pair: &Pair,
+        unit: &Unit,
+        mut sides: [Side; 2],
+        asked: &mut HashSet<String>,
+    ) -> Result<(), Error> {
+        let is_parked = sides.iter().any(|side| side.opened.is_parked);
+        self.has_parked |= is_parked;
+        // Outside a fold, a parked item leaves the rest of its account in use.
+        let is_mixed = is_parked && !pair.folds;
+        if is_mixed || !pair.folds && unit.len() > PART_ITEMS {
+            self.same_items(pair, unit, is_mixed)?;
+        } else {
+            self.same_rows(pair, &mut sides, asked)?;
+        }
+        if !is_mixed {
+            self.same_fields(pair.terms, &sides)?;
+        }
+        self.keeps_invariants(pair.terms.new.as_ref(), &sides[1].opened, "")?;
+        let account = sides[1].opened.account;
+        if is_parked || account == SETTINGS || !pair.terms.questions.lists {
+            return Ok(());
+        }
+        // Only a fold changes which entries there are. Otherwise one page tests the listing itself.
+        self.same_list(account, sides.each_mut(), if pair.folds { unit.len() } else { 1 })
+    }
+
+    /// Compares an account item by item.
+    fn same_items(&mut self, pair: &Pair, account: &Unit, with_fields: bool) -> Result<(), Error> {
+        let (items, accepted) = (Vec::from_iter(account.stored()), self.accepted);
+        let parts = items.par_chunks(PART_ITEMS).map(|part| {
+            let (mut found, mut readers, mut asked) =
+                (Self::accepting(accepted), pair.readers()?, HashSet::new());
+            for unit in part.iter().map(|(range, stored)| Unit::item(*range, (*stored).clone())) {
+                let mut sides = pair.open(&mut readers, &unit)?;
+                found.same_rows(pair, &mut sides, &mut asked)?;
+                if with_fields {
+                    found.same_fields(pair.terms, &sides)?;
+                }
+            }
+            Ok(found)
+        });
+        parts
+            .collect::<Result<Vec<_>, Error>>()
+            .map(|parts| parts.into_iter().for_each(|found| self.merge(found)))
+    }
+
+    fn same_fields(&mut self, terms: &Terms, [was, is]: &[Side; 2]) -> Result<(), Error> {
+        let (was, is) = (&was.opened, &is.opened);
+        let upgrade = if was.is_parked { &terms.repair } else { &terms.upgrade };
+        if let Some(upgrade) = upgrade.as_ref().filter(|_| !is.is_parked) {
+            self.records += was.unit.len() as u64;
+            upgrade.compare(is.account, &was.items()?, &is.items()?, &mut |problem| {
+                if !self.count(problem.kind.clone(), 1) {
+                    self.fields.push(finding(is.account, problem, ""));
+                }
+            });
+        }
+        Ok(())
+    }
+
+    /// Compares a unit's rows, and the answers to the queries for each row of either side. `asked` has the queries so
+    /// far that name no account, which many rows may share.
+    fn same_rows(
+        &mut self,
+        pair: &Pair,
+        [was, is]: &mut [Side; 2],
+        asked: &mut HashSet<String>,
+    ) -> Result<(), Error> {
+        let (account, old) = (was.opened.account, was.opened.records()?);
+        let mut new = if is.opened.is_parked { Vec::new() } else { is.opened.records()? };
+        if !is.opened.is_parked {
+            self.same_records(account, &old, &new, pair.folds);
+        }
+        if new.iter().filter_map(Record::row).eq(old.iter().filter_map(Record::row)) {
+            new.clear();
+        }
+        let about = |record: &Record| Some(pair.terms.questions.about(record.row()?, record.entry.is_some()));
+        let mut requests = Vec::from_iter(old.iter().chain(&new).filter_map(about).flatten());
+        if !new.is_empty() {
+            requests.sort_unstable();
+            requests.dedup();
+        }
+        requests.retain(|(_, request)| request.contains(r#""account":""#) || asked.insert(request.clone()));
+        for (name, request) in requests {
+            let (before, now) =
+                (was.ask(&request)?, if is.opened.is_parked { None } else { is.ask(&request)? });
+            // The code of the old layout speaks for a parked item, and may lack the query.
+            if !(was.opened.is_parked && matches!(before, Some(Err(_)))) {
+                self.judge(name, account, || format!("query {}", shortened(&request)), before, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Pairs the old records with the new ones, and compares each pair and each that is left over.
+    fn same_records(&mut self, account: &str, old: &[Record], new: &[Record], folds: bool) {
+        let is_same = |(was, is): (&Record, &Record)| was.row().is_some() && was.exported == is.exported;
+        if old.len() == new.len() && old.iter().zip(new).all(is_same) {
+            return;
+        }
+        if !folds || account == SETTINGS {
+            // These keep their keys and their order.
+            let differing = old.iter().zip(new).filter(|pair| !is_same(*pair));
+            return differing.for_each(|(was, is)| self.same_record(account, Some(was), Some(is)));
+        }
+        let mut unmatched = BTreeMap::<_, [Vec<&Record>; 2]>::new();
+        let mut rowless = [Vec::new(), Vec::new()];
+        for (side, records) in without_equal_rows(old, new).into_iter().enumerate() {
+            for record in records {
+                let hold = || Some(Identity::Hold(hold_in(record.row()?)?));
+                let identity = match record.entry {
+                    None => Identity::Header,
+                    Some(_) if record.exported.as_deref() == Ok("") => {
+                        rowless[side].push((record.entry, record.body));
+                        continue;
+                    }
+                    Some(key) => hold().unwrap_or(Identity::Keyed(key)),
+                };
+                unmatched.entry(identity).or_default()[side].push(record);
+            }
+        }
+        if rowless[0] != rowless[1] {
+            self.rowless = [0, 1].map(|side| self.rowless[side] + rowless[side].len() as u64);
+        }
+        // Each record that the old code cannot export may be one that seems to be added.
+        let mut unknown = old.iter().filter(|record| record.exported.is_err()).count();
+        for [old, new] in unmatched.into_values() {
+            for index in 0..old.len().max(new.len()) {
+                match (old.get(index).copied(), new.get(index).copied()) {
+                    (None, Some(is)) if unknown > 0 && is.exported.is_ok() => unknown -= 1,
+                    (was, is) => self.same_record(account, was, is),
+                }
+            }
+        }
+    }
+
+    fn same_record(&mut self, account: &str, was: Option<&Record>, is: Option<&Record>) {
+        let [old_row, new_row] = [was, is].map(|record| record.and_then(Record::row));
+        let entry = was.or(is).and_then(|record| record.entry);
+        let (subject, item) = match (entry, old_row.or(new_row).and_then(hold_in)) {
+            (None, _) => ("account", "row".to_owned()),
+            (Some(key), _) if account == SETTINGS => {
+                ("setting", format!("row of setting {:?}", String::from_utf8_lossy(key)))
+            }
+            (Some(_), Some(hold)) => ("hold", format!("row of hold {hold}")),
+            (Some(key), None) => ("entry", format!("row of entry {}", hex::encode(key))),
+        };
+        let finding = |reason| Finding { account: account.to_owned(), item: item.clone(), reason };
+        let failure = |record: Option<&Record>| record.and_then(|record| record.exported.clone().err());
+        let old_failure = failure(was).inspect(|failure| self.unexported.push(finding(failure.clone())));
+        if let Some(failure) = failure(is) {
+            return self.rows.push(finding(format!("the new code's `export` fails: {failure}")));
+        }
+        let is_rewritten = was.map(|record| record.body) != is.map(|record| record.body);
+        let reason = match (old_row, new_row) {
+            // A setting can govern every account, so one that cannot be read must not change unnoticed.
+            (None, _) if subject == "setting" && is_rewritten => {
+                let reason =
+                    "its stored bytes change, and the running code gives no row to compare".to_owned();
+                self.unaccepted("stored-setting", Differences::whole("", reason))
+            }
+            (None, _) if subject == "setting" || old_failure.is_some() => None,
+            (None, None) => {
+                self.rowless = self.rowless.map(|count| count + u64::from(is_rewritten));
+                None
+            }
+            (was, is) => {
+                let differences = Differences::between(was.unwrap_or("null"), is.unwrap_or("null"));
+                self.unaccepted(&format!("exported-{subject}"), differences)
+            }
+        };
+        reason.into_iter().for_each(|reason| self.rows.push(finding(reason)));
+    }
+}
+
+/// The records of each side that the other has no equal row for, counting repeats.
+fn without_equal_rows<'r, 'a>(old: &'r [Record<'a>], new: &'r [Record<'a>]) -> [Vec<&'r Record<'a>>; 2] {
+    [(old, new), (new, old)].map(|(own, other)| {
+        let mut spare = BTreeMap::<_, usize>::new();
+        other.iter().filter_map(Record::row).for_each(|row| *spare.entry(row).or_default() += 1);
+        let is_unmatched = |record: &&Record| {
+            let count = record.row().and_then(|row| spare.get_mut(row)).filter(|count| **count > 0);
+            count.map(|count| *count -= 1).is_none()
+        };
+        own.iter().filter(is_unmatched).collect()
+    })
+}

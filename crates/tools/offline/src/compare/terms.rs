@@ -1,0 +1,72 @@
+//! What two modules say about themselves, and which of their differences are meant.
+
+use super::questions::Questions;
+use crate::Error;
+use stepwise_engine::State;
+use stepwise_inspect::{Description, Upgrade};
+use stepwise_types::Hash;
+
+/// The module with this hash.
+pub fn code(state: &State, hash: &Hash) -> Result<Vec<u8>, Error> {
+    let code = state.code(hash)?.map(|code| code.to_vec());
+    code.ok_or_else(|| Error::Fault(format!("module {hash} is not on chain")))
+}
+
+/// The description of the first of some modules that has one.
+fn first_described<'a>(
+    state: &State,
+    modules: impl IntoIterator<Item = &'a Hash>,
+) -> Result<Option<Description>, Error> {
+    let describe = |hash| stepwise_inspect::describe(&code(state, hash)?).map_err(Error::Refused);
+    modules.into_iter().find_map(|hash| describe(hash).transpose()).transpose()
+}
+
+/// The modules that have converted to a state's layout, the latest first.
+fn converters(state: &State) -> impl Iterator<Item = &Hash> {
+    state.system().migration.iter().flat_map(|migration| migration.converters.iter().rev())
+}
+
+/// Describes a state's records. If its code has no schema, any other module of that layout will do.
+pub fn description_of(state: &State) -> Result<Option<Description>, Error> {
+    first_described(state, [&state.system().code_hash].into_iter().chain(converters(state)))
+}
+
+/// The terms on which two states are compared.
+pub struct Terms {
+    /// The kinds of difference that the caller or the author accepts.
+    pub accepted: Vec<String>,
+    /// The new records' fields and invariants.
+    pub new: Option<Description>,
+    /// What the old records' fields must become, if both sides are described.
+    pub upgrade: Option<Upgrade>,
+    /// The same for records that the old state has parked.
+    pub repair: Option<Upgrade>,
+    /// The old code's queries.
+    pub questions: Questions,
+}
+
+impl Terms {
+    /// `layout` describes the new records if none of the modules of `new` does.
+    pub fn between(
+        old: &State,
+        new: &State,
+        layout: Option<&Description>,
+        accepted: &[String],
+    ) -> Result<Self, Error> {
+        let (was, is) = (description_of(old)?, description_of(new)?.or_else(|| layout.cloned()));
+        let converting = first_described(new, converters(new))?.or_else(|| is.clone());
+        let parked = first_described(old, old.system().open_migration().map(|open| &open.old_code))?;
+        let between = |old: &Option<_>, new: &Option<_>| Some(Upgrade::between(old.as_ref()?, new.as_ref()?));
+        let upgrade =
+            between(&was, if old.system().layout == new.system().layout { &is } else { &converting });
+        let repair = between(&parked, &converting);
+        let declared = upgrade.iter().chain(&repair).flat_map(Upgrade::accepted);
+        Ok(Self {
+            accepted: accepted.iter().chain(declared).cloned().collect(),
+            questions: Questions::of(old, first_described(old, [&old.system().code_hash])?.as_ref())?,
+            new: is,
+            upgrade,
+            repair,
+        })
+    }
+}

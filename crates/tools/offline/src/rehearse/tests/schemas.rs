@@ -1,0 +1,107 @@
+//! What a rehearsal demands of a module's schema, examples and invariants.
+
+use super::*;
+use crate::fixture::{redescribed, without_schema};
+use serde_json::json;
+
+fn unaccepted(report: &Rehearsal) -> Vec<&str> {
+    report.changes.iter().filter(|(_, it)| !it.accepted).map(|(kind, _)| kind.as_str()).collect()
+}
+
+fn accepting(kinds: &[&str]) -> RehearseOptions {
+    RehearseOptions { accepted: kinds.iter().map(ToString::to_string).collect(), ..options() }
+}
+
+/// No row or answer shows `held`, and no example has the marked balance.
+#[test]
+fn one_stored_field_of_one_record_that_is_not_as_declared_fails() {
+    let code = redescribed(MARROW_V2, |it| {
+        let declared = "old.held + (if old.available == 424242 { 1 } else { 0 })";
+        it["expectations"]["conversion"]["values"]["header.original.held"] = json!(declared);
+    });
+    let report = rehearse(&ledger().path, &code, &options()).unwrap();
+    let [finding] = &report.different_fields.listed[..] else { panic!("{report}") };
+    assert!(!report.passed && finding.account == MARKED && report.records_compared == ITEMS, "{report}");
+    assert_eq!((report.changes["header.original.held"].count, report.different_rows.count), (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_goes_fails_the_rehearsal_and_the_audit_until_it_is_back() {
+    let mut chain = Chain::new();
+    for name in ["marrow-v2", "marrow-v2.1"] {
+        chain.authorize(&module(name));
+        chain.sweep();
+    }
+    let snapshot = chain.save().await;
+    let report = rehearse(&snapshot, MARROW_V2, &options()).unwrap();
+    assert!(!report.passed && unaccepted(&report).contains(&"call.batch-gone"), "{report}");
+    assert!(rehearse(&snapshot, MARROW_V2, &accepting(&unaccepted(&report))).unwrap().passed);
+    for (name, passes) in [("marrow-v2", false), ("marrow-v2.1", true)] {
+        chain.authorize(&module(name));
+        chain.sweep();
+        let audit = crate::verify(&snapshot, vec![chain.node()], &Default::default()).await.unwrap();
+        assert!(audit.passed == passes && audit.to_string().contains("call.batch-gone"), "{audit}");
+    }
+}
+
+#[test]
+fn a_module_without_a_schema_passes_only_if_that_is_accepted_or_it_was_shipped() {
+    let (ledger, code) = (ledger(), without_schema(&faulty("repair")));
+    let report = rehearse(&ledger.path, &code, &options()).unwrap();
+    assert!(!report.passed && unaccepted(&report) == ["no-schema"], "{report}");
+    let report = rehearse(&ledger.path, &code, &accepting(&["no-schema"])).unwrap();
+    assert!(report.passed && report.not_covered.contains(&"the added call `issue`".to_owned()), "{report}");
+    let report = rehearse(&ledger.path, &module("../released/0.6.0/marrow-v2"), &options()).unwrap();
+    assert!(report.passed && report.records_compared == ITEMS, "{report}");
+}
+
+/// The call `issue` is new in v2, and here it gives a wrong cause for a refusal.
+#[test]
+fn an_added_call_that_is_not_what_its_author_meant_fails() {
+    let code = reworded("the signer is not the currency's issuer", "the account is closed for this currency");
+    let report = rehearse(&ledger().path, &code, &options()).unwrap();
+    assert!(!report.passed && report.problems[0].contains("the account is closed"), "{report}");
+}
+
+/// The query `currency` is new in v2, and here its answer lacks a field that clients need.
+#[test]
+fn the_first_answer_about_the_original_currency_must_describe_cents() {
+    let report = rehearse(&ledger().path, &reworded("decimals", "decimalz"), &options()).unwrap();
+    assert!(!report.passed && report.problems[0].contains("decimal"), "{report}");
+}
+
+#[test]
+fn every_added_call_and_query_needs_an_example() {
+    let code = redescribed(MARROW_V2, |it| it["expectations"]["examples"] = json!({}));
+    let report = rehearse(&ledger().path, &code, &options()).unwrap();
+    for kind in ["call.add_currency-unstated", "call.issue-unstated", "query.currency-unstated"] {
+        assert!(!report.passed && unaccepted(&report).contains(&kind), "{report}");
+    }
+}
+
+#[test]
+fn invariants_are_checked_on_every_record_before_and_after_the_traffic() {
+    let broken = |invariant: &str| {
+        let code = redescribed(MARROW_V2, |it| {
+            it["expectations"]["invariants"]["header.original.available"] = json!(invariant)
+        });
+        let report = rehearse(&ledger().path, &code, &options()).unwrap();
+        assert!(
+            report.problems.iter().any(|it| it.starts_with("records that break an invariant")),
+            "{report}"
+        );
+        BTreeSet::from_iter(report.broken_invariants.listed.into_iter().map(|it| it.item))
+    };
+    let [before, after] = ["header", "header after the traffic"].map(str::to_owned);
+    assert_eq!(broken("header.original.available != 424242"), [before, after.clone()].into());
+    assert_eq!(broken("header.original.available < 1000200"), [after].into());
+}
+
+#[test]
+fn calls_on_a_large_account_of_a_fold_are_compared() {
+    let ledger = ledger_with_a_large_account();
+    let v2 = ledger.root.path().join("v2");
+    assert!(migrate(&ledger.path, MARROW_V2, Default::default(), &v2).unwrap().passed);
+    let report = rehearse(&v2, &module("marrow-v3"), &options()).unwrap();
+    assert!(report.passed && report.outcomes.compared == report.outcomes.sampled, "{report}");
+}
