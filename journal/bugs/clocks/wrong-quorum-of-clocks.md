@@ -1,6 +1,6 @@
 # Timestamps follow a quorum of wrong clocks
 
-**Found by** a model that wrote none of the code, by reading. **It is open, and no fix is possible.**
+**Found by** a model that wrote none of the code, by reading. [Steady clocks](../../decisions/steady-clocks.md) have fixed it. The rest of this entry is the earlier argument that no fix was possible, which overlooked the clock that cannot be set.
 
 **How it shows.** If a quorum's clocks are wrong alike, stamps jump to their time, and jump back once they are right.
 

@@ -110,6 +110,11 @@ impl Host {
         now.duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
+    /// Like [`Self::elapsed`], but every process reads the same until the machine reboots.
+    pub fn since_boot(&self) -> Duration {
+        self.context().map_or_else(runtime::since_boot, Context::since_boot)
+    }
+
     /// Waits for `duration`, counted from this call.
     pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         match &self.0 {

@@ -5,8 +5,10 @@
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+mod clock_memory;
 mod host;
 pub mod runtime;
 pub mod sim;
 
+pub use clock_memory::ClockMemory;
 pub use host::{Host, HostConfig, Task, Traffic};

@@ -5,6 +5,7 @@
 //!
 //! A validator reaches its witness through its [`Custody`]. Every node answers others at its [`Desk`].
 
+mod clock;
 mod custody;
 mod desk;
 mod first;
@@ -14,6 +15,7 @@ mod slot;
 mod trail;
 mod wire;
 
+pub use clock::ClockFiles;
 pub use custody::Custody;
 pub use desk::Desk;
 pub use first::{Delivery, deliver_first_mark, note_new_key, pass_first_mark};

@@ -35,7 +35,7 @@ pub fn message(input: &[u8]) {
             peers.hear(key, report);
         }
         for waiting in [0, 700, u32::MAX] {
-            let plan = peers.limits(true).plan(waiting, 0);
+            let plan = peers.limits().plan(waiting, 0);
             assert!(
                 (1..=3).contains(&plan.steps) && plan.transactions <= 1125,
                 "more than the leader can take"

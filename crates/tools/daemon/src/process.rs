@@ -129,7 +129,14 @@ async fn role(host: &Host, home: &Home, node: &Node, custody: Option<Arc<Custody
     host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
     let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
     let network = network.with_witness(custody);
-    Ok(Role::Validator(Box::new(Validator { keys, network, links, failed_runs: restart::failed_runs().0 })))
+    let clock_memory = Arc::new(stepwise_witness::ClockFiles::of(home)?);
+    Ok(Role::Validator(Box::new(Validator {
+        clock_memory,
+        keys,
+        network,
+        links,
+        failed_runs: restart::failed_runs().0,
+    })))
 }
 
 pub fn stop_requested(with_stdin: bool) -> io::Result<impl Future<Output = ()>> {

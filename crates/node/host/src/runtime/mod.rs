@@ -75,6 +75,10 @@ pub(crate) fn steady_clock() -> SystemTime {
     START.0 + START.1.elapsed()
 }
 
+pub(crate) fn since_boot() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is not negative")
+}
+
 impl Context {
     pub(crate) fn real(context: real::Context, directory: &Path) -> Self {
         Self::new(Backend::Real(context, directory.into()))
@@ -153,6 +157,15 @@ impl Context {
         match &self.backend {
             Backend::Real(..) => SystemTime::now(),
             Backend::Simulated(context, boot) => boot.wall_clock(context.current()),
+        }
+    }
+
+    pub(crate) fn since_boot(&self) -> Duration {
+        match &self.backend {
+            Backend::Real(..) => since_boot(),
+            Backend::Simulated(context, _) => {
+                context.current().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+            }
         }
     }
 

@@ -12,11 +12,13 @@
 //! });
 //! ```
 
+mod clock;
 pub(crate) mod disk;
 pub(crate) mod net;
 mod votes;
 mod wake;
 
+pub use clock::KeptClock;
 pub use disk::DiskImage;
 pub use votes::{Choice, SignedVote};
 
@@ -90,6 +92,7 @@ struct Hardware {
     address: SocketAddr,
     disk: disk::Disk,
     clock_offset_ms: AtomicI64,
+    clock_memory: Arc<KeptClock>,
     power: watch::Sender<Power>,
     may_panic: AtomicBool,
     work_time: Mutex<Duration>,
@@ -195,6 +198,7 @@ impl Machine {
             address: shared_address.unwrap_or(address(number)),
             disk: disk::Disk::default(),
             clock_offset_ms: AtomicI64::new(0),
+            clock_memory: Arc::default(),
             power: watch::Sender::new(Power::Off),
             may_panic: AtomicBool::new(false),
             work_time: Mutex::default(),
@@ -259,6 +263,11 @@ impl Machine {
     /// Sets how far its wall clock is ahead of the true time.
     pub fn set_clock_offset_ms(&self, milliseconds: i64) {
         self.0.clock_offset_ms.store(milliseconds, Ordering::Relaxed);
+    }
+
+    /// What it remembers of its validator's steady clock.
+    pub fn clock_memory(&self) -> Arc<KeptClock> {
+        self.0.clock_memory.clone()
     }
 
     /// A backup of its consensus storage.

@@ -1,20 +1,23 @@
 //! What time it is, for a node whose wall clock may be wrong, and whose peers' may be too.
 //!
-//! Validators show each other their clocks. A stamp moves by more than the block time only where a quorum's
+//! Validators show each other their steady clocks. A stamp moves by more than the block time only where a quorum's
 //! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/consensus.md` has the rules.
 
 mod rules;
+mod steady;
 
 use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
 use rules::{Clocks, Reading, Trouble};
 use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::Arc, time::Duration};
+use steady::{Dials, Steady};
 use stepwise_consensus::{Committee, Link};
+use stepwise_host::ClockMemory;
 use stepwise_lifecycle::Anchor;
 use stepwise_producer::pace::Update;
 use stepwise_types::{Header, PublicKey, faults};
 
-/// A wall clock that moves by this much against the monotonic one has been set, and is shown again at once.
+/// A steady clock that has jumped by this much is shown again at once.
 const JUMP_MS: u64 = 100;
 
 /// A vote that waits for longer than this is reported.
@@ -26,6 +29,8 @@ pub struct Clock {
     life: Arc<Life>,
     voting: Arc<Voting>,
     clocks: Mutex<Clocks>,
+    /// Only a validator has one.
+    steady: Mutex<Option<Steady>>,
     /// The stamp that a vote last waited for, and until when that is worth saying.
     wait: Mutex<Option<(Trouble, Duration)>>,
     /// A view that can be given up ends within this time. Only a validator has it.
@@ -39,6 +44,7 @@ impl Clock {
             env,
             life,
             voting,
+            steady: Mutex::default(),
             wait: Mutex::default(),
             longest_view: Mutex::default(),
         }
@@ -53,12 +59,59 @@ impl Clock {
     pub fn trouble(&self) -> Option<Trouble> {
         let wait = self.wait.lock().filter(|(_, until)| self.env.host.elapsed() < *until);
         let latest = self.life.anchor();
-        wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble())
+        wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
+    }
+
+    fn dials(&self) -> Dials {
+        Dials { wall: self.env.host.now_ms(), since_boot: self.env.host.since_boot().as_millis() as u64 }
+    }
+
+    /// A validator's steady clock, or a follower's wall clock.
+    pub fn now_ms(&self) -> u64 {
+        let dials = self.dials();
+        self.steady.lock().as_ref().map_or(dials.wall, |steady| steady.read(dials))
+    }
+
+    /// Brings the steady clock up to date, and gives the offset that the machine should remember.
+    fn adjust(&self, is_accepted: bool) -> Option<i64> {
+        let agreed = self.read(self.final_ms()).agreed();
+        let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
+        let mut steady = self.steady.lock();
+        let steady = steady.as_mut()?;
+        steady.slew(dials);
+        if is_accepted {
+            steady.accept(dials);
+        } else if let Some(agreed) = agreed {
+            steady.compare(dials, &agreed, slack_ms);
+        }
+        steady.settled_offset_ms()
+    }
+
+    fn final_ms(&self) -> u64 {
+        self.life.anchor().map_or(0, |anchor| anchor.time_ms)
+    }
+
+    /// Whether this validator would soon accept a proposal's stamp. If not, it does not help to notarize the block, so
+    /// the chain never has to go on through a Byzantine leader's stamp.
+    pub fn is_plausible(&self, header: &Header) -> bool {
+        let wait = self.read(self.final_ms()).until_accepted(header.time_ms);
+        let is_plausible = wait.is_some_and(|wait| wait <= self.env.block_time() + NOTICED_WAIT);
+        if !is_plausible {
+            self.note_wait(header);
+        }
+        is_plausible
+    }
+
+    fn note_wait(&self, header: &Header) {
+        let (own, until) = (self.now_ms(), self.env.host.elapsed() + NOTICED_WAIT);
+        let gap = Duration::from_secs(own.abs_diff(header.time_ms).div_ceil(1000));
+        let side = if header.time_ms > own { "ahead of" } else { "behind" };
+        *self.wait.lock() = Some((Trouble::Waits { height: header.height, gap, side }, until));
     }
 
     /// Reads the clocks for a child of the block with this stamp.
     pub fn read(&self, parent_ms: u64) -> Reading {
-        self.clocks.lock().read(self.seen_now(self.env.host.now_ms()), parent_ms)
+        self.clocks.lock().read(self.seen_now(self.now_ms()), parent_ms)
     }
 
     /// Starts the block time that must pass after a block with this stamp, once `wait` is over.
@@ -104,23 +157,26 @@ impl Clock {
                 return;
             }
             if is_open && left.is_none_or(|left| left > NOTICED_WAIT) {
-                let own = self.env.host.now_ms();
-                let gap = Duration::from_secs(own.abs_diff(header.time_ms).div_ceil(1000));
-                let side = if header.time_ms > own { "ahead of" } else { "behind" };
-                *self.wait.lock() =
-                    Some((Trouble::Waits { height: header.height, gap, side }, now + NOTICED_WAIT));
+                self.note_wait(header);
             }
             self.env.host.sleep(left.unwrap_or(Duration::MAX).min(self.env.tick())).await;
         }
     }
 
-    /// Shows this machine's clock to each peer: when it connects, when the clock is set, and once a period.
+    /// Runs the steady clock, and shows it to each peer: when that connects, when the clock jumps, and once a period.
     /// It also logs each new kind of trouble.
-    pub async fn show(&self, link: &Link) -> Infallible {
+    pub async fn show(&self, link: &Link, memory: &dyn ClockMemory) -> Infallible {
+        let mut kept = memory.offset_ms();
+        *self.steady.lock() = Some(Steady::start(kept, self.dials()));
         let period = self.clocks.lock().period();
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
         loop {
-            let (own, peers) = (self.seen_now(self.env.host.now_ms()), link.peers());
+            if let Some(offset_ms) = self.adjust(memory.take_acceptance())
+                && kept.replace(offset_ms) != Some(offset_ms)
+            {
+                memory.keep_offset_ms(offset_ms);
+            }
+            let (own, peers) = (self.seen_now(self.now_ms()), link.peers());
             shown.retain(|peer, clock| {
                 let is_true = clock.at(own.seen).abs_diff(own.time_ms) < JUMP_MS;
                 is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()
@@ -144,6 +200,6 @@ impl Clock {
     /// About how long it is until a stamp near the latest final one. No vote depends on it.
     pub fn until(&self, time_ms: u64) -> Duration {
         let carried = self.life.anchor().map_or(0, |anchor| anchor.at(self.env.host.elapsed()));
-        Duration::from_millis(time_ms.saturating_sub(self.env.host.now_ms().max(carried)))
+        Duration::from_millis(time_ms.saturating_sub(self.now_ms().max(carried)))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     time::Duration,
 };
 use stepwise_lifecycle::Anchor;
@@ -33,7 +34,7 @@ pub struct Clocks {
 /// What the clocks say at one instant, in Unix milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
-    /// This machine's wall clock.
+    /// This validator's steady clock.
     own: u64,
     /// The latest time that a quorum's clocks may have reached, and the earliest that a quorum's may not have
     /// passed. Each leaves out f of those heard, so with up to f wrong clocks both are right, whoever is silent.
@@ -60,6 +61,11 @@ impl Clocks {
     /// How often a validator shows its clock.
     pub fn period(&self) -> Duration {
         self.block_time.max(SHORTEST_PERIOD)
+    }
+
+    /// How far a right clock may seem to be from its peers', whose readings can wait a period before they are read.
+    pub fn slack_ms(&self) -> u64 {
+        NOTICED_MS + self.period().as_millis() as u64
     }
 
     pub fn hear(&mut self, peer: PublicKey, clock: Anchor) {
@@ -124,15 +130,20 @@ impl Reading {
         (is_needed && is_recent).then(|| Duration::from_millis(stamp.saturating_sub(self.latest())))
     }
 
-    /// What is wrong with the clocks or with the parent's stamp, in words.
-    pub fn trouble(&self) -> Option<Trouble> {
+    /// The times between which a quorum's clocks lie, if a quorum is heard.
+    pub fn agreed(&self) -> Option<RangeInclusive<u64>> {
+        self.agreed.map(|(reached, unpassed)| reached..=unpassed)
+    }
+
+    /// What is wrong with this machine's `wall` clock, with the steady clocks or with the parent's stamp.
+    pub fn trouble(&self, wall: u64) -> Option<Trouble> {
         let (reached, unpassed) = self.agreed?;
         let gap = |later: u64, earlier: u64| {
             let gap_ms = later.saturating_sub(earlier);
             (gap_ms > NOTICED_MS).then_some(Duration::from_secs(gap_ms / 1000))
         };
-        (gap(self.own, unpassed).map(Trouble::Ahead))
-            .or(gap(reached, self.own).map(Trouble::Behind))
+        (gap(wall, unpassed).map(Trouble::Ahead))
+            .or(gap(reached, wall).map(Trouble::Behind))
             .or(gap(unpassed, reached).map(Trouble::Split))
             .or(gap(self.parent, unpassed).map(Trouble::StampsAhead))
     }
@@ -233,7 +244,9 @@ mod tests {
 
     #[test]
     fn each_trouble_is_named() {
-        let said = |parent, offsets: &[i64]| reading(parent, offsets).trouble().map(|it| it.to_string());
+        let said = |parent, offsets: &[i64]| {
+            reading(parent, offsets).trouble(NOW.saturating_add_signed(offsets[0])).map(|it| it.to_string())
+        };
         assert_eq!(said(0, &[0, 900, -900, HOUR]), None);
         assert_eq!(said(0, &[HOUR, 0, 0, 0]).unwrap(), "this machine's clock is 1h ahead of a quorum's");
         assert_eq!(said(0, &[-HOUR, 0, 0, 0]).unwrap(), "this machine's clock is 1h behind a quorum's");

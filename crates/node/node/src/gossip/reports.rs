@@ -31,7 +31,7 @@ impl Reports {
                 continue;
             };
             if let Update::Report(report) = &mut update {
-                report.time_ms = self.env.host.now_ms();
+                report.time_ms = self.clock.now_ms();
             }
             let (bytes, view) = (update.encode(), self.voting.view());
             let leaders = (view..).take(committee.members().len()).map(|view| committee.leader(view));
@@ -68,7 +68,7 @@ impl Reports {
                 tracing::debug!(%peer, "dropped a malformed message");
                 continue;
             };
-            if let Some(time_ms) = update.clock() {
+            if let Update::Clock(time_ms) = update {
                 self.clock.hear(peer, time_ms);
             }
             self.jobs.tell(Event::Heard(peer, update));

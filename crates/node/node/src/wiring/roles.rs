@@ -16,6 +16,7 @@ use std::{
 };
 use stepwise_chain::{Data, Peers, Result, Source};
 use stepwise_consensus::{Keys, Links, Network, Vet};
+use stepwise_host::ClockMemory;
 use stepwise_lifecycle::Halt;
 use tokio::sync::watch;
 
@@ -37,6 +38,8 @@ pub struct Validator {
     pub links: Links,
     /// How many runs in a row consensus has ended by a panic. After a few, its storage counts as damaged.
     pub failed_runs: u32,
+    /// Where its machine remembers its steady clock.
+    pub clock_memory: Arc<dyn ClockMemory>,
 }
 
 /// Runs a node until it should start again.
@@ -91,7 +94,7 @@ async fn validate(
     contacts: &Contacts<'_>,
     data: Data,
 ) -> Result<Infallible> {
-    let Validator { keys, network, links, failed_runs } = validator;
+    let Validator { keys, network, links, failed_runs, clock_memory } = validator;
     let is_seated = watch::Sender::new(true);
     parts.life.tell(Event::Unseated);
     contacts.peers.attach(&data);
@@ -129,7 +132,7 @@ async fn validate(
         parts.laggards.watch(contacts.exchange),
         parts.reports.send(&links.pace),
         parts.sweeper.sweep_ahead(),
-        parts.clock.show(&links.pace),
+        parts.clock.show(&links.pace, &**clock_memory),
         parts.reports.receive(&links.pace),
         parts.reports.keep_speeds(),
         parts.protocols.advertise(&links.governance),

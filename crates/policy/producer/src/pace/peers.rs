@@ -121,8 +121,6 @@ struct Unheard<'a> {
 #[derive(PartialEq)]
 enum Basis {
     Reported,
-    /// It runs 0.4.0, so its steps are no fair match for staged ones, and no bound is put on them.
-    ReportedUnstaged,
     Assumed,
 }
 
@@ -229,7 +227,7 @@ impl Peers {
     }
 
     /// The steps that this node stages before all else, going by what the others have staged. It would hold the sweep
-    /// up with fewer, and a leader of 0.5.0 takes so many whatever it reports. It is zero while they are within the floor.
+    /// up with fewer. It is zero while they are within the floor.
     ///
     /// Every block takes one step, and that may weigh two. So where one fills the floor's time, it is always owed.
     pub fn owed(&self) -> u32 {
@@ -248,8 +246,8 @@ impl Peers {
         self.identity.map(|key| (key, self.own_staged)).into_iter().chain(others)
     }
 
-    /// What each validator can take in the block that this node last reported for. `all_stage` says that none can be 0.4.0.
-    pub fn limits(&self, all_stage: bool) -> Limits<'_> {
+    /// What each validator can take in the block that this node last reported for.
+    pub fn limits(&self) -> Limits<'_> {
         let (height, own, own_rate) = (self.own.height, &self.own.capacity, self.own_staged.rate);
         let started_within =
             |blocks| self.identity.and(self.first).is_some_and(|first| height < first + blocks);
@@ -278,9 +276,6 @@ impl Peers {
             let is_remembered = peer.heard.is_some_and(|heard| height <= heard + MEMORY_BLOCKS);
             let unheard = Some(self.unheard(peer));
             match &peer.report {
-                Some(report) if is_remembered && !all_stage && peer.staged.is_none() => {
-                    add(&report.capacity, 100, rate, Basis::ReportedUnstaged, None)
-                }
                 Some(report) if report.height == height => {
                     add(&report.capacity, 100, rate, Basis::Reported, None)
                 }
@@ -412,9 +407,8 @@ impl Limits<'_> {
         let least = (self.trusted(|it| it.steps(calls).min(it.rate)) / bound).min(self.harmless_steps(calls));
         // Under a ceiling or at the end, reports stop short of the floor. It is the floor that may be cut, and not they.
         let least = least.max(self.full_floor.div_ceil(bound));
-        let heeded = |(index, it): (usize, &Limit<'_>)| {
-            it.steps(calls).max(if index == 0 || it.basis == Basis::ReportedUnstaged { 1 } else { least })
-        };
+        let heeded =
+            |(index, it): (usize, &Limit<'_>)| it.steps(calls).max(if index == 0 { 1 } else { least });
         self.validators.iter().enumerate().map(heeded).min().unwrap_or(0)
     }
 
@@ -481,7 +475,7 @@ mod tests {
                 peers.hear(key, report(steps));
                 peers.hear_staged(key, Staged { steps, rate: 100 });
             }
-            (peers.owed(), peers.limits(true).plan(0, 0).steps)
+            (peers.owed(), peers.limits().plan(0, 0).steps)
         };
         for (staged, steps) in [([0, 40, 60, 60], 10), ([0, 900, 900, 900], 25)] {
             assert_eq!((owed_and_taken(0, staged).0, owed_and_taken(3, staged).1), (steps, 8));
@@ -509,7 +503,7 @@ mod tests {
             let capacity = Capacity { transactions: 500, floor: left, beside_step: vec![500; left as usize] };
             peers.set_own(Report { height: 1, time_ms: 0, capacity }, Staged { steps: left, rate: 1000 });
             peers.set_full_floor(full_floor);
-            peers.limits(true).plan(0, 0).steps
+            peers.limits().plan(0, 0).steps
         };
         assert_eq!([steps(2, 3), steps(2, 16), steps(8, 16), steps(40, 16)], [1, 2, 4, 4]);
     }

@@ -6,10 +6,10 @@ use stepwise_types::{Height, encode};
 /// The most steps that a node runs ahead, which bounds a report's size.
 pub const MAX_STEPS: usize = 1000;
 
-/// One message. A report has no tag, and the others are shorter than any report, so 0.4.0 drops them.
+/// One message. A report has no tag, and the others are shorter than any report.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Update {
-    /// The sender's wall clock, in Unix milliseconds.
+    /// The sender's steady clock, in Unix milliseconds.
     Clock(u64),
     /// How far the sender has staged.
     Staged(Staged),
@@ -34,7 +34,7 @@ pub struct Staged {
 pub struct Report {
     /// The block that it is for.
     pub height: Height,
-    /// The sender's clock. The pace does not use it, but 0.4.0 shows and reads clocks only here.
+    /// The sender's clock. Only 0.6.0 reads it here.
     pub time_ms: u64,
     /// What the sender can take.
     pub capacity: Capacity,
@@ -66,14 +66,6 @@ impl Capacity {
 }
 
 impl Update {
-    /// The sender's clock, if it shows it.
-    pub fn clock(&self) -> Option<u64> {
-        match self {
-            Self::Clock(time_ms) | Self::Report(Report { time_ms, .. }) => Some(*time_ms),
-            Self::Staged(_) => None,
-        }
-    }
-
     /// Its bytes on the link.
     pub fn encode(&self) -> Vec<u8> {
         match self {

@@ -68,8 +68,7 @@ impl Producer {
 
     /// What each validator can take in the child of `parent`, if this node has reported for it.
     fn limits(&self, parent: &State) -> Option<Limits<'_>> {
-        let all_stage = parent.rules().chunk_has_own_allowance;
-        (self.peers.own().height == parent.height() + 1).then(|| self.peers.limits(all_stage))
+        (self.peers.own().height == parent.height() + 1).then(|| self.peers.limits())
     }
 
     fn build(&mut self, ticket: Ticket, offer: Offer) {

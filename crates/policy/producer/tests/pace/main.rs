@@ -64,7 +64,6 @@ fn set(machine: &mut model::Machine, setting: &str) {
             "late" => Role::Late,
             "away" => Role::Away,
             "replaying" => Role::Replaying,
-            "old" => Role::Old,
             "lying-low" => Role::LyingLow,
             "lying-high" => Role::LyingHigh,
             _ => panic!("no such role: {setting}"),

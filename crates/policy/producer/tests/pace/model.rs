@@ -26,8 +26,6 @@ pub enum Role {
     Away,
     /// The same, and it says that it is replaying.
     Replaying,
-    /// It runs 0.4.0, and never stages.
-    Old,
     LyingLow,
     LyingHigh,
 }
@@ -140,7 +138,7 @@ impl Machine {
     }
 
     fn stages(&self) -> bool {
-        self.adopt_us > 0 && self.role != Role::Old
+        self.adopt_us > 0
     }
 
     /// Stages in the time that the last block has left, and gives its rate.
@@ -292,7 +290,6 @@ impl Network {
                 Role::Honest => (Some(capacity), Some(staged)),
                 Role::Away => (None, None),
                 Role::Replaying => (None, Some(Staged { steps: 0, rate: 0 })),
-                Role::Old => (Some(capacity), None),
                 Role::LyingLow => lie(0, 0),
                 Role::LyingHigh => lie(u32::MAX, MAX_STEPS),
             };
@@ -300,7 +297,7 @@ impl Network {
             capacity.into_iter().for_each(|capacity| self.peers.hear(key(index), report(capacity)));
         }
 
-        let limits = self.peers.limits(self.machines.iter().all(|it| it.role != Role::Old));
+        let limits = self.peers.limits();
         let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag));
         let orders = leader.pace.orders(plan, is_enactment && self.folds);
         let cut = (0..plan.transactions).step_by(16).find(|&run| {

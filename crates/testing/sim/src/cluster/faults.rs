@@ -18,6 +18,7 @@ impl Cluster {
     pub async fn crash(&self, index: usize) {
         self.kill(index).await;
         self.sites[index].memory.set(None);
+        self.sites[index].machine.clock_memory().forget();
         for disk in self.sites[index].folders.all() {
             disk.crash(u64::from_le_bytes(self.host().random()));
         }

@@ -119,6 +119,7 @@ impl Cluster {
             network,
             links,
             failed_runs: site.failed_runs,
+            clock_memory: site.machine.clock_memory(),
         }))
     }
 

@@ -1,8 +1,16 @@
 //! Wall clocks that are wrong, on few machines or on all, for a moment or for long.
 
-use std::time::Duration;
+use futures::future::BoxFuture;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    time::Duration,
+};
+use stepwise_consensus::{Ancestors, App};
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on};
-use stepwise_types::Protocol;
+use stepwise_types::{Block, Hash, Protocol, Seal};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 const HOUR: i64 = 3_600_000;
@@ -11,6 +19,12 @@ const BLOCK_MS: i64 = BLOCK_TIME.as_millis() as i64;
 
 fn set_clocks(cluster: &Cluster, nodes: &[usize], offset_ms: i64) {
     nodes.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(offset_ms));
+}
+
+/// Sets wall clocks, and has the operators accept them, which moves the steady clocks too.
+fn accept_clocks(cluster: &Cluster, nodes: &[usize], offset_ms: i64) {
+    set_clocks(cluster, nodes, offset_ms);
+    nodes.iter().for_each(|&index| cluster.sites[index].machine.clock_memory().accept());
 }
 
 fn height(cluster: &Cluster) -> u64 {
@@ -34,13 +48,23 @@ async fn resumes_within_five_block_times(cluster: &Cluster) {
 
 #[test]
 fn fewer_than_a_quorum_of_wrong_clocks_move_no_stamp_and_cost_no_block() {
-    for (nodes, offset_ms) in [(&[1][..], DECADE), (&[1, 2], HOUR), (&[1, 2], -DECADE)] {
+    move_no_stamp_and_cost_no_block(accept_clocks, &[(&[1], DECADE), (&[1, 2], HOUR), (&[1, 2], -DECADE)]);
+}
+
+#[test]
+fn any_number_of_wall_clocks_that_are_set_move_no_stamp_and_cost_no_block() {
+    let cases = [(&[1, 2, 3][..], HOUR), (&[1, 2, 3], -HOUR), (ALL, DECADE), (ALL, -DECADE)];
+    move_no_stamp_and_cost_no_block(set_clocks, &cases);
+}
+
+fn move_no_stamp_and_cost_no_block(change: fn(&Cluster, &[usize], i64), cases: &[(&[usize], i64)]) {
+    for &(nodes, offset_ms) in cases {
         simulate(20, async |cluster| {
             let first = height(cluster);
-            set_clocks(cluster, nodes, offset_ms);
+            change(cluster, nodes, offset_ms);
             cluster.pass(10 * BLOCK_TIME).await;
             assert!(cluster.node(1).clock_trouble().is_some());
-            set_clocks(cluster, nodes, 0);
+            change(cluster, nodes, 0);
             cluster.pass(5 * BLOCK_TIME).await;
             assert!(height(cluster) >= first + 14, "{} after {first}", height(cluster));
             let steps =
@@ -73,7 +97,7 @@ fn a_validator_that_reboots_with_a_fast_clock_while_another_is_down_stops_nothin
 #[test]
 fn stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_down() {
     simulate(25, async |cluster| {
-        set_clocks(cluster, &[2], -HOUR);
+        accept_clocks(cluster, &[2], -HOUR);
         cluster.crash(3).await;
         cluster.crash(1).await;
         cluster.pass(30 * BLOCK_TIME).await;
@@ -85,12 +109,12 @@ fn stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_d
 
 /// Calls read their block's stamp, so this is also how their time moves: with a quorum's clocks, in one step.
 #[test]
-fn stamps_follow_a_quorum_of_wrong_clocks_and_return_in_one_step() {
+fn stamps_follow_a_quorum_of_accepted_clocks_and_return_in_one_step() {
     for offset_ms in [HOUR, DECADE, -HOUR, -DECADE] {
         simulate(22, async |cluster| {
             let first = height(cluster);
             for offset_ms in [offset_ms, 0] {
-                set_clocks(cluster, &[1, 2, 3], offset_ms);
+                accept_clocks(cluster, &[1, 2, 3], offset_ms);
                 cluster.pass(5 * BLOCK_TIME).await;
                 assert!(
                     (offset_ms - 2 * BLOCK_MS..=offset_ms).contains(&error_ms(cluster)),
@@ -108,9 +132,9 @@ fn stamps_follow_a_quorum_of_wrong_clocks_and_return_in_one_step() {
 #[test]
 fn under_the_first_protocol_blocks_go_on_and_stamps_stay_ahead() {
     simulate_on(Protocol::FIRST, 4, 23, async |cluster| {
-        set_clocks(cluster, ALL, HOUR);
+        accept_clocks(cluster, ALL, HOUR);
         cluster.pass(3 * BLOCK_TIME).await;
-        set_clocks(cluster, ALL, 0);
+        accept_clocks(cluster, ALL, 0);
         let before = height(cluster);
         cluster.pass(10 * BLOCK_TIME).await;
         assert!(height(cluster) >= before + 7 && error_ms(cluster) > HOUR - 10 * BLOCK_MS);
@@ -126,12 +150,12 @@ fn blocks_resume_whenever_the_clocks_are_corrected() {
         simulate(24, async |cluster| {
             cluster.sim.set_delay(Duration::from_millis(20)..=Duration::from_millis(200));
             cluster.crash(3).await;
-            set_clocks(cluster, ALL, HOUR);
+            accept_clocks(cluster, ALL, HOUR);
             cluster.pass(wrong_for).await;
-            set_clocks(cluster, &[0], 0);
+            accept_clocks(cluster, &[0], 0);
             cluster.pass(BLOCK_TIME / 2).await;
             waited |= cluster.node(0).clock_trouble().is_some_and(|it| it.starts_with("its vote on block"));
-            set_clocks(cluster, ALL, 0);
+            accept_clocks(cluster, ALL, 0);
             resumes_within_five_block_times(cluster).await;
             cluster.pass(5 * BLOCK_TIME).await;
             assert!((-4 * BLOCK_MS..=0).contains(&error_ms(cluster)), "{wrong_for:?}: {}", error_ms(cluster));
@@ -141,11 +165,113 @@ fn blocks_resume_whenever_the_clocks_are_corrected() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: wrong-quorum-of-clocks")]
-fn known_issue_stamps_stay_right_while_a_quorum_of_clocks_is_wrong() {
-    simulate(26, async |cluster| {
-        set_clocks(cluster, &[1, 2, 3], HOUR);
-        cluster.pass(5 * BLOCK_TIME).await;
-        assert!(error_ms(cluster) < BLOCK_MS, "known issue: wrong-quorum-of-clocks");
+fn wrong_wall_clocks_move_no_stamp_when_all_are_killed_or_reboot_in_turn() {
+    for offset_ms in [HOUR, -HOUR] {
+        simulate(26, async |cluster| {
+            let first = height(cluster);
+            set_clocks(cluster, ALL, offset_ms);
+            for &index in ALL {
+                cluster.kill(index).await;
+            }
+            cluster.pass(30 * BLOCK_TIME).await;
+            cluster.start_all(ALL).await;
+            cluster.reach(first + 5, ALL).await;
+            for &index in ALL {
+                let before = height(cluster);
+                cluster.crash(index).await;
+                cluster.start(index).await;
+                cluster.reach(before + 10, ALL).await;
+                assert!((-2 * BLOCK_MS..BLOCK_MS).contains(&error_ms(cluster)), "{}", error_ms(cluster));
+            }
+        });
+    }
+}
+
+/// No clock survives such an outage, so its length comes from wall clocks.
+#[test]
+fn stamps_follow_a_quorum_that_boots_with_wrong_clocks_until_the_operators_accept_right_ones() {
+    for offset_ms in [HOUR, DECADE, -HOUR, -DECADE] {
+        simulate(22, async |cluster| {
+            let first = height(cluster);
+            for &index in ALL {
+                cluster.kill(index).await;
+                cluster.sites[index].machine.clock_memory().forget();
+            }
+            set_clocks(cluster, &[1, 2, 3], offset_ms);
+            cluster.start_all(ALL).await;
+            cluster.reach(first + 1, ALL).await;
+            for error in [offset_ms, 0] {
+                cluster.pass(5 * BLOCK_TIME).await;
+                assert!((error - 2 * BLOCK_MS..=error).contains(&error_ms(cluster)), "{}", error_ms(cluster));
+                accept_clocks(cluster, &[1, 2, 3], 0);
+            }
+            let back = (first..height(cluster)).filter(|&it| stamp(cluster, it + 1) < stamp(cluster, it));
+            assert_eq!(back.count(), 1);
+        });
+    }
+}
+
+/// It stamps its blocks an hour ahead, and counts them. It votes to notarize every block, and to finalize none.
+struct Forger(Arc<dyn App>, Arc<AtomicU32>);
+
+impl App for Forger {
+    fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
+        Box::pin(async move {
+            let mut block = self.0.propose(ancestors, parent).await?;
+            block.header.time_ms += HOUR as u64;
+            self.1.fetch_add(1, Ordering::Relaxed);
+            Some(block)
+        })
+    }
+
+    fn verify(&self, _: Arc<Block>, _: Ancestors) -> BoxFuture<'_, bool> {
+        Box::pin(std::future::pending())
+    }
+
+    fn finalized(&self, block: Arc<Block>, seal: Option<Seal>) -> BoxFuture<'_, ()> {
+        self.0.finalized(block, seal)
+    }
+
+    fn entered(&self, view: u64) {
+        self.0.entered(view);
+    }
+}
+
+async fn start_forger(cluster: &mut Cluster) -> Arc<AtomicU32> {
+    let forged = Arc::<AtomicU32>::default();
+    let count = forged.clone();
+    cluster.kill(3).await;
+    cluster.sites[3].wrap = Some(Arc::new(move |_, app| Arc::new(Forger(app, count.clone()))));
+    cluster.start(3).await;
+    forged
+}
+
+/// Two have voted to finalize, and so cannot give up the view.
+#[test]
+fn a_validator_gives_in_to_a_notarized_stamp_that_the_chain_waits_for() {
+    simulate(28, async |cluster| {
+        start_forger(cluster).await;
+        cluster.reach(height(cluster) + 8, &[0, 1, 2]).await;
+        accept_clocks(cluster, &[1, 2], HOUR);
+        let first = height(cluster);
+        cluster.reach(first + 8, &[0, 1, 2]).await;
+        let now = cluster.host().now_ms() as i64;
+        assert!((first..first + 8).any(|height| stamp(cluster, height) > now), "no vote was split");
+    });
+}
+
+#[test]
+fn a_byzantine_leaders_stamp_does_not_become_final_though_its_view_outlasts_every_timeout() {
+    simulate(27, async |cluster| {
+        let forged = start_forger(cluster).await;
+        cluster.until("a forged stamp", || forged.load(Ordering::Relaxed) > 0).await;
+        cluster.pass(BLOCK_TIME / 4).await;
+        let first = height(cluster);
+        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.pass(20 * BLOCK_TIME).await;
+        cluster.sim.heal();
+        cluster.reach(first + 5, &[0, 1, 2]).await;
+        let now = cluster.host().now_ms() as i64;
+        assert!((first..=height(cluster)).all(|height| stamp(cluster, height) <= now));
     });
 }

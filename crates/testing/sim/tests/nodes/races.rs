@@ -282,7 +282,13 @@ fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
         let (network, links) = cluster.connect(&host, 3).await;
         let stranger = Some(member().public());
         let node = Node::new(host, cluster.genesis.clone(), stranger, site.folders.storage());
-        let role = Role::Validator(Box::new(Validator { keys, network, links, failed_runs: 0 }));
+        let role = Role::Validator(Box::new(Validator {
+            keys,
+            network,
+            links,
+            failed_runs: 0,
+            clock_memory: site.machine.clock_memory(),
+        }));
 
         let listener = Arc::new(Listener { node: node.clone(), was_woken: AtomicBool::new(false) });
         let waker = Waker::from(listener.clone());

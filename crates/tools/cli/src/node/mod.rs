@@ -1,5 +1,6 @@
 //! `stepwise node`: runs a validator or a follower, or looks after one.
 
+mod clock;
 mod may_stop;
 mod ready;
 mod settings;
@@ -31,6 +32,8 @@ enum Task {
     Ready(ready::Ready),
     /// Say whether the chain would go on without this machine's node. Exits 0 only if so, and then reserves the stop
     MayStop(may_stop::MayStop),
+    /// Have this machine's validator take its wall clock, after you have corrected that by more than a few seconds
+    AcceptClock(clock::AcceptClock),
     #[command(flatten)]
     Setup(homes::Command),
 }
@@ -39,6 +42,7 @@ pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
     match node.task {
         Some(Task::Ready(ready)) => block_on(ready.run(output)),
         Some(Task::MayStop(question)) => block_on(question.run(output)),
+        Some(Task::AcceptClock(command)) => command.run(output),
         Some(Task::Setup(command)) => block_on(homes::run(command, output)),
         None => {
             let dir = node.home.context("--home is required")?;

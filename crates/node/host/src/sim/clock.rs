@@ -1,0 +1,38 @@
+//! A simulated machine's memory of its steady clock.
+
+use crate::ClockMemory;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// See [`super::Machine::clock_memory`].
+#[derive(Default)]
+pub struct KeptClock {
+    offset_ms: Mutex<Option<i64>>,
+    is_accepted: AtomicBool,
+}
+
+impl KeptClock {
+    /// Does what a reboot does.
+    pub fn forget(&self) {
+        self.offset_ms.lock().take();
+    }
+
+    /// Does what `stepwise node accept-clock` does.
+    pub fn accept(&self) {
+        self.is_accepted.store(true, Ordering::Relaxed);
+    }
+}
+
+impl ClockMemory for KeptClock {
+    fn offset_ms(&self) -> Option<i64> {
+        *self.offset_ms.lock()
+    }
+
+    fn keep_offset_ms(&self, offset_ms: i64) {
+        *self.offset_ms.lock() = Some(offset_ms);
+    }
+
+    fn take_acceptance(&self) -> bool {
+        self.is_accepted.swap(false, Ordering::Relaxed)
+    }
+}

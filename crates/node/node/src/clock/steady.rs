@@ -1,0 +1,112 @@
+//! The clock that a validator shows its peers, which setting its wall clock does not move. No I/O.
+//!
+//! It runs with the time since the machine's boot, and drifts slowly towards the wall clock. So however many wall clocks
+//! are set, timestamps gain or lose at most 43 s a day.
+
+use std::ops::RangeInclusive;
+
+/// The steady clock moves a millisecond towards the wall clock in so many, which is 0.05%.
+const SLEW_MS: u64 = 2000;
+
+/// A machine's clocks at one instant, in milliseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Dials {
+    pub wall: u64,
+    pub since_boot: u64,
+}
+
+#[derive(Debug)]
+pub struct Steady {
+    /// What it is ahead of the time since the boot.
+    offset_ms: i64,
+    /// The time since the boot up to which it has drifted.
+    slewed_until: u64,
+    /// Whether it comes from the wall clock alone, and has not yet been compared with a quorum's.
+    is_new: bool,
+}
+
+impl Steady {
+    /// Goes on from the offset that the machine remembers, or else starts at the wall clock.
+    pub fn start(remembered: Option<i64>, dials: Dials) -> Self {
+        let offset_ms = remembered.unwrap_or(offset_for(dials.wall, dials));
+        Self { offset_ms, slewed_until: dials.since_boot, is_new: remembered.is_none() }
+    }
+
+    /// The offset to remember, once there is one.
+    pub fn settled_offset_ms(&self) -> Option<i64> {
+        (!self.is_new).then_some(self.offset_ms)
+    }
+
+    /// The time, in Unix milliseconds.
+    pub fn read(&self, dials: Dials) -> u64 {
+        dials.since_boot.saturating_add_signed(self.offset_ms)
+    }
+
+    /// Sets it to the wall clock, on the operator's word.
+    pub fn accept(&mut self, dials: Dials) {
+        (self.offset_ms, self.is_new) = (offset_for(dials.wall, dials), false);
+    }
+
+    /// Drifts towards the wall clock for the time that has passed.
+    pub fn slew(&mut self, dials: Dials) {
+        let (own, most) = (self.read(dials), dials.since_boot.saturating_sub(self.slewed_until) / SLEW_MS);
+        self.offset_ms = offset_for(dials.wall.clamp(own.saturating_sub(most), own + most), dials);
+        self.slewed_until += most * SLEW_MS;
+    }
+
+    /// Jumps if it is more than `slack_ms` from the times that a quorum has `agreed` on. It takes the wall clock if that
+    /// is with the quorum. Only a new clock goes by its peers alone, since their readings may have been delayed.
+    pub fn compare(&mut self, dials: Dials, agreed: &RangeInclusive<u64>, slack_ms: u64) {
+        let nearest = |time: u64| time.clamp(*agreed.start(), *agreed.end());
+        let (own, is_near) = (self.read(dials), |time: u64| time.abs_diff(nearest(time)) <= slack_ms);
+        let time = match (is_near(own), is_near(dials.wall)) {
+            (false, true) => dials.wall,
+            (false, false) if self.is_new => nearest(own),
+            _ => own,
+        };
+        (self.offset_ms, self.is_new) = (offset_for(time, dials), false);
+    }
+}
+
+fn offset_for(time: u64, dials: Dials) -> i64 {
+    i64::try_from(time).unwrap_or(i64::MAX).saturating_sub_unsigned(dials.since_boot)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: u64 = 1_800_000_000_000;
+    const HOUR: u64 = 3_600_000;
+
+    fn at_boot(wall: u64) -> Dials {
+        Dials { wall, since_boot: 0 }
+    }
+
+    #[test]
+    fn a_wrong_wall_clock_moves_it_by_43_seconds_a_day_however_often_it_looks() {
+        for (wall, error, step) in [(NOW + HOUR, 43_200, 100), (NOW - HOUR, -43_200, HOUR as usize)] {
+            let mut steady = Steady::start(None, at_boot(NOW));
+            let after = |since_boot| Dials { wall: wall + since_boot, since_boot };
+            (0..=24 * HOUR).step_by(step).for_each(|time| steady.slew(after(time)));
+            assert_eq!(steady.read(after(24 * HOUR)), (NOW + 24 * HOUR).saturating_add_signed(error));
+        }
+    }
+
+    #[test]
+    fn it_jumps_only_when_it_is_new_or_both_its_wall_clock_and_a_quorum_contradict_it() {
+        let wrong = NOW + HOUR;
+        for (remembered, wall, expected) in [
+            (None, wrong, NOW),
+            (None, NOW + 900, NOW + 900),
+            (Some(NOW), wrong, NOW),
+            (Some(wrong), NOW + 900, NOW + 900),
+            (Some(wrong), wrong, wrong),
+        ] {
+            let mut steady = Steady::start(remembered.map(|it| it as i64), at_boot(wall));
+            assert_eq!(steady.settled_offset_ms().is_some(), remembered.is_some());
+            steady.compare(at_boot(wall), &(NOW..=NOW), 1000);
+            assert_eq!(steady.settled_offset_ms(), Some(expected as i64), "{remembered:?} {wall}");
+        }
+    }
+}
