@@ -9,8 +9,10 @@ A model that wrote none of the code suspected it, by reading. It was then shown 
 - **Cost.** Approvals that are not on chain must be drafted and signed again. After a loss, 0.5.0's command signs none that counts.
 - **A wrong turn.** The first fix had a motion's expiry end in two digits of the recovery's hash. One old motion in 99 had them by chance. A cancellation under protocol 1 or 2 could not have them, since its expiry names its target.
 
-## What is open
+## The second half
 
-Voters do not see the second signature. So a lying validator can forward old approvals, or put them into its block. `known_issue_a_lying_leader_cannot_count_approvals_from_the_lost_blocks` shows it.
+Voters did not see the second signature, so a Byzantine leader could put old approvals into its block. A report of readiness had no second signature at all, and could count for another change with the same number.
 
-Under protocols 1 and 2 a block has no room for that signature. A later protocol could add a message with it, which the node would check, since the engine knows of no recovery. That was not built. Operators can replace more than a third of their keys.
+- **Fix.** Both kinds of vote now carry that signature in blocks, under two new tags. A voter refuses a block whose votes are not bound to the present branch, and one that has such a signature where none is due, since 0.6.0 could not read it. The rule holds under protocol 4, and under any protocol after a recovery that this release drafted. Blocks that a recovery keeps are exempt.
+- **Why a report need not sign the module.** A decision's number names one change on one branch, and validators report only on final state.
+- **Tests.** `a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks`, and `a_vote_fits_only_the_branch_that_it_signs_and_appends_that_signature_to_its_bytes`.

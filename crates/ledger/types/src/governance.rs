@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 /// One governance entry of a block.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Message {
     /// An operator's vote for a motion.
@@ -350,7 +350,7 @@ pub struct Approval {
     pub operator: PublicKey,
     /// Covers [`Motion::hash`].
     pub signature: Signature,
-    /// After an accepted loss, covers that hash and the branch. No block holds it.
+    /// After an accepted loss, covers that hash and the branch.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub branch_signature: Option<Signature>,
@@ -381,15 +381,38 @@ pub struct Readiness {
     pub validator: PublicKey,
     /// Covers the chain id and the fields above.
     pub signature: Signature,
+    /// After an accepted loss, covers that signature and the branch.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub branch_signature: Option<Signature>,
 }
 
 impl Readiness {
     /// Makes and signs a report.
     pub fn sign(chain_id: &Hash, identity: &SecretKey, sequence: u64, obstacle: Option<String>) -> Self {
-        let mut report =
-            Self { sequence, obstacle, validator: identity.public(), signature: Signature::default() };
+        let mut report = Self {
+            sequence,
+            obstacle,
+            validator: identity.public(),
+            signature: Signature::default(),
+            branch_signature: None,
+        };
         report.signature = identity.sign(&report.signed_bytes(chain_id));
         report
+    }
+
+    /// Signs it for a `branch` too, which is the hash of the chain's latest accepted loss.
+    pub fn on_branch(self, branch: Option<Hash>, identity: &SecretKey) -> Self {
+        Self { branch_signature: branch.map(|branch| identity.sign(&self.hash_on(&branch).0)), ..self }
+    }
+
+    /// See [`Approval::is_signed_on`].
+    pub fn is_signed_on(&self, branch: &Hash) -> bool {
+        self.branch_signature.is_some_and(|it| self.validator.signed(&self.hash_on(branch).0, &it))
+    }
+
+    fn hash_on(&self, branch: &Hash) -> Hash {
+        Hash::of_parts(&[b"stepwise-readiness-branch-v1", &encode(self), &branch.0])
     }
 
     /// What stands for the chain id in a report that confirms an earlier one, so that a replay confirms nothing.

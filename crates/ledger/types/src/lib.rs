@@ -12,6 +12,7 @@ pub mod correction;
 mod epoch;
 mod genesis;
 pub mod governance;
+mod governance_branch;
 mod governance_words;
 mod keys;
 pub mod lag;

@@ -3,6 +3,7 @@
 use crate::health::Unavailable;
 use std::sync::OnceLock;
 use stepwise_chain::{Data, Epochs, Handover, History, Server, Tenure};
+use stepwise_engine::State;
 use stepwise_types::{Genesis, Hash, Header, Height, Void};
 
 /// A node's data, once it has been opened.
@@ -46,6 +47,12 @@ impl Chain {
     /// The hash of the last accepted loss, which approvals must sign. A loss that 0.5.0 signed has none.
     pub fn present_branch(&self) -> Option<Hash> {
         Some(self.epochs().ok()?.branch()?.hash())
+    }
+
+    /// The branch that the approvals and reports of readiness in the block after `parent` must sign.
+    pub fn bound_branch(&self, parent: &State) -> Option<Hash> {
+        let by_recovery = self.epochs().ok()?.bound_branch(parent.height() + 1);
+        by_recovery.or_else(|| self.present_branch().filter(|_| parent.rules().binds_branch))
     }
 
     /// The transactions that an accepted loss keeps out of the block with this height and stamp.

@@ -16,7 +16,7 @@ use std::{
 };
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
-use stepwise_producer::{Answer, Request, is_migrating};
+use stepwise_producer::{Answer, Request};
 use stepwise_types::{Block, Hash, Header, Height, Seal};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
@@ -156,6 +156,11 @@ impl Driver {
     }
 
     async fn execute(&self, parent: State, block: Arc<Block>) -> Result<State, NoResult> {
+        let is_kept = self.chain.recovered_through().is_some_and(|last| block.header.height <= last);
+        let branch = self.chain.bound_branch(&parent);
+        if !is_kept && !block.body.governance.iter().all(|message| message.is_bound_to(branch.as_ref())) {
+            return Err(NoResult::Invalid("it has a vote that was signed for another branch".to_owned()));
+        }
         let returns = parent.rules().stamps_return && block.header.time_ms < parent.header().time_ms;
         if !returns && block.header.time_ms < Head::new(parent).slot() {
             return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
@@ -179,10 +184,13 @@ impl App for Driver {
     }
 
     fn screens(&self) -> bool {
-        self.heads.get().is_some_and(|head| is_migrating(&head.state))
+        true
     }
 
     fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
+        if !self.clock.is_plausible(header) {
+            return ready(false).boxed();
+        }
         match self.jobs.producer(|producer| producer.doubt(header)) {
             Some(can_take) => async { self.env.host.blocking(can_take).await }.boxed(),
             None => ready(true).boxed(),

@@ -67,7 +67,8 @@ impl Leader {
         // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
         let cursor = Cursor::new(parent.clone(), void, self.jobs.most_calls() * 5 / 4);
         let (transactions, cursor) = self.pool.offer(cursor).await;
-        let governance = self.env.blocking(&self.messages, |messages| messages.candidates()).await;
+        let branch = self.chain.bound_branch(&parent);
+        let governance = self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
         // Running the calls takes about half of the time, and others arrive as these have.
         let expected =
             transactions.len() as u128 * time.as_micros() / (2 * self.env.block_time().as_micros());

@@ -54,7 +54,9 @@ impl Forwarder {
                 if let Some(leader) = leader {
                     let sent = sent_messages.entry(view).or_default();
                     let (batch, next) = self.messages.unsent(*sent);
-                    if batch.is_empty() || governance.send(leader, encode(&batch).into()) {
+                    if batch.is_empty()
+                        || governance.send(leader, self.messages.encode_for_peers(batch).into())
+                    {
                         *sent = next;
                     }
                 }

@@ -11,11 +11,7 @@ use crate::{
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use stepwise_engine::{Pending, Scheduled, State};
 use stepwise_state::Range;
-use stepwise_types::{
-    Epoch, Protocol, PublicKey, SecretKey,
-    governance::{Action, Message, Readiness},
-    quorum,
-};
+use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
 
 /// Finds what would keep this node from a pending change.
 pub struct Preparation {
@@ -39,8 +35,8 @@ impl Preparation {
                 && !change.reports.is_ready(&identity.public())
             {
                 let obstacle = self.protocol_obstacle(&state, change).await.or_else(|| self.leave.leaving());
-                let report = Readiness::sign(&self.env.chain_id, identity, change.sequence, obstacle);
-                let _ = self.messages.admit(&state, Message::Readiness(report), true);
+                let report = self.messages.report(&self.env.chain_id, identity, change.sequence, obstacle);
+                let _ = self.messages.admit(&state, report, true);
             }
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
@@ -60,9 +56,9 @@ impl Preparation {
                     continue;
                 };
                 let obstacle = obstacle.clone().or(held).or_else(|| self.lack_of_room(&state, &pending));
-                let report = Readiness::sign(&self.env.chain_id, identity, pending.sequence, obstacle);
+                let report = self.messages.report(&self.env.chain_id, identity, pending.sequence, obstacle);
                 // The engine refuses a report that adds nothing to what is on chain.
-                let _ = self.messages.admit(&state, Message::Readiness(report), true);
+                let _ = self.messages.admit(&state, report, true);
             }
         }
     }

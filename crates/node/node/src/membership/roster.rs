@@ -7,13 +7,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
 use stepwise_consensus::{Inquiry, Keys, Links, Network, Term};
 use stepwise_engine::State;
-use stepwise_types::{
-    Epoch, Height, PublicKey, encode,
-    governance::{Message, Readiness},
-    lag::stale_after,
-    limits::ROLL_CALL_BLOCKS,
-    quorum,
-};
+use stepwise_types::{Epoch, Height, PublicKey, encode, lag::stale_after, limits::ROLL_CALL_BLOCKS, quorum};
 
 /// For this many blocks, those who have left still get and give blocks.
 const PARTING_BLOCKS: Height = 16;
@@ -245,7 +239,7 @@ impl Roster {
             return;
         }
         let scope = state.system().report_scope(&self.env.chain_id, sequence, &identity);
-        let report = Message::Readiness(Readiness::sign(&scope, &keys.identity, sequence, obstacle.clone()));
+        let report = self.messages.report(&scope, &keys.identity, sequence, obstacle.clone());
         if state.epoch().has_validator(&identity) {
             // The engine refuses a report that adds nothing to what is on chain.
             let state = state.clone();
@@ -254,7 +248,7 @@ impl Roster {
                 .await;
         } else if matches!(state.check_message(&report), Ok(Ok(()))) {
             // Without a seat, it does not know who leads.
-            links.governance.broadcast(encode(&vec![report]).into());
+            links.governance.broadcast(self.messages.encode_for_peers(vec![report]).into());
         }
     }
 }

@@ -10,9 +10,10 @@ use std::{
 };
 use stepwise_engine::{MessageError, State};
 use stepwise_types::{
-    Hash, PublicKey,
+    Hash, PublicKey, SecretKey,
     correction::WINDOW,
-    governance::{Action, Approval, Message, ProtocolChange},
+    encode,
+    governance::{Action, Message, Readiness},
     limits::MAX_OPEN_APPROVALS,
 };
 
@@ -40,14 +41,6 @@ struct Waiting {
 }
 
 impl Waiting {
-    fn candidates(&self) -> Vec<Message> {
-        let as_in_block = |held: &Held| match held.message.clone() {
-            Message::Approval(approval) => Message::Approval(Approval { branch_signature: None, ..approval }),
-            other => other,
-        };
-        self.held.values().map(as_in_block).collect()
-    }
-
     /// The next batch of this node's own messages from an arrival number on, and the number after
     /// them. An upload ends a batch, and so do many bytes of corrections.
     fn outgoing(&self, from: u64) -> (Vec<Message>, u64) {
@@ -128,10 +121,11 @@ impl Messages {
 
     /// Checks a message against `state`, and holds it.
     pub fn admit(&self, state: &State, message: Message, is_local: bool) -> Result<Hash, Refused> {
-        // A validator forwards an approval without the signature that it has checked here.
-        if let (true, Message::Approval(approval)) = (is_local, &message)
-            && self.chain.present_branch().is_some_and(|branch| !approval.is_signed_on(&branch))
-        {
+        // Where blocks are not bound to the branch, only the node that a client sends an approval to can check that.
+        let is_from_client = is_local && matches!(message, Message::Approval(_));
+        let branch =
+            if is_from_client { self.chain.present_branch() } else { self.chain.bound_branch(state) };
+        if branch.is_some() && !message.is_bound_to(branch.as_ref()) {
             let reason = "it may have been signed for blocks that the operators gave up; draft it again with this release";
             return Err(Refused::Stale(reason.to_owned()));
         }
@@ -145,7 +139,7 @@ impl Messages {
         if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.life.fault(fault))? {
             return Err(Refused::Rejected(harm));
         }
-        self.check_all_have_protocol(state, &message)?;
+        self.check_protocol(state, &message)?;
         let id = message.id();
         let (mut waiting, latest) = (self.waiting.lock(), self.life.state());
         // The pool may be a block behind, and what that block holds takes no room.
@@ -155,9 +149,23 @@ impl Messages {
         waiting.insert(id, message, is_local).then_some(id).ok_or(Refused::Full)
     }
 
-    /// The messages that the next block can hold.
-    pub fn candidates(&self) -> Vec<Message> {
-        self.waiting.lock().candidates()
+    /// The messages that the next block can hold, if its votes are bound to `branch`.
+    pub fn candidates(&self, branch: Option<Hash>) -> Vec<Message> {
+        let waiting = self.waiting.lock();
+        waiting.held.values().filter_map(|held| held.message.clone().bound_to(branch.as_ref())).collect()
+    }
+
+    /// Encodes messages for other validators, who may be unable to read a signature that no block needs.
+    pub fn encode_for_peers(&self, batch: Vec<Message>) -> Vec<u8> {
+        let is_bound = self.heads.get().is_some_and(|head| self.chain.bound_branch(&head.state).is_some());
+        let batch = batch.into_iter().filter_map(|it| if is_bound { Some(it) } else { it.bound_to(None) });
+        encode(&Vec::from_iter(batch))
+    }
+
+    /// Signs a validator's report of readiness, for the present branch too.
+    pub fn report(&self, scope: &Hash, key: &SecretKey, sequence: u64, obstacle: Option<String>) -> Message {
+        let report = Readiness::sign(scope, key, sequence, obstacle);
+        Message::Readiness(report.on_branch(self.chain.present_branch(), key))
     }
 
     /// The next batch of this node's own messages from an arrival number on, and the number after them. While the
@@ -178,11 +186,11 @@ impl Messages {
 
     /// Keeps a motion for a protocol out of blocks while some validator lacks it, unless the motion says to leave those
     /// behind.
-    fn check_all_have_protocol(&self, state: &State, message: &Message) -> Result<(), Refused> {
+    fn check_protocol(&self, state: &State, message: &Message) -> Result<(), Refused> {
         let Message::Approval(approval) = message else { return Ok(()) };
-        let Action::Protocol(terms @ ProtocolChange { leave_behind: false, .. }) = &approval.motion.action
-        else {
-            return Ok(());
+        let terms = match &approval.motion.action {
+            Action::Protocol(terms) if !terms.leave_behind => terms,
+            _ => return Ok(()),
         };
         let Some(lacking) = self.protocols.lacking(state, terms.protocol) else {
             return Err(Refused::Rejected(
@@ -207,7 +215,8 @@ impl Messages {
             batch.retain(|message| matches!(message, Message::Readiness(_)));
         }
         let Some(head) = self.heads.get() else { return };
-        for message in batch {
+        let branch = self.chain.bound_branch(&head.state);
+        for message in batch.into_iter().filter_map(|message| message.bound_to(branch.as_ref())) {
             let _ = self.admit(&head.state, message, false);
         }
     }
