@@ -51,6 +51,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [false-passes.md](decisions/false-passes.md) | Fail, and do not only warn, on five kinds of mistake that the tools had passed |
 | [tool-times.md](decisions/tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
 | [checking-answers.md](decisions/checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
+| [steady-clocks.md](decisions/steady-clocks.md) | Steady clocks |
 
 | File | Findings of |
 |---|---|
@@ -72,6 +73,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [dependencies-runtime.md](decisions/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
 | [newcomer-trials.md](decisions/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
+| [replaced-tests-node.md](decisions/replaced-tests-node.md) | Tests that changed when the node's state got owners |
 
 ## Bugs
 
@@ -142,6 +144,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [verify-shares-the-conversion.md](bugs/checks/verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
 | [verify-skips-pruned-correction.md](bugs/checks/verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
 | [verify-time-left.md](bugs/checks/verify-time-left.md) | `verify` gave a misleading time left |
+| [calibrate-assumes-its-budget.md](bugs/checks/calibrate-assumes-its-budget.md) | `calibrate` assumed a budget of two seconds |
+| [load-cannot-read-original-currency.md](bugs/checks/load-cannot-read-original-currency.md) | `load` failed a sound chain if a call tried to add or issue the original currency |
+| [load-mixes-migrations.md](bugs/checks/load-mixes-migrations.md) | `load` reported one migration's heights beside another's items |
+| [load-passes-skipping-node.md](bugs/checks/load-passes-skipping-node.md) | No fault: `load` was said to pass a node that skipped blocks or never caught up |
 
 ### Clients
 
@@ -213,6 +219,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [reused-hold-id.md](bugs/corrections/reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
 | [rewritten-after-prepare.md](bugs/corrections/rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
 | [successor-takes-other-fix-with-correction.md](bugs/corrections/successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
+| [older-sdk-overwrites-field.md](bugs/corrections/older-sdk-overwrites-field.md) | `correction prepare` passed a module that guesses which fields calls have set |
 
 ### Followers
 
@@ -261,6 +268,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [import-guesses-amounts.md](bugs/import/import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
 | [import-padded-split-number.md](bugs/import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [known23-killed-export-imports.md](bugs/import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+| [import-keeps-escapes-and-guards.md](bugs/import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
+| [import-split-number-in-a-short-row.md](bugs/import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
 
 ### Membership
 
@@ -319,6 +328,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [replace-interrupted-orphans-node.md](bugs/operations/replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
 | [restore-as-root-bricks-service.md](bugs/operations/restore-as-root-bricks-service.md) | A restore as root left a node that could not start |
 | [trial-panics-on-unknown-protocol.md](bugs/operations/trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
+| [ipv6-name-never-connects.md](bugs/operations/ipv6-name-never-connects.md) | A validator whose name has only an IPv6 address could not be dialled |
+| [ledger-is-world-readable.md](bugs/operations/ledger-is-world-readable.md) | Every local user could read the ledger's files |
+| [ready-overstates-memory.md](bugs/operations/ready-overstates-memory.md) | `node ready` overstated memory under a shared or soft limit |
+| [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
 
 ### Pool
 
