@@ -1,11 +1,8 @@
 //! Stands between a node and its peers, so that a simulation can watch it, slow it or make it lie.
 
-use crate::{App, Link, Network};
+use crate::{app::App, network::Link, validator::Network};
 use bytes::Bytes;
 use std::sync::Arc;
-
-pub(crate) type Wrap = Box<dyn Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
-pub(crate) type Rewrite = Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>;
 
 /// Makes consensus call what `wrap` builds around the app that [`Network::vote`] is given.
 pub fn wrap_app(network: &mut Network, wrap: impl Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync + 'static) {
@@ -14,17 +11,10 @@ pub fn wrap_app(network: &mut Network, wrap: impl Fn(Arc<dyn App>) -> Arc<dyn Ap
 
 /// The link on which a validator that has just started asks its peers what they know.
 pub fn roll_call(network: &mut Network) -> &mut Link {
-    &mut network.roll_call
+    &mut network.transport.roll_call
 }
 
 /// Passes every message that `link` sends through `rewrite`.
 pub fn rewrite_sent(link: &mut Link, rewrite: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) {
     link.rewrite = Some(Arc::new(rewrite));
-}
-
-/// Makes a newcomer's inquiries unreadable, as they are to 0.5.0.
-pub fn drop_inquiries(network: &mut Network) {
-    rewrite_sent(&mut network.roll_call, |message| {
-        if crate::comeback::is_inquiry(&message) { Bytes::new() } else { message }
-    });
 }

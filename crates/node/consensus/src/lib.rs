@@ -8,30 +8,43 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `voter`, `app` | What the node calls, and what it must provide |
+//! | `validator`, `voter`, `app`, `wait` | What the node calls, what it must provide, and what it is told |
 //! | `engine` | Wires the library's actors to the app |
-//! | `comeback`, `pacer` | When a validator may sign after a start, and when a view ends. Both act through `shared` |
+//! | `roll_call` | Asks the other validators what the signer must know, and answers them |
+//! | `keeper`, `gate` | Run `stepwise_signer`, which decides what may be signed, against the witness |
+//! | `pacer`, `progress`, `certificates`, `attendance` | Each owns one fact: the view's deadlines, the heights, the certificates, and who votes |
+//! | `record` | Consensus storage in the home |
 //! | `network` | Connections, addresses, and bounded queues for each term |
-//! | `protocol` | Keys, signatures, blocks and timeouts, on which all validators must agree |
+//! | `protocol` | The timeouts, and the types of `stepwise_trust` |
 //! | `hooks` | Lets a simulation watch a node, slow it or make it lie |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod app;
-mod comeback;
+mod attendance;
+mod certificates;
 mod engine;
+mod gate;
 pub mod hooks;
+mod keeper;
 mod network;
 mod pacer;
+mod progress;
 mod protocol;
-mod shared;
+mod record;
+mod roll_call;
+mod validator;
 mod voter;
+mod wait;
 
 pub use app::{Ancestors, App};
-pub use comeback::{Birthmarks, Discard, Inquiry, Provenance, Wait};
-pub use network::{Link, Links, Network, Vet};
+pub use network::{Link, Links, Transport, Vet};
 pub use protocol::{
     Basis, Committee, Cut, Ending, Error, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
     RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
-pub use voter::{Seat, StartingPoint, Status, Voter, Votes};
+pub use record::{Discard, check_word};
+pub use roll_call::Inquiry;
+pub use validator::{Network, Seat, StartingPoint};
+pub use voter::{Status, Voter, Votes};
+pub use wait::Wait;

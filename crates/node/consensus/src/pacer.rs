@@ -1,6 +1,6 @@
 //! The deadlines of each view.
 
-use crate::protocol::Timeouts;
+use crate::protocol::{Committee, Timeouts};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 use stepwise_host::{Host, runtime::ViewClock};
+use tokio::sync::Notify;
 
 /// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
 const FREE_FAILURES: u32 = 2;
@@ -24,6 +25,7 @@ pub struct Pacer {
     /// Our place in the committee.
     index: usize,
     deadlines: Mutex<Deadlines>,
+    entry: Notify,
 }
 
 /// Times are on the host's steady clock.
@@ -52,8 +54,8 @@ struct Deadlines {
 }
 
 impl Pacer {
-    pub fn new(host: Host, timeouts: Timeouts, index: usize) -> Self {
-        let now = host.elapsed();
+    pub fn new(host: Host, committee: &Committee, index: usize) -> Self {
+        let (now, timeouts) = (host.elapsed(), Timeouts::new(committee));
         let deadlines = Deadlines { entered: now, slot: now + timeouts.block_time, ..Deadlines::default() };
         Self {
             clock: Arc::new(ViewClock::new(host.clone())),
@@ -61,6 +63,7 @@ impl Pacer {
             timeouts,
             index,
             deadlines: Mutex::new(deadlines),
+            entry: Notify::new(),
         }
     }
 
@@ -95,16 +98,6 @@ impl Pacer {
         if (deadlines.view..=deadlines.view + 1).contains(&view) {
             deadlines.given_up.entry(view).or_default().insert(validator);
         }
-    }
-
-    /// How many other validators have given up `view`, and none since.
-    pub fn others_that_gave_up(&self, view: u64) -> usize {
-        let deadlines = self.deadlines.lock();
-        deadlines
-            .last_given_up
-            .iter()
-            .filter(|(validator, last)| **validator != self.index && **last == view)
-            .count()
     }
 
     /// Ends the view if more validators have given it up than a quorum can `spare`.
@@ -188,11 +181,24 @@ impl Pacer {
         deadlines.show_by = now + wait + patience;
         let pause = patience + allowed.saturating_sub(timeouts.block_time);
         self.clock.shift(timeouts.block_time.saturating_sub(allowed), pause);
+        self.entry.notify_one();
         true
     }
 
-    /// Ends the current view's deadlines now.
-    pub fn expire(&self) {
+    /// Waits until a view has been entered since the last call. Only one task may wait.
+    pub async fn entered(&self) {
+        self.entry.notified().await;
+    }
+
+    /// Ends the deadlines of `view` now, if it is still the current one.
+    pub fn expire_view(&self, view: u64) {
+        let deadlines = self.deadlines.lock();
+        if deadlines.view == view {
+            self.expire();
+        }
+    }
+
+    fn expire(&self) {
         self.clock.shift(self.timeouts.view(), Duration::ZERO);
     }
 }

@@ -2,6 +2,7 @@
 
 use crate::Joins;
 use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_trust::{Committee, Term};
 use stepwise_types::{Hash, Height};
 
 /// A bound on everything that a key has signed. It lives in memory only, so no disk image holds an old one.
@@ -60,5 +61,35 @@ impl Mark {
 
     pub(crate) fn new(past: Past, number: u32) -> Self {
         Self { token: [0; 16], past, number, is_vouched: false, joins: Joins::default() }
+    }
+}
+
+impl Place {
+    /// The place of a key that has cast no vote in a term, or in a later one.
+    pub(crate) fn start(committee: &Committee) -> Self {
+        let Term { epoch, recoveries } = committee.term();
+        Self { term: committee.id(), branch: committee.branch(), epoch, recoveries, ..Self::default() }
+    }
+
+    /// The highest view in which the key may have voted.
+    pub(crate) fn top(&self) -> u64 {
+        self.voted.max(self.floor)
+    }
+}
+
+impl Past {
+    /// What it shows of the key's votes in a term. That is nothing if the term is an earlier one or of another
+    /// branch, or if it may have begun before the mark was made.
+    pub(crate) fn place_in(&self, committee: &Committee) -> Option<Place> {
+        let (start, place) = match self {
+            Self::Unknown => return None,
+            Self::Unused => return Some(Place::start(committee)),
+            Self::In(place) if place.term == committee.id() => return Some(*place),
+            Self::In(place) => (Place::start(committee), place),
+        };
+        let is_later = committee.descends_from(place.branch)
+            && (start.branch != place.branch
+                || (start.epoch, start.recoveries) > (place.epoch, place.recoveries));
+        (is_later && (start.epoch == place.epoch || committee.base() > place.horizon)).then_some(start)
     }
 }

@@ -2,9 +2,10 @@
 
 use super::screen::Screen;
 use crate::{
-    Ancestors, App,
+    app::{Ancestors, App},
+    gate::Gate,
+    pacer::Pacer,
     protocol::{Envelope, Origin, Scheme},
-    shared::Shared,
 };
 use commonware_consensus::{Application, marshal::ancestry::Ancestry};
 use commonware_cryptography::Digested;
@@ -16,7 +17,10 @@ use stepwise_types::{Block, Hash, Height};
 #[derive(Clone)]
 pub struct Adapter {
     pub app: Arc<dyn App>,
-    pub shared: Arc<Shared>,
+    /// The height of the block that the term follows.
+    pub base: Height,
+    pub gate: Gate,
+    pub pacer: Arc<Pacer>,
     pub screen: Arc<Screen>,
     /// As in [`crate::Seat`].
     pub kept: Arc<[(Hash, Option<Arc<Block>>)]>,
@@ -24,11 +28,11 @@ pub struct Adapter {
 
 impl Adapter {
     fn kept_at(&self, height: Height) -> Option<&(Hash, Option<Arc<Block>>)> {
-        self.kept.get(usize::try_from(height - self.shared.committee.base() - 1).ok()?)
+        self.kept.get(usize::try_from(height - self.base - 1).ok()?)
     }
 
     fn ancestors(&self, parent: Digested<Envelope>, older: impl Ancestry<Envelope>) -> Ancestors {
-        let base = self.shared.committee.base();
+        let base = self.base;
         let blocks = stream::iter([parent]).chain(older).map(|envelope| envelope.inner().block.clone());
         // The library ends the stream early only when it is stopping, which is no verdict.
         let blocks = blocks.chain(stream::pending());
@@ -48,7 +52,7 @@ impl Application<Context> for Adapter {
         mut ancestry: impl Ancestry<Envelope>,
         (): (),
     ) -> Option<Digested<Envelope>> {
-        if !self.shared.gate.is_open(origin.round.view().get()) {
+        if !self.gate.is_open(origin.round.view().get()) {
             return None;
         }
         let parent = ancestry.next().await?;
@@ -60,8 +64,8 @@ impl Application<Context> for Adapter {
             }
             None => self.app.propose(ancestors, header.hash()).await?,
         };
-        self.shared.pacer.proposed(origin.round.view().get(), block.header.time_ms);
-        let envelope = Envelope::new(origin, block, self.shared.committee.base()).and_then(|envelope| {
+        self.pacer.proposed(origin.round.view().get(), block.header.time_ms);
+        let envelope = Envelope::new(origin, block, self.base).and_then(|envelope| {
             match envelope.follows(parent.inner()) {
                 true => Ok(envelope),
                 false => Err("the header does not follow its parent"),
@@ -88,7 +92,7 @@ impl Application<Context> for Adapter {
         if self.kept_at(block.header.height).is_some_and(|(hash, _)| *hash != block.header.hash()) {
             return false;
         }
-        self.shared.pacer.stamped(origin.round.view().get(), block.header.time_ms);
+        self.pacer.stamped(origin.round.view().get(), block.header.time_ms);
         self.screen.pass(&origin, envelope.inner(), self.kept_at(block.header.height).is_some()).await;
         self.app.verify(block, self.ancestors(parent, ancestry)).await
     }

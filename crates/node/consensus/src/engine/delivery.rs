@@ -1,15 +1,16 @@
 //! Hands final blocks to the node in order, wherever the library's own progress stands.
 
 use crate::{
-    App,
+    app::App,
+    progress::Progress,
     protocol::{Envelope, Marshal, to_seal},
-    shared::Shared,
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update, types::Height};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use stepwise_host::Host;
 use stepwise_types::{Block, Seal};
 use tokio::sync::Notify;
 
@@ -21,30 +22,33 @@ type Offer = (Arc<Block>, Exact);
 
 #[derive(Clone)]
 pub struct Delivery {
-    shared: Arc<Shared>,
+    host: Host,
+    /// The height of the block that the term follows.
+    base: u64,
+    progress: Arc<Progress>,
     /// The library waits for one block at a time, so a new one means that it gave up on the last.
     offered: Arc<Mutex<Option<Offer>>>,
     arrival: Arc<Notify>,
 }
 
 impl Delivery {
-    pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, offered: Arc::default(), arrival: Arc::default() }
+    pub fn new(host: Host, base: u64, progress: Arc<Progress>) -> Self {
+        Self { host, base, progress, offered: Arc::default(), arrival: Arc::default() }
     }
 
     /// The library counts from the block that the term follows.
     fn in_term(&self, height: u64) -> Height {
-        Height::new(height.saturating_sub(self.shared.committee.base()))
+        Height::new(height.saturating_sub(self.base))
     }
 
     pub async fn run(self, app: Arc<dyn App>, marshal: Marshal) {
         let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
-        self.deliver_archived(self.shared.committee.base() + processed, &*app, &marshal).await;
+        self.deliver_archived(self.base + processed, &*app, &marshal).await;
         loop {
             self.arrival.notified().await;
             let Some((block, acknowledgement)) = self.offered.lock().take() else { continue };
             let height = block.header.height;
-            let mut applied = self.shared.applied.subscribe();
+            let mut applied = self.progress.watch_applied();
             while !self.deliver_archived(height.saturating_sub(1), &*app, &marshal).await {
                 // The node has to catch up by itself and raise the floor.
                 let _ = applied.changed().await;
@@ -53,7 +57,7 @@ impl Delivery {
                 self.deliver(block, &*app, &marshal).await;
             }
             acknowledgement.acknowledge();
-            marshal.prune(self.in_term(height.saturating_sub(self.shared.kept_blocks())));
+            marshal.prune(self.in_term(height.saturating_sub(self.progress.kept_blocks())));
         }
     }
 
@@ -61,7 +65,7 @@ impl Delivery {
     /// `last` from its archive, and says whether that was enough.
     async fn deliver_archived(&self, last: u64, app: &dyn App, marshal: &Marshal) -> bool {
         loop {
-            let next = *self.shared.applied.borrow() + 1;
+            let next = self.progress.applied() + 1;
             if next > last {
                 return true;
             }
@@ -77,7 +81,7 @@ impl Delivery {
         let is_sealed = seal.is_some();
         let with_late_seal = async {
             loop {
-                self.shared.host.sleep(SEAL_PAUSE).await;
+                self.host.sleep(SEAL_PAUSE).await;
                 if let Some(seal) = self.seal_of(&block, marshal).await {
                     break app.finalized(block.clone(), Some(seal)).await;
                 }
@@ -88,13 +92,13 @@ impl Delivery {
             () = app.finalized(block.clone(), seal) => {}
             () = with_late_seal, if !is_sealed => {}
         }
-        self.shared.raise_applied(block.header.height);
+        self.progress.raise_applied(block.header.height);
     }
 
     async fn seal_of(&self, block: &Block, marshal: &Marshal) -> Option<Seal> {
-        let seal = to_seal(&marshal.get_finalization(self.in_term(block.header.height)).await?);
-        self.shared.witness.lock().sealed(&block.header, &seal);
-        Some(seal)
+        let finalization = marshal.get_finalization(self.in_term(block.header.height)).await?;
+        self.progress.certificates().sealed(&block.header, &finalization);
+        Some(to_seal(&finalization))
     }
 }
 
@@ -103,9 +107,7 @@ impl Reporter for Delivery {
 
     fn report(&mut self, update: Update<Envelope>) -> Feedback {
         match update {
-            Update::Tip(_, height, _) => {
-                self.shared.witness.lock().heard_of(self.shared.committee.base() + height.get())
-            }
+            Update::Tip(_, height, _) => self.progress.certificates().heard_of(self.base + height.get()),
             Update::Block(envelope, acknowledgement) => {
                 *self.offered.lock() = Some((envelope.inner().block.clone(), acknowledgement));
                 self.arrival.notify_one();

@@ -11,11 +11,16 @@ mod repair;
 mod screen;
 
 use crate::{
-    App,
-    comeback::journal_partition,
+    app::App,
+    attendance::Attendance,
+    gate::Gate,
     network::{Channels, Inbox, Sender},
-    protocol::{Code, Commitment, Envelope, Finalization, Marshal, Peer, Scheme, Variant, to_seal},
-    shared::Shared,
+    pacer::Pacer,
+    progress::Progress,
+    protocol::{
+        Code, Commitment, Committee, Envelope, Finalization, Marshal, Peer, Scheme, Timeouts, Variant,
+    },
+    record::journal_partition,
 };
 use adapter::Adapter;
 use commonware_consensus::{
@@ -51,7 +56,7 @@ pub use ending::LastHeight;
 use ending::{ENDLESS, Ending};
 use observer::Observer;
 use outlet::{Inlet, Outlet};
-use relay::Relay;
+use relay::{Arrivals, Relay};
 use repair::Repairs;
 use screen::{Screen, Screened};
 use std::{
@@ -59,7 +64,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use stepwise_host::runtime::{BUFFER_BYTES, Context, page_cache};
+use stepwise_host::{
+    Host,
+    runtime::{BUFFER_BYTES, Context, page_cache},
+};
 use stepwise_types::{Block, Hash, Header};
 use tokio::sync::oneshot;
 
@@ -80,7 +88,14 @@ pub enum Anchor {
 }
 
 pub struct Parts {
-    pub shared: Arc<Shared>,
+    pub host: Host,
+    pub committee: Committee,
+    /// Our place in the committee.
+    pub index: usize,
+    pub gate: Gate,
+    pub pacer: Arc<Pacer>,
+    pub progress: Arc<Progress>,
+    pub attendance: Arc<Attendance>,
     pub app: Arc<dyn App>,
     pub scheme: Scheme,
     pub oracle: lookup::Oracle<Peer>,
@@ -92,18 +107,26 @@ pub struct Parts {
 }
 
 impl Parts {
-    /// Runs until it is aborted, which ends every actor.
-    pub async fn run(self, context: Context, channels: Channels, ready: oneshot::Sender<Marshal>) {
+    /// Runs until it is aborted, which ends every actor. Simplex starts on the signal that comes with the marshal.
+    pub async fn run(
+        self,
+        context: Context,
+        channels: Channels,
+        ready: oneshot::Sender<(Marshal, oneshot::Sender<()>)>,
+    ) {
         let (start, floor) = self.origins().await;
         let (shards_task, shards) = self.start_shards(&context, channels.shards);
         let (marshal_task, marshal) =
             self.start_marshal(&context, start, shards.clone(), channels.block_repair).await;
-        let _ = ready.send(marshal.clone());
-        let screen = Arc::new(Screen::new(self.app.clone(), self.shared.clone()));
+        let (signal, signalled) = oneshot::channel();
+        let _ = ready.send((marshal.clone(), signal));
+        let screen = Arc::new(Screen::new(self.app.clone(), self.host.clone(), self.committee.faults()));
         let config = MarshaledConfig {
             application: Adapter {
                 app: self.app.clone(),
-                shared: self.shared.clone(),
+                base: self.committee.base(),
+                gate: self.gate.clone(),
+                pacer: self.pacer.clone(),
                 screen: screen.clone(),
                 kept: self.kept.clone().into(),
             },
@@ -111,12 +134,16 @@ impl Parts {
             shards,
             scheme_provider: self.schemes(),
             strategy: coder::coder(&context),
-            epocher: Ending { base: self.shared.committee.base(), last_height: self.last_height.clone() },
+            epocher: Ending { base: self.committee.base(), last_height: self.last_height.clone() },
         };
         let automaton = Screened { inner: Marshaled::new(context.child("app"), config), screen };
         let channels = [channels.votes, channels.certificates, channels.certificate_repair];
-        let simplex_task =
-            context.child("simplex").spawn(|context| self.run_simplex(context, automaton, floor, channels));
+        let simplex_task = context.child("simplex").spawn(|context| async {
+            if signalled.await.is_err() {
+                std::future::pending().await
+            }
+            self.run_simplex(context, automaton, floor, channels).await
+        });
         context
             .watch_over(vec![
                 ("shard engine", shards_task),
@@ -132,7 +159,7 @@ impl Parts {
 
     /// The network's own list would hold only the peers that we dial.
     fn peers(&self) -> StaticProvider<Peer> {
-        StaticProvider::new(0, self.shared.committee.peers().clone())
+        StaticProvider::new(0, self.committee.peers().clone())
     }
 
     async fn origins(&self) -> Origins {
@@ -141,7 +168,7 @@ impl Parts {
                 (Start::Floor(finalization.clone()), Floor::Finalized(finalization.clone()))
             }
             Anchor::Genesis(header) => {
-                let peers = self.shared.committee.peers();
+                let peers = self.committee.peers();
                 let envelope = Envelope::genesis(header.clone(), peers[0].clone()).digested();
                 let coding = coding_config_for_participants(peers.len() as u16);
                 let block = CodedBlock::encode(envelope, coding, &Sequential).await;
@@ -155,7 +182,7 @@ impl Parts {
         let config = shards::Config {
             scheme_provider: self.schemes(),
             blocker: self.oracle.clone(),
-            block_codec_config: self.shared.committee.base(),
+            block_codec_config: self.committee.base(),
             strategy: coder::coder(context),
             mailbox_size: MAILBOX,
             peer_buffer_size: NZUsize!(4),
@@ -193,7 +220,7 @@ impl Parts {
         let seals = self.archive("seals", self.scheme.certificate_codec_config());
         let seals =
             prunable::Archive::init(context.child("seals"), seals).await.expect("cannot open the seals");
-        let blocks = self.archive("blocks", self.shared.committee.base());
+        let blocks = self.archive("blocks", self.committee.base());
         let blocks =
             prunable::Archive::init(context.child("blocks"), blocks).await.expect("cannot open the blocks");
         // The node's own data may have been put back to an earlier height.
@@ -203,7 +230,7 @@ impl Parts {
             let block: Option<StoredCodedBlock<Envelope, Code, Sha256>> =
                 blocks.get(Identifier::Index(height)).await.expect("cannot read the blocks");
             if let Some((seal, block)) = seal.zip(block) {
-                self.shared.witness.lock().sealed(&block.inner().block.header, &to_seal(&seal));
+                self.progress.certificates().sealed(&block.inner().block.header, &seal);
             }
         }
         let config = marshal::Config {
@@ -218,7 +245,7 @@ impl Parts {
             replay_buffer: BUFFER_BYTES,
             key_write_buffer: BUFFER_BYTES,
             value_write_buffer: BUFFER_BYTES,
-            block_codec_config: self.shared.committee.base(),
+            block_codec_config: self.committee.base(),
             max_repair: NZUsize!(4),
             max_pending_acks: NZUsize!(1),
             strategy: Sequential,
@@ -231,18 +258,18 @@ impl Parts {
         )
         .await;
         let config = marshal::resolver::p2p::Config {
-            public_key: self.shared.committee.peers()[self.shared.index].clone(),
+            public_key: self.committee.peers()[self.index].clone(),
             peer_provider: self.peers(),
             blocker: self.oracle.clone(),
             mailbox_size: MAILBOX,
-            fetch_timeout: NZDuration!(self.shared.timeouts.fetch),
+            fetch_timeout: NZDuration!(Timeouts::new(&self.committee).fetch),
             fetch_retry_delay: FETCH_RETRY,
             priority_requests: false,
             priority_responses: false,
         };
         let channel = (channel.0, Repairs::new(channel.1, self.app.clone()));
         let resolver = marshal::resolver::p2p::init(context.child("repair"), config, channel);
-        let delivery = Delivery::new(self.shared.clone());
+        let delivery = Delivery::new(self.host.clone(), self.committee.base(), self.progress.clone());
         let task = actor.start(delivery.clone(), shards, resolver);
         let (app, mailbox) = (self.app.clone(), marshal.clone());
         context.child("delivery").spawn(|_| delivery.run(app, mailbox));
@@ -252,14 +279,20 @@ impl Parts {
     async fn run_simplex(
         self,
         context: Context,
-        automaton: Screened,
+        automaton: Screened<Automaton>,
         floor: Floor<Scheme, Commitment>,
         [votes, certificates, repair]: [(Sender, Inbox); 3],
     ) {
-        // Following the chain adds to the journal, which would hide that the disk is an old one.
-        let _ = self.shared.answered.subscribe().wait_for(|answered| *answered).await;
-        let (shared, timeouts) = (self.shared.clone(), self.shared.timeouts);
-        let observer = Observer { shared: shared.clone(), app: self.app };
+        let Self { host, committee, index, gate, pacer, progress, attendance, app, .. } = self;
+        let timeouts = Timeouts::new(&committee);
+        let observer = Observer {
+            committee: committee.clone(),
+            gate: gate.clone(),
+            pacer: pacer.clone(),
+            progress: progress.clone(),
+            attendance: attendance.clone(),
+            app,
+        };
         if matches!(floor, Floor::Genesis(_)) {
             observer.enter(1, false);
         }
@@ -269,7 +302,7 @@ impl Parts {
             blocker: self.oracle,
             automaton: automaton.clone(),
             relay: automaton.inner.clone(),
-            reporter: Reporters::from((automaton.inner, observer)),
+            reporter: Reporters::from((automaton.inner, observer.clone())),
             track_historical_votes: false,
             strategy: Sequential,
             partition: journal_partition(&self.prefix),
@@ -288,16 +321,25 @@ impl Parts {
             fetch_retry_delay: FETCH_RETRY,
             forward: ForwardPolicy::Disabled,
         };
-        let engine =
-            simplex::Engine::new(context.child("engine").with_view_clock(shared.pacer.clock.clone()), config);
-        let votes = (
-            Outlet { inner: votes.0, shared: shared.clone() },
-            Inlet { inner: votes.1, shared: shared.clone() },
-        );
-        let relay = Relay::new(certificates.0, shared.clone());
-        let mut engine = engine.start(votes, (relay.clone(), relay), repair);
-        while shared.host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {
-            shared.end_if_leaderless();
+        let simulated = context.boot().map(|boot| (boot.clone(), committee.members()[index]));
+        let context =
+            context.child("engine").with_view_clock(pacer.clock.clone()).with_barrier(gate.barrier());
+        let outlet =
+            Outlet { inner: votes.0, gate: gate.clone(), committee: committee.clone(), observer: simulated };
+        let inlet = Inlet {
+            inner: votes.1,
+            committee: committee.clone(),
+            progress: progress.clone(),
+            attendance: attendance.clone(),
+        };
+        let (sender, inbox) = certificates;
+        let arrivals = Arrivals { inbox, committee: committee.clone(), pacer: pacer.clone(), progress };
+        let relay =
+            Relay { sender, host: host.clone(), committee, index, gate, pacer, attendance, sent: [0; 3] };
+        let mut engine =
+            simplex::Engine::new(context, config).start((outlet, inlet), (relay, arrivals), repair);
+        while host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {
+            observer.end_if_leaderless();
         }
     }
 }

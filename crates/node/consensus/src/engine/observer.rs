@@ -1,9 +1,12 @@
-//! Follows what simplex reports, for the pacer, the witness and the app.
+//! Follows what simplex reports, for the pacer, the certificates and the app.
 
 use crate::{
-    App,
-    protocol::{Certificate, Commitment, Scheme, Vote},
-    shared::Shared,
+    app::App,
+    attendance::Attendance,
+    gate::Gate,
+    pacer::Pacer,
+    progress::Progress,
+    protocol::{Certificate, Commitment, Committee, Scheme, Vote},
 };
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -14,17 +17,33 @@ use std::sync::Arc;
 
 #[derive(Clone)]
 pub struct Observer {
-    pub shared: Arc<Shared>,
+    pub committee: Committee,
+    pub gate: Gate,
+    pub pacer: Arc<Pacer>,
+    pub progress: Arc<Progress>,
+    pub attendance: Arc<Attendance>,
     pub app: Arc<dyn App>,
 }
 
 impl Observer {
     pub fn enter(&self, view: u64, after_block: bool) {
-        if self.shared.pacer.enter(view, after_block) {
-            self.shared.changed.notify_one();
-            self.app.entered(self.shared.committee.chain_view(view));
-            self.shared.end_if_hopeless();
-            self.shared.end_if_leaderless();
+        if self.pacer.enter(view, after_block) {
+            self.app.entered(self.committee.chain_view(view));
+            self.end_if_hopeless();
+            self.end_if_leaderless();
+        }
+    }
+
+    fn end_if_hopeless(&self) {
+        self.pacer.end_if_hopeless(self.attendance.spare().unwrap_or(0));
+    }
+
+    /// Without a quorum, the fault is more likely ours than the leader's.
+    pub fn end_if_leaderless(&self) {
+        let (view, _) = self.pacer.view();
+        if self.attendance.spare().is_some() && self.gate.is_open(view) {
+            let is_connected = self.attendance.is_connected(&self.committee.leader(view));
+            self.pacer.end_if_leaderless(view, self.committee.leader_index(view), is_connected);
         }
     }
 }
@@ -33,37 +52,29 @@ impl Reporter for Observer {
     type Activity = Activity<Scheme, Commitment>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        let (view, witness, pacer) = (activity.view().get(), &self.shared.witness, &self.shared.pacer);
+        let (view, progress, pacer) = (activity.view().get(), &self.progress, &self.pacer);
         match activity {
             Activity::Notarize(vote) => {
                 pacer.heard(view, vote.signer().into());
-                witness.lock().saw(Vote::Notarize(vote));
+                progress.certificates().saw(Vote::Notarize(vote));
             }
-            Activity::Finalize(vote) => {
-                let mut own = self.shared.finalize.lock();
-                if usize::from(vote.signer()) == self.shared.index
-                    && own.as_ref().is_none_or(|it| it.view().get() < view)
-                {
-                    *own = Some(vote.proposal.clone());
-                }
-                witness.lock().saw(Vote::Finalize(vote));
-            }
+            Activity::Finalize(vote) => progress.certificates().saw(Vote::Finalize(vote)),
             Activity::Nullify(vote) => {
                 pacer.heard(view, vote.signer().into());
                 pacer.gave_up(view, vote.signer().into());
-                self.shared.end_if_hopeless();
+                self.end_if_hopeless();
             }
             Activity::Notarization(certificate) => {
-                witness.lock().certified(Certificate::Notarization(certificate));
+                progress.certificates().certified(Certificate::Notarization(certificate));
                 pacer.notarized(view);
             }
             Activity::Certification(_) => self.enter(view + 1, true),
             Activity::Nullification(certificate) => {
-                witness.lock().certified(Certificate::Nullification(certificate));
+                progress.certificates().certified(Certificate::Nullification(certificate));
                 self.enter(view + 1, false);
             }
             Activity::Finalization(certificate) => {
-                witness.lock().certified(Certificate::Finalization(certificate));
+                progress.certificates().certified(Certificate::Finalization(certificate));
                 pacer.finalized();
                 self.enter(view + 1, true);
             }

@@ -1,33 +1,28 @@
-//! The ways in and out for votes. Their senders are noted as they come. A vote to finalize is kept in the
-//! birthmarks before it leaves, and a simulation notes every vote.
+//! The ways in and out for votes. Their senders are noted as they come, and a simulation notes every one that leaves.
 
 use crate::{
+    attendance::Attendance,
+    gate::Gate,
     network::{Inbox, Sender},
-    protocol::{Peer, Vote},
-    shared::Shared,
+    progress::Progress,
+    protocol::{Committee, Peer, Vote},
 };
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::Viewable;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
 use commonware_runtime::IoBufs;
-use std::{
-    convert::Infallible,
-    fmt,
-    num::NonZeroUsize,
-    sync::{Arc, atomic::Ordering},
-    time::SystemTime,
-};
-use stepwise_host::{
-    runtime::Context,
-    sim::{Choice, SignedVote},
-};
-use stepwise_types::Hash;
+use std::{convert::Infallible, fmt, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use stepwise_host::sim::{Boot, Choice, SignedVote};
+use stepwise_types::{Hash, PublicKey};
 
 #[derive(Clone)]
 pub struct Outlet<S> {
     pub inner: S,
-    pub shared: Arc<Shared>,
+    pub gate: Gate,
+    pub committee: Committee,
+    /// A simulated machine, and our identity.
+    pub observer: Option<(Arc<Boot>, PublicKey)>,
 }
 
 impl LimitedSender for Outlet<Sender> {
@@ -35,7 +30,8 @@ impl LimitedSender for Outlet<Sender> {
     type Checked<'a> = Outlet<Option<<Sender as LimitedSender>::Checked<'a>>>;
 
     fn check(&mut self, recipients: Recipients<Peer>) -> Result<Self::Checked<'_>, SystemTime> {
-        Ok(Outlet { inner: self.inner.check(recipients).ok(), shared: self.shared.clone() })
+        let (gate, committee, observer) = (self.gate.clone(), self.committee.clone(), self.observer.clone());
+        Ok(Outlet { inner: self.inner.check(recipients).ok(), gate, committee, observer })
     }
 }
 
@@ -48,20 +44,12 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         let message = message.into();
-        let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
-        let view = self.shared.committee.chain_view(vote.view().get());
-        // This holds up the library's voter, so no certificate with the vote leaves or is delivered earlier either.
-        if matches!(vote, Vote::Finalize(_)) && view > self.shared.origin.last_vote() {
-            if self.shared.is_doubted.load(Ordering::SeqCst) {
-                self.shared.origin.disown(view);
-            } else {
-                self.shared.origin.renew(view);
-                self.shared.is_original.store(true, Ordering::SeqCst);
-            }
-        }
-        if let Some(boot) = self.shared.host.context().and_then(Context::boot) {
-            let signer = self.shared.committee.members()[self.shared.index];
-            boot.observe(SignedVote { signer, view, choice: choice(&vote) });
+        let is_stored = self.gate.read(|signer| Some(signer.has_stored_votes()));
+        assert!(is_stored != Some(false), "the library sent a vote without waiting for the witness");
+        if let Some((boot, signer)) = &self.observer {
+            let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
+            let view = self.committee.chain_view(vote.view().get());
+            boot.observe(SignedVote { signer: *signer, view, choice: choice(&vote) });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
     }
@@ -69,7 +57,9 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
 
 pub struct Inlet {
     pub inner: Inbox,
-    pub shared: Arc<Shared>,
+    pub committee: Committee,
+    pub progress: Arc<Progress>,
+    pub attendance: Arc<Attendance>,
 }
 
 impl fmt::Debug for Inlet {
@@ -85,10 +75,10 @@ impl Receiver for Inlet {
     async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
         loop {
             let (peer, message) = self.inner.pop().await;
-            if let Some(index) = self.shared.committee.peers().position(&peer) {
-                self.shared.attendance.lock().voted(index, self.shared.host.elapsed());
+            if let Some(index) = self.committee.peers().position(&peer) {
+                self.attendance.voted(index);
             }
-            if !self.shared.is_left_behind() {
+            if !self.progress.is_left_behind() {
                 return Ok((peer, message));
             }
         }

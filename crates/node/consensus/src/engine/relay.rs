@@ -5,39 +5,53 @@
 //! leader, which so shows that it is alive, and when it is sent again because a view has stalled.
 
 use crate::{
-    network::Sender,
-    protocol::{Certificate, Peer, kind},
-    shared::Shared,
+    attendance::Attendance,
+    gate::Gate,
+    network::{Inbox, Sender},
+    pacer::Pacer,
+    progress::Progress,
+    protocol::{Certificate, Committee, Peer, kind},
 };
 use commonware_actor::{Feedback, Unreliable};
 use commonware_consensus::Viewable;
 use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender as _};
 use commonware_runtime::IoBufs;
 use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::SystemTime};
+use stepwise_host::Host;
 
 /// The peers that a new certificate is passed to. About one validator in 3,000 then hears it from none.
 const FAN_OUT: usize = 8;
 
-/// The certificate channel, as the library sees it.
+/// The way out for certificates.
 #[derive(Clone)]
-pub(crate) struct Relay {
-    sender: Sender,
-    shared: Arc<Shared>,
+pub struct Relay {
+    pub sender: Sender,
+    pub host: Host,
+    pub committee: Committee,
+    /// Our place in the committee.
+    pub index: usize,
+    pub gate: Gate,
+    pub pacer: Arc<Pacer>,
+    pub attendance: Arc<Attendance>,
     /// The highest view sent, by kind.
-    sent: [u64; 3],
+    pub sent: [u64; 3],
+}
+
+/// The way in.
+pub struct Arrivals {
+    pub inbox: Inbox,
+    pub committee: Committee,
+    pub pacer: Arc<Pacer>,
+    pub progress: Arc<Progress>,
 }
 
 impl Relay {
-    pub fn new(sender: Sender, shared: Arc<Shared>) -> Self {
-        Self { sender, shared, sent: [0; 3] }
-    }
-
     fn recipients_of(&mut self, certificate: &Certificate) -> Recipients<Peer> {
-        let Shared { committee, index, host, roll_call, .. } = &*self.shared;
-        let (view, sent) = (certificate.view().get(), &mut self.sent[kind(certificate)]);
+        let Self { committee, index, host, attendance, sent, .. } = self;
+        let (view, sent) = (certificate.view().get(), &mut sent[kind(certificate)]);
         let is_repeat = view <= *sent;
         *sent = view.max(*sent);
-        let connected = roll_call.connected.lock();
+        let connected = attendance.connected();
         if is_repeat || committee.leader_index(view + 1) == *index || connected.len() <= FAN_OUT {
             return Recipients::All;
         }
@@ -68,9 +82,9 @@ impl CheckedSender for &mut Relay {
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
         // A certificate counts as a sign of life, and peers should skip a leader that abstains.
-        if !self.shared.gate.is_silent(self.shared.pacer.view().0) {
+        if !self.gate.is_silent(self.pacer.view().0) {
             let message = message.into().coalesce();
-            let certificate = self.shared.committee.read_certificate(message.as_ref().to_vec());
+            let certificate = self.committee.read_certificate(message.as_ref().to_vec());
             let recipients =
                 self.recipients_of(&certificate.expect("the library sends only certificates here"));
             self.sender.send(recipients, message, priority);
@@ -79,21 +93,21 @@ impl CheckedSender for &mut Relay {
     }
 }
 
-impl std::fmt::Debug for Relay {
+impl std::fmt::Debug for Arrivals {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Relay").finish_non_exhaustive()
+        formatter.debug_struct("Arrivals").finish_non_exhaustive()
     }
 }
 
-impl Receiver for Relay {
+impl Receiver for Arrivals {
     type Error = Infallible;
     type PublicKey = Peer;
 
     async fn recv(&mut self) -> Result<Message<Peer>, Infallible> {
-        let Shared { committee, certificates, pacer, .. } = &*self.shared;
+        let Self { inbox, committee, pacer, progress } = self;
         let (peer, message) = loop {
-            let received = certificates.pop().await;
-            if !self.shared.is_left_behind() {
+            let received = inbox.pop().await;
+            if !progress.is_left_behind() {
                 break received;
             }
         };
@@ -108,6 +122,6 @@ impl Receiver for Relay {
     }
 
     fn capacity(&self) -> NonZeroUsize {
-        self.shared.certificates.capacity()
+        self.inbox.capacity()
     }
 }

@@ -1,6 +1,6 @@
 //! The way in for messages that repair missed blocks. They wait until the node has time for them.
 
-use crate::{App, network::Inbox, protocol::Peer};
+use crate::{app::App, network::Inbox, protocol::Peer};
 use commonware_p2p::{Message, Receiver};
 use std::{convert::Infallible, fmt, num::NonZeroUsize, sync::Arc};
 

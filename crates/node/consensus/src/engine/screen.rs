@@ -4,11 +4,9 @@
 //! The library casts it on a shard alone. While the app [screens](App::screens), it waits for the block here.
 //! A block that is passed over runs only if a quorum notarizes it all the same.
 
-use super::Automaton as Inner;
 use crate::{
-    App,
+    app::App,
     protocol::{Commitment, Envelope, Origin, Peer},
-    shared::Shared,
 };
 use commonware_consensus::{Automaton, CertifiableAutomaton, Handoff, types::Round};
 use commonware_cryptography::{Digestible, sha256::Digest};
@@ -17,6 +15,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
+use stepwise_host::Host;
 use stepwise_types::Height;
 use tokio::sync::{oneshot, watch};
 
@@ -25,7 +24,9 @@ const REMEMBERED: usize = 64;
 
 pub struct Screen {
     app: Arc<dyn App>,
-    shared: Arc<Shared>,
+    host: Host,
+    /// How many validators may be faulty.
+    faults: usize,
     /// Whether each proposal has been let through, by its view and its envelope.
     passes: Mutex<BTreeMap<(u64, Digest), watch::Sender<bool>>>,
     /// The leaders whose blocks of one height were too heavy.
@@ -34,14 +35,14 @@ pub struct Screen {
 
 /// The library's automaton, with its first vote behind a [`Screen`].
 #[derive(Clone)]
-pub struct Screened {
+pub struct Screened<Inner> {
     pub inner: Inner,
     pub screen: Arc<Screen>,
 }
 
 impl Screen {
-    pub fn new(app: Arc<dyn App>, shared: Arc<Shared>) -> Self {
-        Self { app, shared, passes: Mutex::default(), too_heavy: Mutex::default() }
+    pub fn new(app: Arc<dyn App>, host: Host, faults: usize) -> Self {
+        Self { app, host, faults, passes: Mutex::default(), too_heavy: Mutex::default() }
     }
 
     /// Returns once a proposal may run. One that a recovery keeps always may.
@@ -65,7 +66,7 @@ impl Screen {
             leaders.clear();
         }
         leaders.insert(leader.clone());
-        leaders.len() > self.shared.committee.faults()
+        leaders.len() > self.faults
     }
 
     fn open(&self, round: Round, commitment: Commitment) -> watch::Receiver<bool> {
@@ -79,7 +80,7 @@ impl Screen {
     }
 }
 
-impl Automaton for Screened {
+impl<Inner: Automaton<Context = Origin, Digest = Commitment>> Automaton for Screened<Inner> {
     type Context = Origin;
     type Digest = Commitment;
 
@@ -99,7 +100,7 @@ impl Automaton for Screened {
             pass.wait_for(|has_passed| *has_passed || !has_shard).await.ok().map(|_| has_shard)
         };
         let (mut sender, receiver) = oneshot::channel();
-        self.screen.shared.host.spawn("screen", async move {
+        self.screen.host.spawn("screen", async move {
             let vote = tokio::select! {
                 biased;
                 () = sender.closed() => None,
@@ -111,7 +112,9 @@ impl Automaton for Screened {
     }
 }
 
-impl CertifiableAutomaton for Screened {
+impl<Inner: CertifiableAutomaton<Context = Origin, Digest = Commitment>> CertifiableAutomaton
+    for Screened<Inner>
+{
     async fn prepare(&mut self, origin: Origin) -> oneshot::Receiver<Handoff<Commitment>> {
         self.inner.prepare(origin).await
     }

@@ -1,9 +1,6 @@
 //! Whom a validator connects to, at which addresses, and which end dials.
 
-use crate::{
-    Committee, Error,
-    protocol::{Peer, to_peer},
-};
+use crate::protocol::{Committee, Error, Peer, to_peer};
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup};
 use commonware_utils::{Hostname, ordered::Map};
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};

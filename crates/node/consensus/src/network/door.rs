@@ -3,6 +3,7 @@
 //! A peer is checked before its first message, and again after each message of the roll call. The roll call is enough
 //! to catch a new process: that starts no consensus until a quorum has answered it.
 
+use super::inbox::SMALL;
 use crate::protocol::{Peer, to_public};
 use commonware_runtime::IoBuf;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -50,7 +51,7 @@ impl Door {
             return Some(letter);
         }
         let Some(waiting) = self.waiting.get_mut(peer) else { return self.check(peer, vec![letter]).pop() };
-        if waiting.len() < WAITING && letter.1.len() <= super::SMALL {
+        if waiting.len() < WAITING && letter.1.len() <= SMALL {
             waiting.push(letter);
         }
         None

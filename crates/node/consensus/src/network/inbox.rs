@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use std::{collections::BTreeMap, convert::Infallible, num::NonZeroUsize, sync::Arc};
 use tokio::sync::Notify;
 
+/// A message of this size holds a few certificates.
+pub const SMALL: usize = 32 << 10;
+
 /// A message ranks as this much longer than it is, since reading even an empty one takes time.
 const OVERHEAD_BYTES: u64 = 1024;
 

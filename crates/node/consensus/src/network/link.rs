@@ -1,16 +1,23 @@
 //! Channels between validators. Delivery is best effort, and every queue is bounded in bytes.
 
-use super::{Inbox, directory::Directory, terms::tag};
+use super::{directory::Directory, inbox::Inbox, terms::tag};
 use crate::protocol::{Peer, to_public};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients, Sender as _, authenticated::lookup};
 use commonware_runtime::{IoBuf, IoBufs};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 use stepwise_host::runtime::Context;
 use stepwise_types::PublicKey;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// How often the list of connected peers is refreshed.
+pub(super) const CENSUS_PERIOD: Duration = Duration::from_millis(250);
 
 /// The node's channels. Each has its own quota and queue, so a flood on one leaves the others open.
 pub struct Links {
@@ -32,7 +39,7 @@ pub struct Link {
     pub(crate) directory: Arc<Mutex<Directory>>,
     pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
     /// Only a simulation sets it.
-    pub(crate) rewrite: Option<crate::hooks::Rewrite>,
+    pub(crate) rewrite: Option<Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>>,
 }
 
 impl Link {

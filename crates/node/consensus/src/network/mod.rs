@@ -12,11 +12,7 @@ pub(crate) use inbox::Inbox;
 pub(crate) use link::Sender;
 pub use link::{Link, Links};
 
-use crate::{
-    Committee, Error, Keys,
-    comeback::Origin,
-    protocol::{Peer, Scheme, Timeouts, Variant, chain_namespace, to_public},
-};
+use crate::protocol::{Committee, Error, Keys, Peer, Scheme, Timeouts, Variant, chain_namespace, to_public};
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::marshal;
@@ -30,44 +26,33 @@ use commonware_stream::{
 use commonware_utils::{NZU32, NZUsize};
 use directory::Directory;
 use door::{Door, Vetting};
-use link::Wire;
+use inbox::SMALL;
+use link::{CENSUS_PERIOD, Wire};
 use moves::{Announcement, Moves};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
-use terms::Sorter;
+use terms::{MOVES, Sorter};
 use tokio::sync::watch;
 
 /// Any clock will do. A handshake is safe against replay without its timestamp, and ours comes from the
 /// steady clock, which stays wrong after the wall clock is set right.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(u64::MAX);
 
-/// How often the list of connected peers is refreshed.
-const CENSUS_PERIOD: Duration = Duration::from_millis(250);
-
 /// Holds a whole block with its certificate, or with the node's own framing.
 const LARGE: usize = MAX_BLOCK_BYTES + (64 << 10);
-
-/// Holds a few certificates.
-const SMALL: usize = 32 << 10;
 
 /// Peers beyond those known at the start, for whom the library's queues have room.
 const SPARE_PEERS: usize = 64;
 
-/// Announcements of new addresses share the roll call's channel, tagged with this number, which no term
-/// reaches.
-const MOVES: u64 = u64::MAX;
-
 type Handshake = Cups<Sake<ed25519::PrivateKey>, ChaCha20Poly1305>;
 
 /// A validator's connections. They are kept up for as long as the host runs.
-pub struct Network {
-    pub(crate) host: Host,
-    pub(crate) context: Context,
-    pub(crate) keys: Keys,
+pub struct Transport {
+    identity: PublicKey,
     /// The validators of the genesis document.
-    pub(crate) founders: Committee,
+    founders: Committee,
     pub(crate) oracle: lookup::Oracle<Peer>,
     /// The peers' addresses in the validator's settings.
     addresses: BTreeMap<PublicKey, String>,
@@ -78,10 +63,6 @@ pub struct Network {
     channels: [Channel; 6],
     /// As in the first term.
     pub(crate) roll_call: Link,
-    pub(crate) origin: Origin,
-    pub(crate) past: Mutex<crate::voter::Past>,
-    /// Only a simulation sets it.
-    pub(crate) wrap: Option<crate::hooks::Wrap>,
 }
 
 /// The channels that the library's actors use.
@@ -123,20 +104,8 @@ impl Census {
     }
 }
 
-impl Network {
-    /// Listens, and starts connecting to the founders and to `peers`, which gives each one's `host:port`.
-    pub async fn start(
-        host: &Host,
-        keys: &Keys,
-        genesis: &Genesis,
-        listen: SocketAddr,
-        peers: &BTreeMap<PublicKey, String>,
-    ) -> Result<(Self, Links), Error> {
-        Self::start_at(host, keys, genesis, listen, peers, None).await
-    }
-
-    /// The same for a validator that may have moved, and tells its peers that it is now at `address`.
-    pub async fn start_at(
+impl Transport {
+    pub(crate) async fn start(
         host: &Host,
         keys: &Keys,
         genesis: &Genesis,
@@ -195,14 +164,9 @@ impl Network {
         host.spawn("moves", Moves::run(moves.clone(), host.clone(), timeouts.silence));
         builder.start(6, census.clone());
         let network = Self {
-            host: host.clone(),
-            context: context.child("consensus"),
-            keys: keys.clone(),
+            identity: keys.identity.public(),
             addresses: peers.clone(),
             roll_call: link(roll_calls.open(0, SMALL), &census.members),
-            origin: Origin::default(),
-            past: Mutex::default(),
-            wrap: None,
             founders,
             oracle,
             moves,
@@ -224,7 +188,7 @@ impl Network {
         &self.addresses
     }
 
-    /// The addresses that validators have announced, for the next run's [`Network::recall_moves`].
+    /// The addresses that validators have announced, for the next run's [`Self::recall_moves`].
     pub fn moves(&self) -> Vec<u8> {
         self.moves.lock().record()
     }
@@ -251,7 +215,7 @@ impl Network {
 
     /// Says which term the chain is in. Messages of earlier ones are dropped, and of this one too if we have no seat in it.
     pub fn follow(&self, committee: &Committee) {
-        let first = committee.term().number() + u64::from(!committee.has(&self.keys.identity.public()));
+        let first = committee.term().number() + u64::from(!committee.has(&self.identity));
         self.channels.iter().for_each(|channel| channel.sorter.close_below(first));
         *self.census.committee.lock() = committee.clone();
         self.census.count_members();
@@ -276,12 +240,6 @@ impl Network {
         let [.., roll_call] = &self.channels;
         let (sender, inbox) = roll_call.open(terms::key(committee), SMALL);
         Link { sender, inbox, ..self.roll_call.clone() }
-    }
-
-    /// Starts the name of every partition, so that another chain's or validator's files are never taken for ours.
-    pub(crate) fn prefix(&self) -> String {
-        let namespace = chain_namespace(&self.founders.chain_id());
-        format!("v1-{:.16}", Hash::of_parts(&[&namespace, &self.keys.identity.public().0]))
     }
 }
 

@@ -4,8 +4,11 @@
 //! Every validator keeps the latest announcement of each, and passes them all to each peer that connects, or that
 //! asks with an empty list.
 
-use super::{CENSUS_PERIOD, Link, directory::parse_address};
-use crate::{Error, Keys};
+use super::{
+    directory::parse_address,
+    link::{CENSUS_PERIOD, Link},
+};
+use crate::protocol::{Error, Keys};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{

@@ -5,15 +5,18 @@
 //! same number is not heard. Its signatures would look forged, and its validators would be banned.
 
 use super::{
-    Inbox, MOVES,
     door::{Door, Letter},
+    inbox::Inbox,
 };
-use crate::{Committee, protocol::Peer};
+use crate::protocol::{Committee, Peer};
 use bytes::Bytes;
 use commonware_p2p::{Receiver, authenticated::lookup};
 use commonware_runtime::IoBuf;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+
+/// Announcements of new addresses share the roll call's channel, tagged with this number, which no term reaches.
+pub const MOVES: u64 = u64::MAX;
 
 const MARKER: &[u8; 8] = b"\xffterm\xff\x00\xff";
 const TAG_BYTES: usize = MARKER.len() + size_of::<u64>();
@@ -100,7 +103,7 @@ impl Sorter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Term;
+    use crate::protocol::Term;
 
     #[test]
     fn a_terms_tag_is_pinned() {

@@ -15,7 +15,7 @@ fn validators_get_in_beside(strangers: usize) {
         let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
         let start = async |index: usize| {
             let (host, listen) = (machines[index].boot(), machines[index].address());
-            Network::start(&host, &keys[index], &genesis, listen, &peers).await.unwrap().1
+            Transport::start(&host, &keys[index], &genesis, listen, &peers, None).await.unwrap().1
         };
         let listener = start(0).await;
         // The simulation's addresses are in one subnet up to this number.
@@ -48,7 +48,7 @@ fn the_channels_numbers_are_pinned() {
         let places = keys.iter().zip(&machines);
         let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
         let (network, links) =
-            Network::start(&machines[0].boot(), &keys[0], &genesis, machines[0].address(), &peers)
+            Transport::start(&machines[0].boot(), &keys[0], &genesis, machines[0].address(), &peers, None)
                 .await
                 .unwrap();
 

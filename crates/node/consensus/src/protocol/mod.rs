@@ -1,21 +1,10 @@
 //! What all validators must agree on: who they are, what they sign, and how long they wait.
 
-mod gate;
 mod timeouts;
 
-pub use gate::{Gate, Permit};
 pub use stepwise_signer::Keys;
 pub use stepwise_trust::{simplex::*, *};
 pub use timeouts::{Timeouts, longest_view};
-
-impl Guard for Gate {
-    fn pass(&self, kind: VoteKind, view: u64) -> bool {
-        match kind {
-            VoteKind::Finalize => self.pass_finalize(view),
-            _ => self.pass(view, kind == VoteKind::Nullify),
-        }
-    }
-}
 
 #[cfg(test)]
 pub mod tests {

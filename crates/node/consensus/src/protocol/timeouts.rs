@@ -1,7 +1,7 @@
 //! How long validators wait for each other.
 
-use super::Committee;
 use std::time::Duration;
+use stepwise_trust::Committee;
 
 /// Everything that follows from the block time, the budget and the number of validators.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +25,6 @@ pub struct Timeouts {
     pub roll_call: Duration,
     /// The longest pause. Among many, calls that all repeat would crowd out the votes that end them.
     pub last_roll_call: Duration,
-    /// For silent validators, when most have just restarted. Blocks then resume within 3 block times, or 18 s.
-    pub muster: Duration,
 }
 
 /// The time within which a validator gives up a view that brings no block, unless many have failed in a row.
@@ -55,7 +53,6 @@ impl Timeouts {
             ban: (5 * block_time).max(Duration::from_secs(10)),
             roll_call,
             last_roll_call: roll_call * (validators / 125).max(1),
-            muster: (2 * block_time).max(Duration::from_secs(12)),
         }
     }
 

@@ -1,7 +1,6 @@
-//! What a validator has seen, kept to answer those that come back.
+//! The certificates and votes that a validator has seen in one term, kept to answer those that come back.
 
-use super::rules::Ballot;
-use crate::protocol::{Certificate, Commitment, Vote, kind};
+use crate::protocol::{Certificate, Commitment, Finalization, Vote, kind, to_seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::Encode;
 use commonware_consensus::{
@@ -9,14 +8,15 @@ use commonware_consensus::{
     simplex::types::{Attributable, Proposal},
 };
 use std::collections::BTreeMap;
-use stepwise_types::{Hash, Header, Height, Seal};
+use stepwise_signer::{MARGIN, Sight};
+use stepwise_types::{Header, Height, Seal};
 
 /// How many certificates for blocks are searched for a validator's signature.
 const RECENT: usize = 32;
 
 /// The checkable part of an answer to a roll call.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Testimony {
+pub struct Evidence {
     /// The highest notarization, nullification and finalization, and the highest certificate for a
     /// block that the caller signed.
     pub certificates: [Option<Vec<u8>>; 4],
@@ -26,7 +26,7 @@ pub struct Testimony {
     pub tip: Option<(Header, Seal)>,
 }
 
-pub struct Witness {
+pub struct Certificates {
     /// Verified, by kind.
     highest: [Option<Certificate>; 3],
     /// Verified, by view and kind.
@@ -34,11 +34,9 @@ pub struct Witness {
     /// By validator. Their signatures are for the caller to check.
     votes: Vec<[Option<Box<Vote>>; 2]>,
     tip: Option<(Header, Seal)>,
+    /// The view in which that was sealed.
+    tip_view: u64,
     height: Height,
-}
-
-fn ballot(proposal: &Proposal<Commitment>, finalize: bool) -> Ballot {
-    Ballot { view: proposal.view().get(), finalize, proposal: Hash::of(&proposal.encode()) }
 }
 
 pub fn signer(vote: &Vote) -> usize {
@@ -49,34 +47,27 @@ pub fn signer(vote: &Vote) -> usize {
     })
 }
 
-/// The vote, if it is for a block and `validator` cast it.
-pub fn ballot_in_vote(vote: &Vote, validator: usize) -> Option<Ballot> {
-    match vote {
-        _ if signer(vote) != validator => None,
-        Vote::Notarize(vote) => Some(ballot(&vote.proposal, false)),
-        Vote::Nullify(_) => None,
-        Vote::Finalize(vote) => Some(ballot(&vote.proposal, true)),
-    }
-}
-
-/// The vote for a block that `validator` contributed to the certificate.
-pub fn ballot_in_certificate(certificate: &Certificate, validator: usize) -> Option<Ballot> {
-    let (proposal, signatures, finalize) = match certificate {
-        Certificate::Notarization(inner) => (&inner.proposal, &inner.certificate, false),
-        Certificate::Nullification(_) => return None,
-        Certificate::Finalization(inner) => (&inner.proposal, &inner.certificate, true),
+/// Whether the certificate is for a block, and has a vote of `validator`.
+pub fn is_signed_by(certificate: &Certificate, validator: usize) -> bool {
+    let signatures = match certificate {
+        Certificate::Notarization(inner) => &inner.certificate,
+        Certificate::Nullification(_) => return false,
+        Certificate::Finalization(inner) => &inner.certificate,
     };
-    signatures
-        .signers
-        .iter()
-        .any(|signer| usize::from(signer) == validator)
-        .then(|| ballot(proposal, finalize))
+    signatures.signers.iter().any(|signer| usize::from(signer) == validator)
 }
 
-impl Witness {
+impl Certificates {
     pub fn new(validators: usize) -> Self {
         let votes = vec![Default::default(); validators];
-        Self { highest: Default::default(), recent: BTreeMap::new(), votes, tip: None, height: 0 }
+        Self {
+            highest: Default::default(),
+            recent: BTreeMap::new(),
+            votes,
+            tip: None,
+            tip_view: 0,
+            height: 0,
+        }
     }
 
     /// Whether the certificate is above the highest of its kind.
@@ -107,9 +98,10 @@ impl Witness {
     }
 
     /// Notes a header whose seal is verified.
-    pub fn sealed(&mut self, header: &Header, seal: &Seal) {
+    pub fn sealed(&mut self, header: &Header, finalization: &Finalization) {
         if self.tip.as_ref().is_none_or(|(tip, _)| tip.height < header.height) {
-            self.tip = Some((header.clone(), seal.clone()));
+            self.tip = Some((header.clone(), to_seal(finalization)));
+            self.tip_view = finalization.view().get();
         }
         self.heard_of(header.height);
     }
@@ -123,9 +115,15 @@ impl Witness {
         self.height
     }
 
-    /// The highest sealed header.
-    pub fn tip(&self) -> Option<&(Header, Seal)> {
-        self.tip.as_ref()
+    /// The view in which the highest sealed header became final.
+    pub fn tip_view(&self) -> u64 {
+        self.tip_view
+    }
+
+    /// The highest proposal that a validator is known to have voted to finalize.
+    pub fn finalize_of(&self, validator: usize) -> Option<Proposal<Commitment>> {
+        let Vote::Finalize(vote) = self.votes[validator][1].as_deref()? else { return None };
+        Some(vote.proposal.clone())
     }
 
     /// The highest view that is known to be final.
@@ -134,9 +132,12 @@ impl Witness {
         finalization.as_ref().map_or(0, |certificate| certificate.view().get())
     }
 
-    /// The highest view that is known to be notarized.
-    pub fn notarized_view(&self) -> u64 {
-        self.recent.last_key_value().map_or(0, |((view, _), _)| *view)
+    /// How far the certificates reach. Each view adds at most one block, and the first ones add none.
+    pub fn sight(&self) -> Sight {
+        let notarized = self.recent.last_key_value().map_or(0, |((view, _), _)| *view);
+        let certified = self.highest().map(|certificate| certificate.view().get()).max().unwrap_or(0);
+        let reach = self.height + notarized.saturating_sub(self.tip_view.max(MARGIN));
+        Sight { certified, notarized, reach, shown: 0 }
     }
 
     /// The highest certificate of each kind.
@@ -144,14 +145,13 @@ impl Witness {
         self.highest.iter().flatten()
     }
 
-    pub fn testify(&self, caller: usize) -> Testimony {
-        let signed =
-            self.recent.values().rev().find(|recent| ballot_in_certificate(recent, caller).is_some());
+    pub fn evidence(&self, caller: Option<usize>) -> Evidence {
+        let signed = caller.and_then(|caller| self.recent.values().rev().find(|it| is_signed_by(it, caller)));
         let [notarization, nullification, finalization] = self.highest.each_ref().map(Option::as_ref);
-        Testimony {
+        Evidence {
             certificates: [notarization, nullification, finalization, signed]
                 .map(|held| Some(held?.encode().to_vec())),
-            votes: self.votes[caller].each_ref().map(|held| Some(held.as_ref()?.encode().to_vec())),
+            votes: [0, 1].map(|kind| Some(self.votes[caller?][kind].as_ref()?.encode().to_vec())),
             tip: self.tip.clone(),
         }
     }

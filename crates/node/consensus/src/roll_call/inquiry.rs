@@ -1,36 +1,38 @@
 //! How a newcomer learns that the present term has not ended. Blocks cannot show that, since a peer may bring old ones.
 
-use super::Message;
-use crate::{Committee, Link, Network};
+use super::wire::{Message, Nonce};
+use crate::{network::Link, protocol::Committee};
 use std::collections::BTreeSet;
-use stepwise_types::{Height, PublicKey, encode};
+use stepwise_types::{Hash, Height, PublicKey, encode};
 
 /// A newcomer's question to the validators of one term.
 pub struct Inquiry {
     committee: Committee,
     link: Link,
-    nonce: [u8; 32],
+    nonce: Nonce,
+    /// The height that it asks about.
+    end: Height,
     /// Those who have answered that the term goes on.
     assured_by: BTreeSet<PublicKey>,
 }
 
-impl Network {
-    /// Begins an inquiry in a term in which this node has no seat.
-    pub fn inquire(&self, committee: &Committee) -> Inquiry {
-        let (link, nonce) = (self.open_roll_call(committee), self.host.random());
-        Inquiry { committee: committee.clone(), link, nonce, assured_by: BTreeSet::new() }
-    }
-}
-
-/// Whether a message of the roll call is a newcomer's question.
-pub fn is_inquiry(message: &[u8]) -> bool {
-    matches!(borsh::from_slice(message), Ok(Message::Inquiry { .. }))
-}
-
 impl Inquiry {
+    pub(crate) fn new(committee: Committee, link: Link, nonce: Nonce) -> Self {
+        Self { committee, link, nonce, end: 0, assured_by: BTreeSet::new() }
+    }
+
+    /// The validators that it asks.
+    pub fn committee(&self) -> &Committee {
+        &self.committee
+    }
+
     /// Whether a quorum has ruled out, since the inquiry began, that the term's last block was notarized. Until then,
-    /// each call asks the rest. Validators that run 0.5.0 never answer.
-    pub fn is_term_open(&mut self, end: Height) -> bool {
+    /// each call asks the rest.
+    pub(crate) fn is_term_open(&mut self, end: Height) -> bool {
+        // An answer about one height says nothing of a lower one.
+        if std::mem::replace(&mut self.end, end) != end {
+            (self.nonce, self.assured_by) = (Hash::of(&self.nonce).0, BTreeSet::new());
+        }
         while let Some((peer, message)) = self.link.try_recv() {
             if matches!(borsh::from_slice(&message), Ok(Message::TermIsOpen { nonce }) if nonce == self.nonce)
                 && self.committee.has(&peer)

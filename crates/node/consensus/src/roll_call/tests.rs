@@ -1,11 +1,13 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use crate::{Ancestors, App, Network, Seat, StartingPoint, protocol::tests::founded};
+use super::wire::{Call, Message, OldReply, Reply};
+use crate::{Ancestors, App, Network, Seat, StartingPoint, certificates::Evidence, protocol::tests::founded};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_host::sim;
-use stepwise_types::{Block, Hash, Header, Seal, quorum};
+use stepwise_signer::{Answer, Join, Standing};
+use stepwise_types::{Block, Hash, Header, Seal, encode, quorum};
 
 struct Idle;
 
@@ -37,11 +39,13 @@ fn pauses_ms(size: usize) -> Vec<u128> {
         let (mut network, _links) =
             Network::start(&host, &keys[0], &genesis, machine.address(), &peers).await.unwrap();
         let connected = Arc::new(Mutex::new(identities[1..quorum(size) - 1].to_vec()));
-        network.roll_call.connected = connected.clone();
+        network.transport.roll_call.connected = connected.clone();
         let calls = Arc::new(Mutex::new(Vec::new()));
         let (seen, clock) = (calls.clone(), host.clone());
-        crate::hooks::rewrite_sent(&mut network.roll_call, move |call| {
-            seen.lock().push(clock.elapsed());
+        crate::hooks::rewrite_sent(&mut network.transport.roll_call, move |call| {
+            if matches!(borsh::from_slice(&call), Ok(Message::Call(_))) {
+                seen.lock().push(clock.elapsed());
+            }
             call
         });
         let _voter = network
@@ -71,17 +75,43 @@ fn among_sixty_the_pause_stays_short() {
 
 #[test]
 fn a_roll_call_and_its_answers_are_pinned() {
-    use super::{Answer, Message, Testimony, encode};
     let nonce = [7; 32];
-    assert_eq!(encode(&Message::Call { nonce }), [&[0], &nonce[..]].concat());
+    assert_eq!(encode(&Message::OldCall { nonce }), [&[0], &nonce[..]].concat());
     let answer = || {
         let (certificates, votes) = ([Some(vec![8]), None, None, None], [None, Some(vec![9])]);
-        let testimony = Box::new(Testimony { certificates, votes, tip: None });
-        Answer { nonce, informed: true, stuck: false, testimony }
+        let evidence = Box::new(Evidence { certificates, votes, tip: None });
+        OldReply { nonce, has_record: true, is_stuck: false, evidence }
     };
     let bytes = [&nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat();
-    for (tag, kind) in (1..).zip([Message::Answer, Message::Restarted, Message::Doubtful]) {
+    for (tag, kind) in (1..).zip([Message::Checked, Message::Restarted, Message::Doubtful]) {
         assert_eq!(encode(&kind(answer())), [&[tag], &bytes[..]].concat());
     }
     assert_eq!(encode(&[Message::LostRecord, Message::Stopped]), [4, 5]);
+}
+
+#[test]
+fn a_call_with_a_mark_and_its_reply_are_pinned() {
+    let (nonce, key) = ([7; 32], &founded(4).0[0].identity);
+    let join = Join::sign(&Hash([2; 32]), key, 5);
+    let signature = key.sign(&[&b"stepwise-join-v1"[..], &[2; 32], &[5, 0, 0, 0]].concat());
+    let (standing, numbers) = (Standing::Joining, vec![5, 6]);
+    let call = Call {
+        nonce,
+        standing,
+        is_signing: false,
+        has_remote_witness: true,
+        join: Some(join.clone()),
+        numbers,
+    };
+    assert_eq!(
+        encode(&Message::Call(call)),
+        encode(&(8u8, nonce, [1u8, 0, 1, 1], 5u32, signature, [2u32, 5, 6]))
+    );
+    let answer = Some(Answer { standing: Standing::Informed, number: 6, acknowledged: 5 });
+    let evidence =
+        Box::new(Evidence { certificates: Default::default(), votes: Default::default(), tip: None });
+    let joins = vec![(key.public(), join)];
+    let reply = Reply { nonce, answer, is_stuck: true, has_remote_witness: false, joins, evidence };
+    let bytes = (9u8, nonce, [1u8, 3], [6u32, 5], [1u8, 0], 1u32, key.public(), 5u32, signature, [0u8; 7]);
+    assert_eq!(encode(&Message::Reply(reply)), encode(&bytes));
 }

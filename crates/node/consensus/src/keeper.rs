@@ -1,0 +1,115 @@
+//! Runs the signer against its witness.
+
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use stepwise_host::Host;
+use stepwise_signer::{Signer, Trouble, Witness, WitnessError, Write};
+use stepwise_types::{Hash, encode};
+use tokio::sync::{Notify, watch};
+
+/// How often an idle witness is read. That finds one which has rebooted, and a mark that an operator has placed.
+const READ_PERIOD: Duration = Duration::from_secs(1);
+
+/// Between two tries of a witness that does not answer.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// The process's signer, and the only task that talks to its witness.
+pub struct Keeper {
+    host: Host,
+    witness: Arc<dyn Witness>,
+    signer: Mutex<Signer>,
+    /// Says that the signer may have a write to make.
+    work: Notify,
+    /// Fires when the witness has answered or failed.
+    answers: watch::Sender<()>,
+}
+
+impl Keeper {
+    pub fn start(host: &Host, signer: Signer, witness: Arc<dyn Witness>) -> Arc<Self> {
+        let (signer, work, answers) = (Mutex::new(signer), Notify::new(), watch::Sender::default());
+        let keeper = Arc::new(Self { host: host.clone(), witness, signer, work, answers });
+        host.spawn("witness", keeper.clone().run());
+        keeper
+    }
+
+    pub fn is_remote(&self) -> bool {
+        self.witness.is_remote()
+    }
+
+    pub fn read<T>(&self, read: impl FnOnce(&Signer) -> T) -> T {
+        read(&self.signer.lock())
+    }
+
+    pub fn update<T>(&self, update: impl FnOnce(&mut Signer) -> T) -> T {
+        let result = update(&mut self.signer.lock());
+        self.work.notify_one();
+        result
+    }
+
+    pub fn answers(&self) -> watch::Receiver<()> {
+        self.answers.subscribe()
+    }
+
+    /// Waits for something that only an answer of the witness brings about.
+    pub async fn until(&self, holds: impl Fn(&Signer) -> bool) {
+        let mut answers = self.answers();
+        while !self.read(&holds) && answers.changed().await.is_ok() {}
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut read_at = self.host.elapsed();
+        while self.read(|signer| signer.trouble() != Some(&Trouble::Superseded)) {
+            let write = self.signer.lock().next_write(|| self.token());
+            let idle = read_at.saturating_sub(self.host.elapsed());
+            match write {
+                Some(write) => self.write(write).await,
+                None if idle.is_zero() => self.fetch().await,
+                None => {
+                    self.host.timeout(idle, self.work.notified()).await;
+                    continue;
+                }
+            }
+            self.answers.send_replace(());
+            read_at = self.host.elapsed() + READ_PERIOD;
+        }
+    }
+
+    /// A process that is resumed from a snapshot may draw the same numbers again, so the time goes in too.
+    fn token(&self) -> [u8; 16] {
+        let hash = Hash::of(&encode(&(self.host.random::<16>(), self.host.now_ms())));
+        *hash.0.first_chunk().expect("a hash is longer")
+    }
+
+    async fn write(&self, write: Write) {
+        match self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await {
+            Some(()) => self.signer.lock().written(write),
+            None => self.fetch().await,
+        }
+    }
+
+    async fn fetch(&self) {
+        if let Some(mark) = self.ask(|| self.witness.read()).await {
+            self.signer.lock().found(mark);
+        }
+    }
+
+    /// Asks until the witness answers, and gives `None` after a conflict. One lost request is no trouble yet.
+    async fn ask<T, F: Future<Output = Result<T, WitnessError>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Option<T> {
+        let mut has_failed = false;
+        loop {
+            match request().await {
+                Ok(answer) => return Some(answer),
+                Err(WitnessError::Conflict) => return None,
+                Err(WitnessError::Unreachable(_)) if !has_failed => has_failed = true,
+                Err(WitnessError::Unreachable(reason)) => {
+                    self.signer.lock().unreachable(reason);
+                    self.answers.send_replace(());
+                    self.host.sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! How far one term has got, by its certificates and by the blocks that the node has applied.
+
+use crate::{
+    certificates::Certificates,
+    network::Inbox,
+    protocol::{Certificate, Committee, Peer},
+};
+use commonware_codec::Encode;
+use parking_lot::{Mutex, MutexGuard};
+use stepwise_types::Height;
+use tokio::sync::watch;
+
+/// Peers can fetch the blocks of about this long ago, within the bounds below.
+const KEEP_MS: u64 = 30_000;
+const KEEP_BLOCKS: (u64, u64) = (8, 64);
+
+pub struct Progress {
+    certificates: Mutex<Certificates>,
+    applied: watch::Sender<Height>,
+    kept_blocks: u64,
+    /// The library's queue of certificates, and our own name in it.
+    inbox: (Inbox, Peer),
+}
+
+impl Progress {
+    pub fn new(
+        committee: &Committee,
+        certificates: Certificates,
+        applied: Height,
+        inbox: (Inbox, Peer),
+    ) -> Self {
+        let kept_blocks =
+            (KEEP_MS / committee.params().block_time_ms.max(1)).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1);
+        Self {
+            certificates: Mutex::new(certificates),
+            applied: watch::Sender::new(applied),
+            kept_blocks,
+            inbox,
+        }
+    }
+
+    pub fn certificates(&self) -> MutexGuard<'_, Certificates> {
+        self.certificates.lock()
+    }
+
+    /// The node is known to hold every block up to here.
+    pub fn applied(&self) -> Height {
+        *self.applied.borrow()
+    }
+
+    pub fn watch_applied(&self) -> watch::Receiver<Height> {
+        self.applied.subscribe()
+    }
+
+    pub fn raise_applied(&self, height: Height) {
+        self.applied.send_modify(|applied| *applied = height.max(*applied));
+    }
+
+    /// How many blocks the library keeps below the last one applied.
+    pub fn kept_blocks(&self) -> u64 {
+        self.kept_blocks
+    }
+
+    /// Whether the library should hear no votes and certificates for now, as if it were cut off. It stores every final
+    /// block until the node has applied it, and a node that is this far behind fetches blocks by itself.
+    pub fn is_left_behind(&self) -> bool {
+        let applied = self.applied();
+        self.certificates().height() > applied.saturating_add(self.kept_blocks)
+    }
+
+    /// Gives the library a certificate that came by another way than its own channel.
+    pub fn introduce(&self, certificate: &Certificate) {
+        self.inbox.0.push(self.inbox.1.clone(), certificate.encode().into());
+    }
+}

@@ -1,0 +1,227 @@
+//! Consensus storage in a home: each term's blocks and journal of votes, and one record for all terms.
+//!
+//! None of it proves that the home is the latest. Storage failures are panics here, as they are in the library.
+
+use crate::{
+    certificates::Certificates,
+    protocol::{Certificate, Commitment, Error, Scheme, Vote, chain_namespace},
+};
+use commonware_consensus::{Viewable, simplex::types::Artifact};
+use commonware_cryptography::certificate::Verifier;
+use commonware_runtime::{ReadOptions, Storage, Supervisor};
+use commonware_storage::{
+    journal::segmented::variable::{Config, Journal},
+    metadata::{self, Metadata},
+};
+use commonware_utils::sequence::U64;
+use std::{fmt::Display, sync::Arc};
+use stepwise_host::{
+    Host,
+    runtime::{BUFFER_BYTES, Context, page_cache},
+};
+use stepwise_signer::{Joins, MARGIN, Mark, Recorded, Refusal, Signer};
+use stepwise_types::{Hash, PublicKey, encode};
+use tokio::sync::{Mutex, OwnedMutexGuard};
+
+/// The journal holds every vote from this view on. An emptied disk gets a new journal within a view.
+const COMPLETE_FROM: U64 = U64::new(1);
+/// The term that the record speaks of. Without it, the first.
+const TERM: U64 = U64::new(2);
+const JOIN_NUMBERS: U64 = U64::new(1);
+
+/// The suffixes of the folders for the record, the join numbers, and one term's journal.
+const RECORD: &str = "-record";
+const JOINS: &str = "-joins";
+const JOURNAL: &str = "-votes";
+
+pub fn journal_partition(prefix: &str) -> String {
+    format!("{prefix}{JOURNAL}")
+}
+
+/// What [`crate::Network::discard`] removes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    /// The recent blocks and certificates. The chain stops for good if no validator keeps them.
+    Blocks,
+    /// The vote record too. The chain may stop for good if over a third of the validators lose it at once.
+    Everything,
+}
+
+/// Whether the node of a stopped validator would take an operator's word for its home, while its witness holds `mark`.
+pub async fn check_word(
+    host: &Host,
+    chain_id: &Hash,
+    identity: &PublicKey,
+    mark: Option<&Mark>,
+) -> Result<(), Refusal> {
+    let store = Store::new(host.context().expect("the host has storage").child("word"), chain_id, identity);
+    let record = store.open_as_left().await;
+    store.read(&record, &mut Certificates::new(0)).await.check_word(mark)
+}
+
+/// One validator's partitions.
+pub struct Store {
+    context: Context,
+    /// Starts the name of each, so that another chain's or validator's files are never taken for ours.
+    prefix: String,
+    /// Held by whoever has the record open.
+    turn: Arc<Mutex<()>>,
+}
+
+pub struct Record {
+    views: Metadata<Context, U64, u64>,
+    stored_joins: Metadata<Context, U64, Vec<u8>>,
+    joins: Joins,
+    _turn: OwnedMutexGuard<()>,
+}
+
+impl Store {
+    pub fn new(context: Context, chain_id: &Hash, identity: &PublicKey) -> Self {
+        let prefix = format!("v1-{:.16}", Hash::of_parts(&[&chain_namespace(chain_id), &identity.0]));
+        Self { context, prefix, turn: Arc::default() }
+    }
+
+    /// Starts the names of one term's partitions.
+    pub fn term_prefix(&self, term: u64) -> String {
+        if term == 0 { self.prefix.clone() } else { format!("{}-term{term}", self.prefix) }
+    }
+
+    pub async fn discard(&self, what: Discard) -> Result<(), Error> {
+        let is_record = |name: &str| term_of(name).is_none() || name.ends_with(JOURNAL);
+        self.remove(|name| what == Discard::Everything || !is_record(name)).await
+    }
+
+    /// Removes the blocks and votes of the terms before `term`.
+    pub async fn forget_before(&self, term: u64) -> Result<(), Error> {
+        self.remove(|name| term_of(name).is_some_and(|its| its < term)).await
+    }
+
+    /// Removes those of the terms after it, and a record that speaks of one of them.
+    pub async fn forget_after(&self, term: u64) -> Result<(), Error> {
+        let is_later = self.open(term).await.is_none();
+        self.remove(|name| term_of(name) > Some(term) || is_later && name == RECORD).await
+    }
+
+    /// `is_doomed` is given each name without the prefix.
+    async fn remove(&self, is_doomed: impl Fn(&str) -> bool) -> Result<(), Error> {
+        let refusal = |error: &dyn Display| Error(format!("cannot discard consensus storage: {error}"));
+        let mut doomed = self.context.partitions().map_err(|error| refusal(&error))?;
+        doomed.retain(|name| name.strip_prefix(&self.prefix).is_some_and(&is_doomed));
+        // The record goes first: after a crash it would speak for a journal that is gone.
+        doomed.sort_by_key(|name| !name.ends_with(RECORD));
+        for name in doomed {
+            self.context.remove(&name, None).await.map_err(|error| refusal(&error))?;
+        }
+        Ok(())
+    }
+
+    async fn open_as_left(&self) -> Record {
+        let _turn = self.turn.clone().lock_owned().await;
+        let config = metadata::Config { partition: format!("{}{RECORD}", self.prefix), codec_config: () };
+        let views =
+            Metadata::init(self.context.child("record"), config).await.expect("cannot open the vote record");
+        let config = metadata::Config {
+            partition: format!("{}{JOINS}", self.prefix),
+            codec_config: ((..).into(), ()),
+        };
+        let stored_joins: Metadata<_, _, Vec<u8>> =
+            Metadata::init(self.context.child("joins"), config).await.expect("cannot open the join numbers");
+        let joins = stored_joins.get(&JOIN_NUMBERS).and_then(|bytes| borsh::from_slice(bytes).ok());
+        Record { views, stored_joins, joins: joins.unwrap_or_default(), _turn }
+    }
+
+    /// Opens the record for a term. One of an earlier term shows that this home has cast no vote in this
+    /// one, and so is complete for it. `None` means that the home has gone on to a later term.
+    pub async fn open(&self, term: u64) -> Option<Record> {
+        let mut record = self.open_as_left().await;
+        if record.term() < term {
+            record.views.put(TERM, term);
+            if record.complete_from().is_some() {
+                record.views.put(COMPLETE_FROM, MARGIN + 1);
+            }
+            record.views = record.views.sync().await.expect("cannot write the vote record");
+        }
+        (record.term() == term).then_some(record)
+    }
+
+    /// Reads the record's journal before the library opens it, and gives its certificates and votes to `seen`.
+    pub async fn read(&self, record: &Record, seen: &mut Certificates) -> Recorded {
+        let config = Config {
+            partition: journal_partition(&self.term_prefix(record.term())),
+            compression: None,
+            codec_config: Scheme::certificate_codec_config_unbounded(),
+            page_cache: page_cache(),
+            write_buffer: BUFFER_BYTES,
+        };
+        let journal =
+            Journal::<_, Artifact<Scheme, Commitment>>::init(self.context.child("journal"), config).await;
+        let replay =
+            journal.expect("cannot open the vote journal").replay(0, 0, BUFFER_BYTES, ReadOptions::default());
+        let mut replay = replay.await.expect("cannot read the vote journal");
+        let (mut voted, mut finalized, mut nullified) = (0, 0, 0);
+        while let Some(entry) = replay.next().await {
+            let (.., artifact) = entry.expect("the vote journal is damaged");
+            let view = artifact.view().get();
+            voted = voted.max(view);
+            match artifact {
+                Artifact::Finalize(vote) => {
+                    finalized = finalized.max(view);
+                    seen.saw(Vote::Finalize(vote));
+                }
+                Artifact::Nullify(_) => nullified = nullified.max(view),
+                Artifact::Notarization(inner) => seen.certified(Certificate::Notarization(inner)),
+                Artifact::Nullification(inner) => seen.certified(Certificate::Nullification(inner)),
+                Artifact::Finalization(inner) => seen.certified(Certificate::Finalization(inner)),
+                Artifact::Notarize(_) | Artifact::Certification(..) => {}
+            }
+        }
+        let journal = replay.finish().expect("the vote journal is damaged");
+        journal.sync_all().await.expect("cannot sync the vote journal");
+        Recorded {
+            term: record.term(),
+            complete_from: record.complete_from(),
+            // A vote to nullify that was refused at first leaves later without an entry.
+            voted: voted.max(seen.sight().certified + 1),
+            // Votes up to the last final view may have been pruned.
+            finalized: finalized.max(seen.final_view()),
+            nullified,
+            joins: record.joins.clone(),
+        }
+    }
+}
+
+/// The term that a partition belongs to, by its name after the prefix.
+fn term_of(name: &str) -> Option<u64> {
+    let number = name.strip_prefix("-term").and_then(|rest| rest.split('-').next()?.parse().ok());
+    (name != RECORD && name != JOINS).then(|| number.unwrap_or(0))
+}
+
+impl Record {
+    fn term(&self) -> u64 {
+        self.views.get(&TERM).copied().unwrap_or(0)
+    }
+
+    fn complete_from(&self) -> Option<u64> {
+        self.views.get(&COMPLETE_FROM).copied()
+    }
+
+    /// What to [store](Self::store), if the signer knows more.
+    pub fn lacks(&self, signer: &Signer) -> Option<(Option<u64>, Joins)> {
+        let is_stored = self.complete_from() == signer.complete_from() && self.joins == *signer.joins();
+        (!is_stored).then(|| (signer.complete_from(), signer.joins().clone()))
+    }
+
+    /// Syncs whichever of the two has changed.
+    pub async fn store(mut self, complete_from: Option<u64>, joins: Joins) -> Self {
+        if joins != self.joins {
+            self.stored_joins.put(JOIN_NUMBERS, encode(&joins));
+            self.stored_joins = self.stored_joins.sync().await.expect("cannot write the join numbers");
+            self.joins = joins;
+        }
+        if let Some(view) = complete_from.filter(|view| Some(*view) != self.complete_from()) {
+            self.views.put(COMPLETE_FROM, view);
+            self.views = self.views.sync().await.expect("cannot write the vote record");
+        }
+        self
+    }
+}

@@ -1,0 +1,346 @@
+//! The task that calls the roll until the validator votes, and answers others until the term ends.
+
+use super::{
+    replies::{Post, Question},
+    wire::{Call, Message, NONCE_TAG, Nonce, OldReply, Reply},
+};
+use crate::{
+    certificates::{Evidence, is_signed_by, signer},
+    protocol::{Certificate, Timeouts, Vote},
+    record::Record,
+};
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_signer::{Answer, Sight, Signer, Standing};
+use stepwise_types::{Height, PublicKey, encode};
+use tokio::sync::watch;
+
+/// How soon a call that was put off is considered again.
+const LEAST_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long a peer's word that it is stuck counts.
+const FRESH: Duration = Duration::from_secs(5);
+
+/// The most messages that share one write to the witness.
+const BATCH: usize = 1024;
+
+/// What the node has told the roll call.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Orders {
+    /// The height at which a pending change of roster ends the term.
+    end: Option<Height>,
+    is_over: bool,
+}
+
+/// What the roll call has found.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Findings {
+    /// When it began.
+    pub began: Duration,
+    /// Whether a quorum with marks has answered, or everybody has. The validator then follows the chain.
+    pub is_answered: bool,
+    /// The height that the node must reach before it serves, once an informed quorum has shown it.
+    pub serves_from: Option<Height>,
+}
+
+/// Controls the task.
+#[derive(Clone)]
+pub struct RollCall {
+    orders: watch::Sender<Orders>,
+    pub findings: watch::Receiver<Findings>,
+}
+
+impl RollCall {
+    /// `remote` learns who has a remote witness. Unless the protocol `requires_marks`, answers of 0.6.0 count.
+    pub fn start(
+        post: Post,
+        record: Record,
+        remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
+        requires_marks: bool,
+    ) -> Self {
+        let host = post.host.clone();
+        let (orders, ordered) = watch::channel(Orders::default());
+        let (found, findings) = watch::channel(Findings { began: host.elapsed(), ..Findings::default() });
+        let mut seed: Nonce = host.random();
+        seed[..NONCE_TAG.len()].copy_from_slice(NONCE_TAG);
+        let (heard, stuck, questions) = Default::default();
+        let mut caller =
+            Caller { post, seed, shown: 0, heard, stuck, questions, remote, requires_marks, found };
+        caller.review();
+        host.spawn("roll call", caller.run(record, ordered));
+        Self { orders, findings }
+    }
+
+    pub fn expect_end(&self, end: Option<Height>) {
+        self.orders.send_if_modified(|orders| std::mem::replace(&mut orders.end, end) != end);
+    }
+
+    /// Says that the signer has been told something.
+    pub fn wake(&self) {
+        self.orders.send_modify(|_| ());
+    }
+
+    /// Ends the task, which closes the vote record.
+    pub fn end(&self) {
+        self.orders.send_modify(|orders| orders.is_over = true);
+    }
+}
+
+struct Caller {
+    post: Post,
+    /// The first nonce.
+    seed: Nonce,
+    /// The highest view in which a peer has shown a vote of ours for a block.
+    shown: u64,
+    heard: BTreeSet<usize>,
+    /// When each peer last said that it is stuck.
+    stuck: BTreeMap<usize, Duration>,
+    questions: BTreeMap<PublicKey, Question>,
+    remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
+    requires_marks: bool,
+    found: watch::Sender<Findings>,
+}
+
+impl Caller {
+    async fn run(mut self, mut record: Record, mut orders: watch::Receiver<Orders>) {
+        let Post { host, link, gate, pacer, committee, .. } = self.post.clone();
+        let (timeouts, mut stored) = (Timeouts::new(&committee), gate.keeper.answers());
+        let (mut call_at, mut pause, mut announced) = (host.elapsed(), timeouts.roll_call, self.own_number());
+        loop {
+            let is_settled = self.is_settled();
+            tokio::select! {
+                biased;
+                () = async { host.sleep(call_at.saturating_sub(host.elapsed())).await }, if !is_settled => {}
+                Ok(()) = orders.changed() => {}
+                Ok(()) = stored.changed() => {}
+                () = pacer.entered() => {}
+                (peer, message) = link.recv() => self.receive(peer, &message),
+            }
+            let Orders { end, is_over } = *orders.borrow();
+            if is_over {
+                return;
+            }
+            for (peer, message) in std::iter::from_fn(|| link.try_recv()).take(BATCH) {
+                self.receive(peer, &message);
+            }
+            self.review();
+            if let Some((complete_from, joins)) = gate.read(|signer| record.lacks(signer)) {
+                record = record.store(complete_from, joins).await;
+            }
+            let has_new_number = std::mem::replace(&mut announced, self.own_number()) != announced;
+            if !self.is_settled() && (has_new_number || host.elapsed() >= call_at) {
+                call_at = host.elapsed() + LEAST_PAUSE;
+                if self.is_worth_calling() {
+                    self.call();
+                    call_at = host.elapsed() + pause;
+                    pause = timeouts.last_roll_call.min(2 * pause);
+                }
+            }
+            self.answer_questions(end).await;
+        }
+    }
+
+    fn own_number(&self) -> u32 {
+        let identity = &self.post.committee.members()[self.post.index];
+        self.post.gate.read(|signer| signer.joins().number(identity))
+    }
+
+    /// It changes whenever the validator testifies, so that no earlier answer counts.
+    fn nonce(&self, signer: &Signer) -> Nonce {
+        let mut nonce = self.seed;
+        *nonce.last_chunk_mut().expect("a nonce is longer") = signer.testimonies().to_le_bytes();
+        nonce
+    }
+
+    fn is_settled(&self) -> bool {
+        let Post { gate, pacer, .. } = &self.post;
+        gate.read(Signer::has_stopped)
+            || gate.read(|signer| signer.is_current() && signer.has_quorum())
+                && gate.is_open(pacer.view().0)
+                && self.post.standing() == Standing::Informed
+    }
+
+    /// Each call costs two messages a peer, and all may be calling. Without a quorum it can settle nothing, and once
+    /// a quorum has answered, nothing more is needed until the node has caught up.
+    fn is_worth_calling(&self) -> bool {
+        let is_fetching =
+            |signer: &Signer| signer.is_current() && signer.has_quorum() && !signer.has_caught_up();
+        self.post.attendance.spare().is_some() && !self.post.gate.read(is_fetching)
+    }
+
+    fn call(&self) {
+        let Post { committee, index, link, gate, pacer, progress, .. } = &self.post;
+        let (view, standing) = (pacer.view().0, self.post.standing());
+        let is_signing = gate.is_open(view.max(stepwise_signer::MARGIN + 1));
+        let call = gate.read(|signer| {
+            Some(Call {
+                nonce: self.nonce(signer),
+                standing,
+                is_signing,
+                has_remote_witness: gate.keeper.is_remote(),
+                join: signer.joins().0.get(&committee.members()[*index]).cloned(),
+                numbers: committee.members().iter().map(|member| signer.joins().number(member)).collect(),
+            })
+        });
+        let Some(call) = call else { return };
+        let old = (!self.requires_marks).then_some(Message::OldCall { nonce: call.nonce });
+        for message in [Message::Call(call)].into_iter().chain(old) {
+            link.broadcast(encode(&message).into());
+        }
+        // On a stalled chain nothing else would bring simplex to the latest view.
+        if self.found.borrow().is_answered {
+            let certificates = progress.certificates();
+            certificates
+                .highest()
+                .filter(|held| held.view().get() >= view)
+                .for_each(|it| progress.introduce(it));
+        }
+    }
+
+    fn review(&mut self) {
+        let Post { host, committee, gate, pacer, progress, .. } = &self.post;
+        let sight = Sight { shown: self.shown, ..progress.certificates().sight() };
+        let (view, idle) = pacer.view();
+        // Among f + 1 peers one is honest. A notarized view is left to its deadlines, since its block may yet run.
+        self.stuck.retain(|_, at| host.elapsed() <= *at + FRESH);
+        let is_stalled = self.stuck.len() > committee.faults() || idle >= Timeouts::new(committee).view();
+        let (has_quorum, is_current, owes_nullify) = gate.update(|signer| {
+            signer.review(&sight, host.now_ms());
+            (
+                signer.has_quorum(),
+                signer.is_current(),
+                signer.owes_nullify(view, is_stalled && view > sight.certified),
+            )
+        });
+        if owes_nullify {
+            pacer.expire_view(view);
+        }
+        let has_everyone = self.heard.len() + 1 == committee.members().len();
+        let mut findings = *self.found.borrow();
+        // A node catches up with the first tip that it is told, so only a later one has to be waited for here.
+        let tip = || if findings.is_answered { progress.certificates().height() } else { 0 };
+        findings.serves_from = findings.serves_from.or_else(|| is_current.then(tip));
+        findings.is_answered |= has_quorum || is_current || has_everyone;
+        self.found.send_if_modified(|known| std::mem::replace(known, findings) != findings);
+    }
+
+    /// The write stores the callers' joins, and fails if another process has taken the mark.
+    async fn answer_questions(&mut self, end: Option<Height>) {
+        if self.questions.is_empty() {
+            return;
+        }
+        let gate = &self.post.gate;
+        let revision = gate.update(Signer::touch);
+        gate.keeper.until(|signer| signer.has_stored(revision) || signer.trouble().is_some()).await;
+        for (peer, mut question) in std::mem::take(&mut self.questions) {
+            // The newcomer's state may lack a motion that ends the term earlier.
+            if let Question::Inquiry(_, expected) = &mut question {
+                *expected = if gate.read(Signer::has_caught_up) {
+                    end.unwrap_or(*expected).min(*expected)
+                } else {
+                    0
+                };
+            }
+            self.post.reply(peer, question, revision);
+        }
+    }
+
+    fn receive(&mut self, peer: PublicKey, message: &[u8]) {
+        let message = borsh::from_slice(message);
+        if let Ok(Message::Inquiry { nonce, end }) = message {
+            self.questions.insert(peer, Question::Inquiry(nonce, end));
+        }
+        let Post { committee, gate, attendance, .. } = &self.post;
+        let Some(index) = committee.index(&peer).filter(|index| *index != self.post.index) else { return };
+        match message {
+            Ok(Message::Call(mut call)) if call.numbers.len() == committee.members().len() => {
+                if !call.is_signing {
+                    attendance.abstains(index);
+                }
+                attendance.said(index, call.standing);
+                self.remote.lock().insert(peer, call.has_remote_witness);
+                if call.join.take().is_none_or(|join| gate.update(|signer| signer.hear_of(peer, join))) {
+                    self.questions.insert(peer, Question::Call(call));
+                }
+            }
+            Ok(Message::OldCall { nonce }) if !nonce.starts_with(NONCE_TAG) => {
+                attendance.abstains(index);
+                self.remote.lock().remove(&peer);
+                self.questions.insert(peer, Question::OldCall(nonce));
+            }
+            Ok(Message::Reply(reply)) => self.take(peer, index, reply),
+            Ok(Message::Checked(reply)) => self.take_old(peer, index, reply, Some(Standing::Informed)),
+            Ok(Message::Restarted(reply)) => self.take_old(peer, index, reply, None),
+            Ok(Message::Doubtful(reply)) => self.take_old(peer, index, reply, Some(Standing::Unmarked)),
+            Ok(Message::LostRecord) => attendance.said(index, Standing::Unmarked),
+            Ok(Message::Stopped) => attendance.abstains(index),
+            Ok(_) => {}
+            Err(_) => tracing::debug!(%peer, "ignored a malformed roll call"),
+        }
+    }
+
+    /// 0.6.0 keeps no join numbers, so its answer is never void and needs to acknowledge none.
+    fn take_old(&mut self, peer: PublicKey, index: usize, reply: OldReply, standing: Option<Standing>) {
+        let OldReply { nonce, has_record, is_stuck, evidence } = reply;
+        let standing = if has_record && !self.requires_marks { standing } else { Some(Standing::Unmarked) };
+        let answer = standing.map(|standing| Answer { standing, number: u32::MAX, acknowledged: u32::MAX });
+        let joins = Vec::new();
+        self.take(peer, index, Reply { nonce, answer, is_stuck, has_remote_witness: false, joins, evidence });
+    }
+
+    fn take(&mut self, peer: PublicKey, index: usize, reply: Reply) {
+        let Reply { nonce, answer, is_stuck, has_remote_witness, joins, evidence } = reply;
+        if !self.post.gate.read(|signer| nonce == self.nonce(signer)) || self.weigh(*evidence).is_none() {
+            return;
+        }
+        let Post { host, committee, gate, attendance, .. } = &self.post;
+        let is_true = |(member, join)| committee.has(&member) && gate.update(|it| it.hear_of(member, join));
+        if !joins.into_iter().all(is_true) {
+            return;
+        }
+        self.remote.lock().insert(peer, has_remote_witness);
+        self.stuck.remove(&index);
+        self.stuck.extend(is_stuck.then(|| (index, host.elapsed())));
+        self.heard.insert(index);
+        if let Some(answer) = answer {
+            attendance.said(index, answer.standing);
+            gate.update(|signer| (nonce == self.nonce(signer)).then(|| signer.answered(peer, answer)));
+        }
+    }
+
+    /// Takes in what is new in a peer's evidence. `None` means that some of that was forged.
+    fn weigh(&mut self, evidence: Evidence) -> Option<()> {
+        let Post { committee, index, progress, .. } = &self.post;
+        for bytes in evidence.certificates.into_iter().flatten() {
+            let certificate = committee.read_certificate(bytes)?;
+            let shown = if is_signed_by(&certificate, *index) { certificate.view().get() } else { 0 };
+            if shown > self.shown || progress.certificates().is_news(&certificate) {
+                committee.certifies(&certificate).then_some(())?;
+                self.shown = self.shown.max(shown);
+                progress.certificates().certified(certificate);
+            }
+        }
+        for bytes in evidence.votes.into_iter().flatten() {
+            let vote = Vote::decode(Bytes::from(bytes)).ok().filter(|vote| signer(vote) == *index)?;
+            if vote.view().get() > self.shown && !matches!(vote, Vote::Nullify(_)) {
+                committee.is_signed(&vote).then_some(())?;
+                self.shown = vote.view().get();
+            }
+        }
+        let height = progress.certificates().height();
+        if let Some((header, seal)) = evidence.tip.filter(|(header, _)| header.height > height) {
+            let finalization = committee.open(&header, &seal)?;
+            progress.certificates().sealed(&header, &finalization);
+            // We now wait for this block, and its sender may be the only one that knows it to be final.
+            progress.introduce(&Certificate::Finalization(finalization));
+        }
+        Some(())
+    }
+}

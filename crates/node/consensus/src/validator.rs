@@ -1,0 +1,275 @@
+//! A validator's connections, its signer and its consensus storage, from one term to the next.
+
+use crate::{
+    app::App,
+    attendance::Attendance,
+    certificates::Certificates,
+    engine::{self, Anchor, LastHeight},
+    gate::Gate,
+    keeper::Keeper,
+    network::{Links, Transport},
+    pacer::Pacer,
+    progress::Progress,
+    protocol::{Certificate, Committee, Error, Keys, Term},
+    record::{Discard, Store},
+    roll_call::{Inquiry, Post, RollCall},
+    voter::{Voter, Votes, invalid_seal},
+};
+use commonware_runtime::{Spawner, Supervisor};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
+use stepwise_host::{Host, runtime::Context};
+use stepwise_signer::{MARGIN, MemoryWitness, Signer, Witness};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, PublicKey, Seal};
+
+pub(crate) type Wrap = Box<dyn Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
+
+/// The block that the node has applied, above which delivery starts.
+#[derive(Clone, Debug)]
+pub enum StartingPoint {
+    /// The block that the term follows, for a node that has applied no sealed block of the term.
+    Anchor(Header),
+    /// The node's latest sealed, applied block.
+    Sealed(Header, Seal),
+}
+
+/// A validator's place in one term.
+pub struct Seat {
+    /// The term's validators.
+    pub committee: Committee,
+    /// Where this node stands in it.
+    pub start: StartingPoint,
+    /// The height of the epoch's last block, on the branch that the node follows, once that is known. The app
+    /// must refuse any child of that block.
+    pub last_height: LastHeight,
+    /// After a recovery, the hashes of the term's first headers, each with its block if this node has it.
+    pub kept: Vec<(Hash, Option<Arc<Block>>)>,
+    /// Whether the recovery that begins the term names this process. It then ran before the operators signed, so
+    /// no earlier run has voted in the term.
+    pub is_named: bool,
+    /// Whether the protocol in force counts no answer of 0.6.0.
+    pub requires_marks: bool,
+}
+
+impl Seat {
+    /// A seat in a term that has no end, and keeps no blocks.
+    pub fn new(committee: Committee, start: StartingPoint) -> Self {
+        let last_height = Arc::new(|| None);
+        Self { committee, start, last_height, kept: Vec::new(), is_named: false, requires_marks: false }
+    }
+}
+
+/// A validator's part in the network. It has the methods of its [`Transport`] too.
+pub struct Network {
+    pub(crate) transport: Transport,
+    /// Only a simulation sets it.
+    pub(crate) wrap: Option<Wrap>,
+    host: Host,
+    context: Context,
+    keys: Keys,
+    store: Store,
+    keeper: OnceLock<Arc<Keeper>>,
+    /// Whether each peer last said that its witness is remote.
+    remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
+    terms: Mutex<Terms>,
+}
+
+#[derive(Default)]
+struct Terms {
+    present: Option<Voter>,
+    /// The number of the last one that was left.
+    left: Option<u64>,
+}
+
+impl Deref for Network {
+    type Target = Transport;
+
+    fn deref(&self) -> &Transport {
+        &self.transport
+    }
+}
+
+impl Network {
+    /// Listens, and starts connecting to the founders and to `peers`, which gives each one's `host:port`.
+    pub async fn start(
+        host: &Host,
+        keys: &Keys,
+        genesis: &Genesis,
+        listen: SocketAddr,
+        peers: &BTreeMap<PublicKey, String>,
+    ) -> Result<(Self, Links), Error> {
+        Self::start_at(host, keys, genesis, listen, peers, None).await
+    }
+
+    /// The same for a validator that may have moved, and tells its peers that it is now at `address`.
+    pub async fn start_at(
+        host: &Host,
+        keys: &Keys,
+        genesis: &Genesis,
+        listen: SocketAddr,
+        peers: &BTreeMap<PublicKey, String>,
+        address: Option<&str>,
+    ) -> Result<(Self, Links), Error> {
+        let (transport, links) = Transport::start(host, keys, genesis, listen, peers, address).await?;
+        let context = host.context().expect("the transport has one").child("consensus");
+        let store = Store::new(context.child("store"), &genesis.chain_id(), &keys.identity.public());
+        let (wrap, keeper, remote, terms) = Default::default();
+        let (host, keys) = (host.clone(), keys.clone());
+        Ok((Self { transport, wrap, host, context, keys, store, keeper, remote, terms }, links))
+    }
+
+    /// Names the validator's witness. Without one, every start is like one after a reboot.
+    pub fn with_witness(self, witness: Arc<dyn Witness>) -> Self {
+        assert!(self.keeper.set(self.start_keeper(witness)).is_ok(), "a validator has one witness");
+        self
+    }
+
+    fn start_keeper(&self, witness: Arc<dyn Witness>) -> Arc<Keeper> {
+        Keeper::start(&self.host, Signer::new(self.keys.clone(), self.committee().chain_id()), witness)
+    }
+
+    fn keeper(&self) -> &Arc<Keeper> {
+        self.keeper.get_or_init(|| self.start_keeper(Arc::new(MemoryWitness::default())))
+    }
+
+    /// The validators whose witness is on another machine, by their last word. This one is included.
+    pub fn remotely_witnessed(&self) -> Vec<PublicKey> {
+        let mut remote = self.remote.lock().clone();
+        remote.insert(self.keys.identity.public(), self.keeper().is_remote());
+        remote.into_iter().filter_map(|(validator, is_remote)| is_remote.then_some(validator)).collect()
+    }
+
+    /// Ends this validator's part in the last term that it joined.
+    pub fn leave(&self) {
+        let mut terms = self.terms.lock();
+        if let Some(voter) = terms.present.take() {
+            terms.left = Some(voter.retire().number());
+        }
+    }
+
+    /// Removes storage whose damage makes [`Network::vote`] panic. It costs nothing once the chain has been
+    /// seen to move without this validator.
+    pub async fn discard(&self, what: Discard) -> Result<(), Error> {
+        self.store.discard(what).await
+    }
+
+    /// Removes the blocks and votes of the terms after this one, which the operators have given up. The new branch
+    /// uses their numbers again. It leaves the present term.
+    pub async fn forget_after(&self, term: Term) -> Result<(), Error> {
+        self.leave();
+        self.store.forget_after(term.number()).await
+    }
+
+    /// Begins an inquiry in a term in which this node has no seat.
+    pub fn inquire(&self, committee: &Committee) -> Inquiry {
+        Inquiry::new(committee.clone(), self.open_roll_call(committee), self.host.random())
+    }
+
+    /// Says whether a node with no seat can vote from the start of the epoch after block `last`. One without a mark
+    /// gets one once its inquiry is answered, so call this until it says yes.
+    pub async fn stand_by(&self, inquiry: &mut Inquiry, last: Height) -> bool {
+        let (is_open, committee) = (inquiry.is_term_open(last), inquiry.committee());
+        if !self.keeper().update(|signer| signer.stand_by(committee, last, is_open, self.host.now_ms())) {
+            return false;
+        }
+        // The record lets an operator vouch for the home, should every machine reboot as the epoch begins.
+        let Some(record) = self.store.open(committee.term().number()).await else { return false };
+        record.store(Some(MARGIN + 1), self.keeper().read(|signer| signer.joins().clone())).await;
+        true
+    }
+
+    /// What the vote record and the mark say, for a validator that cannot join the term. It has none of the blocks.
+    pub async fn recorded_votes(&self, committee: &Committee) -> Option<Votes> {
+        let record = self.store.open(committee.term().number()).await?;
+        let mut certificates = Certificates::new(committee.members().len());
+        self.store.read(&record, &mut certificates).await;
+        let index = committee.index(&self.keys.identity.public());
+        let view =
+            index.and_then(|index| certificates.finalize_of(index)).map_or(0, |it| it.round.view().get());
+        Some(self.keeper().read(|signer| Votes::new(signer, committee, view, certificates.final_view())))
+    }
+
+    /// Joins a term of consensus, and leaves any earlier one. The validator follows the chain once a quorum has
+    /// answered, and signs after [`Voter::caught_up`], as soon as that is safe. `None` means that its home has gone on
+    /// to a later term, so that the node has yet to catch up.
+    ///
+    /// Consensus keeps only recent blocks. Whenever [`crate::Status::tip`] stays ahead of the node, the node
+    /// must fetch blocks itself and call [`Voter::raise_floor`].
+    pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
+        let Seat { committee, start, last_height, kept, is_named, requires_marks } = seat;
+        let term = committee.term().number();
+        self.leave();
+        self.follow(&committee);
+        let Some(record) = self.store.open(term).await else { return Ok(None) };
+        // The actors of a term that has just been left may still be writing.
+        let left = self.terms.lock().left;
+        self.store.forget_before(left.unwrap_or(term)).await?;
+        let mut certificates = Certificates::new(committee.members().len());
+        certificates.heard_of(committee.base());
+        let recorded = self.store.read(&record, &mut certificates).await;
+        let (height, anchor) = anchor(&committee, start, &mut certificates)?;
+
+        let gate = Gate::new(self.keeper().clone(), committee.clone());
+        let scheme = committee.signer(&self.keys, Some(Arc::new(gate.clone())))?;
+        let index = committee.index(&self.keys.identity.public()).expect("the keys were checked");
+        gate.keeper.update(|signer| signer.enter(&committee, recorded, is_named));
+        let (host, (channels, link)) = (self.host.clone(), self.open(&committee));
+        let inbox = (channels.certificates.1.clone(), committee.peers()[index].clone());
+        let progress = Arc::new(Progress::new(&committee, certificates, height, inbox));
+        let attendance = Arc::new(Attendance::new(host.clone(), committee.clone(), link.clone()));
+        let pacer = Arc::new(Pacer::new(host.clone(), &committee, index));
+        let parts = engine::Parts {
+            host: host.clone(),
+            committee: committee.clone(),
+            index,
+            gate: gate.clone(),
+            pacer: pacer.clone(),
+            progress: progress.clone(),
+            attendance: attendance.clone(),
+            app: self.wrap.iter().fold(app, |app, wrap| wrap(app)),
+            scheme,
+            oracle: self.oracle.clone(),
+            prefix: self.store.term_prefix(term),
+            anchor,
+            kept,
+            last_height,
+        };
+        let (ready, marshal) = tokio::sync::oneshot::channel();
+        let context = self.context.child("term").with_attribute("number", term);
+        let engine = context.child("engine").spawn(|context| parts.run(context, channels, ready));
+        // Storage that cannot be opened is a panic, which stops the host and this task with it.
+        let Ok((marshal, start)) = marshal.await else { return std::future::pending().await };
+        let post = Post { host, committee, index, link, gate, pacer, progress, attendance };
+        let roll_call = RollCall::start(post.clone(), record, self.remote.clone(), requires_marks);
+        let mut findings = roll_call.findings.clone();
+        // Before that, views would only time out.
+        self.host.spawn("simplex start", async move {
+            findings.wait_for(|findings| findings.is_answered).await.is_ok().then(|| start.send(()))
+        });
+        Ok(Some(self.terms.lock().present.insert(Voter::new(post, roll_call, marshal, engine)).clone()))
+    }
+}
+
+fn anchor(
+    committee: &Committee,
+    start: StartingPoint,
+    seen: &mut Certificates,
+) -> Result<(Height, Anchor), Error> {
+    match start {
+        StartingPoint::Anchor(header) if header.height == committee.base() => {
+            Ok((header.height, Anchor::Genesis(header)))
+        }
+        StartingPoint::Anchor(_) => Err(Error("a starting point inside a term needs a seal".to_owned())),
+        StartingPoint::Sealed(header, seal) => {
+            let finalization = committee.open(&header, &seal).ok_or_else(|| invalid_seal(&header))?;
+            seen.sealed(&header, &finalization);
+            seen.certified(Certificate::Finalization(finalization.clone()));
+            Ok((header.height, Anchor::Final(finalization)))
+        }
+    }
+}

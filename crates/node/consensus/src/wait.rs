@@ -1,0 +1,102 @@
+//! Why a validator waits, in words for its operator.
+
+use std::{collections::BTreeSet, fmt};
+use stepwise_types::PublicKey;
+
+/// Why a validator that has started can neither vote nor answer clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// It is still learning how far the chain got, as are these validators. That is part of any start.
+    Briefly(BTreeSet<PublicKey>),
+    /// Too many have old disks or no marks, so only these silent validators may hold the last blocks.
+    Silent(BTreeSet<PublicKey>),
+    /// These validators, who are more than f, have lost their marks.
+    Unmarked(BTreeSet<PublicKey>),
+    /// The same on a chain that has had no vote, as far as this validator knows.
+    Unfounded(BTreeSet<PublicKey>),
+    /// All have answered, and these, who are more than f, have cast votes whose certificates nobody holds.
+    LostRecords(BTreeSet<PublicKey>),
+    /// It has lost its own mark, and the chain cannot go on without it while these validators are silent.
+    Needed(BTreeSet<PublicKey>),
+    /// Its witness does not answer, for this reason.
+    Witness(String),
+    /// Another process has used its mark, so this run must end.
+    Superseded,
+    /// It is not a validator of the present epoch.
+    NoSeat,
+}
+
+impl Wait {
+    /// Whether the chain stays stopped until a person acts.
+    pub fn has_stopped(&self) -> bool {
+        matches!(self, Self::Unmarked(_) | Self::Unfounded(_) | Self::LostRecords(_))
+    }
+}
+
+/// The most validators that a message names.
+const NAMED: usize = 20;
+
+fn names(validators: &BTreeSet<PublicKey>) -> String {
+    let names = Vec::from_iter(validators.iter().take(NAMED).map(PublicKey::to_string)).join(", ");
+    match validators.len() {
+        0 => String::new(),
+        1..=NAMED => format!(": {names}"),
+        count => format!(": {names} and {} more", count - NAMED),
+    }
+}
+
+impl fmt::Display for Wait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Briefly(others) => {
+                write!(f, "it has just started, and waits a moment for the other validators{}", names(others))
+            }
+            Self::Silent(silent) => write!(
+                f,
+                "too many validators have old disks or no marks to tell how far the chain got, so it waits for \
+                 those that may hold later blocks{}. Start them. If they are gone for good, see `stepwise node vouch` and \
+                 docs/disaster-recovery.md",
+                names(silent)
+            ),
+            Self::Unmarked(unmarked) => write!(
+                f,
+                "the chain has stopped, because a third of the validators or more have lost their marks, as after a \
+                 reboot, and cannot prove that their disks are the latest{}. For each of those whose home is its \
+                 latest, and no backup or disk image, run `stepwise node vouch`. The chain goes on once a quorum has \
+                 marks. If too few homes are the latest, it needs a recovery: see docs/disaster-recovery.md",
+                names(unmarked)
+            ),
+            Self::Unfounded(unmarked) => write!(
+                f,
+                "the chain cannot begin, because a third of the validators or more lack their first marks{}. Run \
+                 `stepwise deploy found` on the machine that made their keys. If this chain has had a block, their \
+                 vote records are lost, and it needs a recovery: see docs/disaster-recovery.md",
+                names(unmarked)
+            ),
+            Self::LostRecords(lost) => write!(
+                f,
+                "the chain has stopped, because the vote records of a third of the validators or more are lost \
+                 or old{}. It cannot resume without a recovery: run `stepwise recover draft`, and see \
+                 docs/disaster-recovery.md",
+                names(lost)
+            ),
+            Self::Needed(silent) => write!(
+                f,
+                "this validator has lost its mark, as after a reboot or a move, and cannot prove that its disk is the \
+                 latest. It signs once a quorum has gone on without it, so start those that are off{}. If this home \
+                 is its latest, and no backup or disk image, run `stepwise node vouch`. Otherwise see \
+                 docs/disaster-recovery.md",
+                names(silent)
+            ),
+            Self::Witness(reason) => write!(f, "it does not vote until its witness can be used: {reason}"),
+            Self::Superseded => write!(
+                f,
+                "another process has used this validator's mark: this one was resumed from a snapshot, or the \
+                 validator runs twice"
+            ),
+            Self::NoSeat => {
+                write!(f, "its key is not a validator's in the present epoch, so it only keeps up")
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Keeps the mark that a process wants in step with the one that its witness holds.
+
+use crate::{Mark, Past};
+
+/// A compare and swap that the witness is to make.
+#[derive(Clone, Debug)]
+pub struct Write {
+    /// What it was last known to hold.
+    pub expected: Option<Mark>,
+    /// What it is to hold.
+    pub new: Mark,
+    revision: u64,
+}
+
+/// Why a witness stores nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    /// It does not answer, for this reason.
+    Unreachable(String),
+    /// Another process has written to it, so this one's run must end.
+    Superseded,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Unread,
+    Read,
+    /// The witness has taken a write of this process, which fences off any earlier one.
+    Claimed,
+}
+
+#[derive(Default)]
+pub struct Custody {
+    phase: Phase,
+    held: Option<Mark>,
+    wanted: Option<Mark>,
+    /// The token of the last write, which may have happened without an answer.
+    attempted: Option<[u8; 16]>,
+    /// Counts the reasons to write. The witness has seen those up to `stored`.
+    revision: u64,
+    stored: u64,
+    /// The revision of the last vote.
+    voted: u64,
+    trouble: Option<Trouble>,
+}
+
+impl Custody {
+    /// Whether the witness has said what it holds, and still answers.
+    pub fn is_usable(&self) -> bool {
+        self.phase != Phase::Unread && self.trouble.is_none()
+    }
+
+    pub fn trouble(&self) -> Option<&Trouble> {
+        self.trouble.as_ref()
+    }
+
+    pub fn wanted(&self) -> Option<&Mark> {
+        self.wanted.as_ref()
+    }
+
+    /// The mark that the witness holds for this process.
+    pub fn claimed(&self) -> Option<&Mark> {
+        self.held.as_ref().filter(|_| self.phase == Phase::Claimed && self.trouble.is_none())
+    }
+
+    /// Asks for a write that begins after this call, and gives its revision.
+    pub fn touch(&mut self) -> u64 {
+        self.revision += u64::from(self.wanted.is_some());
+        self.revision
+    }
+
+    pub fn want(&mut self, past: Past, number: u32) {
+        let is_same = |mark: &Mark| (mark.past, mark.number, mark.is_vouched) == (past, number, false);
+        if !self.wanted.as_ref().is_some_and(is_same) {
+            self.wanted = Some(Mark::new(past, number));
+            self.touch();
+        }
+    }
+
+    /// Every vote is written, even one that raises no view, since the write also shows that no other process has run.
+    pub fn vote(&mut self, past: Past) {
+        self.wanted.as_mut().expect("a vote needs a mark").past = past;
+        self.voted = self.touch();
+    }
+
+    pub fn has_stored(&self, revision: u64) -> bool {
+        self.stored >= revision
+    }
+
+    pub fn has_stored_votes(&self) -> bool {
+        self.has_stored(self.voted)
+    }
+
+    pub fn next_write(&mut self, complete: impl FnOnce(Mark) -> Mark) -> Option<Write> {
+        let is_due = self.stored < self.revision && self.trouble != Some(Trouble::Superseded);
+        let new = complete(self.wanted.as_ref().filter(|_| is_due)?.clone());
+        self.attempted = Some(new.token);
+        Some(Write { expected: self.held.clone(), new, revision: self.revision })
+    }
+
+    pub fn written(&mut self, write: Write) {
+        assert!(self.trouble != Some(Trouble::Superseded) && write.revision > self.stored);
+        if let Some(Mark { past: Past::In(old), number, .. }) = &self.held
+            && let Past::In(new) = write.new.past
+            && (old.term, *number) == (new.term, write.new.number)
+        {
+            assert!(new.voted >= old.voted && new.finalized >= old.finalized, "a mark forgot a vote");
+        }
+        (self.phase, self.held, self.stored) = (Phase::Claimed, Some(write.new), write.revision);
+        self.trouble = None;
+    }
+
+    pub fn unreachable(&mut self, reason: String) {
+        if self.trouble != Some(Trouble::Superseded) {
+            self.trouble = Some(Trouble::Unreachable(reason));
+        }
+    }
+
+    pub fn found(&mut self, found: Option<Mark>) {
+        if self.trouble == Some(Trouble::Superseded) {
+            return;
+        }
+        self.trouble = None;
+        let says_nothing = |mark: &Mark| mark.past == Past::Unknown;
+        if self.phase != Phase::Claimed || self.voted == 0 && self.held.as_ref().is_some_and(says_nothing) {
+            if self.phase == Phase::Unread || found != self.held {
+                (self.phase, self.stored) = (Phase::Read, self.revision);
+                (self.held, self.wanted) = (found.clone(), found);
+                self.touch();
+            }
+            return;
+        }
+        let Some(found) = found else {
+            // The witness has rebooted, and this process knows all that it held.
+            self.touch();
+            return;
+        };
+        let is_ours = [self.held.as_ref().map(|it| it.token), self.attempted].contains(&Some(found.token));
+        if found.is_vouched && (is_ours || says_nothing(&found)) {
+            self.wanted.iter_mut().for_each(|wanted| wanted.is_vouched = true);
+            self.held = Some(found);
+            self.touch();
+        } else if !is_ours {
+            self.trouble = Some(Trouble::Superseded);
+        }
+    }
+}
