@@ -32,7 +32,7 @@ use moves::{Announcement, Moves};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
-use stepwise_types::{Genesis, Hash, PublicKey, limits::MAX_BLOCK_BYTES};
+use stepwise_types::{Genesis, PublicKey, limits::MAX_BLOCK_BYTES};
 use terms::{MOVES, Sorter};
 use tokio::sync::watch;
 

@@ -2,18 +2,21 @@
 
 use crate::toy::{self, Behaviour, Entry, Ledger, Term, Toy};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
-use stepwise_consensus::{Committee, Keys, Status, Voter};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use stepwise_consensus::{Committee, Keys, Status, Voter, Wait};
 use stepwise_host::sim::{self, DiskImage, Machine, SignedVote, Sim};
-use stepwise_types::{Genesis, Height};
+use stepwise_signer::MemoryWitness;
+use stepwise_types::{Genesis, Height, PublicKey};
 
 pub const BLOCK_TIME: Duration = Duration::from_secs(6);
+pub const HOUR: Duration = Duration::from_secs(3600);
 
 #[derive(Clone)]
 pub struct Node {
     pub machine: Machine,
     pub keys: Keys,
     pub ledger: Ledger,
+    pub witness: MemoryWitness,
     pub behaviour: Arc<Mutex<Behaviour>>,
     pub voter: Arc<Mutex<Option<Voter>>>,
 }
@@ -23,8 +26,6 @@ pub struct Node {
 pub struct Backup {
     pub consensus: DiskImage,
     pub ledger: Vec<Entry>,
-    /// What its birthmarks name.
-    pub last_vote: u64,
 }
 
 pub struct Cluster {
@@ -32,8 +33,6 @@ pub struct Cluster {
     pub genesis: Genesis,
     pub nodes: Vec<Node>,
     pub terms: Arc<Mutex<Vec<Term>>>,
-    /// The nodes that a scenario allows to vote twice.
-    pub excused: Vec<usize>,
 }
 
 /// Runs a scenario, and then checks that no height has two blocks and that nobody voted twice.
@@ -51,7 +50,7 @@ pub fn run<T>(
         let keys = toy::keys(size);
         let genesis = toy::genesis(&keys, block_time);
         let nodes = keys.into_iter().map(|keys| Node::new(sim.machine(), keys)).collect();
-        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default(), excused: Vec::new() };
+        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default() };
         let output = scenario(&mut cluster).await;
         cluster.check(seed);
         output
@@ -70,7 +69,15 @@ pub fn run_started<T>(seed: u64, size: usize, scenario: impl AsyncFnOnce(&mut Cl
 
 impl Node {
     pub fn new(machine: Machine, keys: Keys) -> Self {
-        Self { machine, keys, ledger: Ledger::default(), behaviour: Arc::default(), voter: Arc::default() }
+        let witness = MemoryWitness::with_first_mark();
+        Self {
+            machine,
+            keys,
+            witness,
+            ledger: Ledger::default(),
+            behaviour: Arc::default(),
+            voter: Arc::default(),
+        }
     }
 
     pub fn height(&self) -> Height {
@@ -86,40 +93,86 @@ impl Node {
     }
 
     pub fn backup(&self) -> Backup {
-        let (ledger, last_vote) = (self.ledger.lock().clone(), self.behaviour.lock().last_vote);
-        Backup { consensus: self.machine.disk_image(), ledger, last_vote }
+        Backup { consensus: self.machine.disk_image(), ledger: self.ledger.lock().clone() }
     }
 
     pub fn restore(&self, backup: &Backup) {
         self.machine.restore_disk(&backup.consensus);
         *self.ledger.lock() = backup.ledger.clone();
-        self.behaviour.lock().last_vote = backup.last_vote;
     }
 }
 
 impl Cluster {
     pub fn start(&self, indexes: impl IntoIterator<Item = usize>) {
         for index in indexes {
-            let Node { machine, keys, ledger, behaviour, voter } = self.nodes[index].clone();
+            let Node { machine, keys, ledger, witness, behaviour, voter } = self.nodes[index].clone();
             let peers = self
                 .nodes
                 .iter()
                 .map(|node| (node.keys.identity.public(), node.machine.address().to_string()));
             let host = machine.boot();
             let (terms, genesis) = (self.terms.clone(), self.genesis.clone());
-            let toy =
-                Toy { terms, epoch: 0, base: 0, host: host.clone(), keys, genesis, ledger, behaviour, voter };
+            let toy = Toy {
+                terms,
+                epoch: 0,
+                base: 0,
+                host: host.clone(),
+                keys,
+                genesis,
+                ledger,
+                witness,
+                behaviour,
+                voter,
+            };
             host.spawn("toy", toy.run(machine.address(), peers.collect()));
         }
     }
 
-    /// Cuts the power of these machines at one instant.
+    /// Cuts the power of these machines at one instant. Their witnesses are elsewhere, and stay up.
     pub async fn crash(&self, indexes: impl IntoIterator<Item = usize>) {
         let crashes = indexes.into_iter().map(|index| async move {
             self.nodes[index].machine.crash().await;
             self.nodes[index].voter.lock().take();
         });
         futures::future::join_all(crashes).await;
+    }
+
+    /// The same for machines that are their own witnesses, and so lose their marks.
+    pub async fn reboot(&self, indexes: impl IntoIterator<Item = usize> + Clone) {
+        self.crash(indexes.clone()).await;
+        indexes.into_iter().for_each(|index| self.nodes[index].witness.set(None));
+    }
+
+    pub async fn vouch(&self, indexes: impl IntoIterator<Item = usize>) {
+        for index in indexes {
+            stepwise_signer::vouch(&self.nodes[index].witness).await.unwrap();
+        }
+    }
+
+    /// Checks that no running node votes, or may serve, for this long.
+    pub async fn stays_silent(&self, time: Duration) {
+        let (votes, end) = (self.sim.votes().len(), self.now() + time);
+        while self.now() < end {
+            self.sleep(Duration::from_millis(250)).await;
+            assert!(self.running().filter_map(Node::status).all(|it| it.tip.is_none() || it.wait.is_some()));
+        }
+        assert_eq!(self.sim.votes().len(), votes);
+    }
+
+    pub fn identities(&self, nodes: Range<usize>) -> BTreeSet<PublicKey> {
+        self.nodes[nodes].iter().map(|node| node.keys.identity.public()).collect()
+    }
+
+    #[track_caller]
+    pub fn assert_waits(
+        &self,
+        nodes: Range<usize>,
+        wait: fn(BTreeSet<PublicKey>) -> Wait,
+        named: Range<usize>,
+    ) {
+        for node in &self.nodes[nodes] {
+            assert_eq!(node.status().unwrap().wait, Some(wait(self.identities(named.clone()))));
+        }
     }
 
     pub fn partition(&self, side: &[usize], other_side: &[usize]) {
@@ -195,11 +248,7 @@ impl Cluster {
     }
 
     fn check(&self, seed: u64) {
-        let excused =
-            Vec::from_iter(self.excused.iter().map(|&index| self.nodes[index].keys.identity.public()));
-        let mut double_votes = self.sim.double_votes();
-        double_votes.retain(|(vote, _)| !excused.contains(&vote.signer));
-        assert_eq!(double_votes, [], "seed {seed}");
+        assert_eq!(self.sim.double_votes(), [], "seed {seed}");
         let longest = self.nodes.iter().max_by_key(|node| node.height()).unwrap().ledger.lock().clone();
         for node in &self.nodes {
             for (ours, theirs) in node.ledger.lock().iter().zip(&longest) {

@@ -2,7 +2,6 @@
 
 use crate::cluster::{BLOCK_TIME, Backup, Cluster, run, run_started};
 use std::time::Duration;
-use stepwise_consensus::Provenance;
 use stepwise_host::sim::Choice;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -187,7 +186,7 @@ fn an_old_or_empty_disk_stays_silent_on_a_stalled_chain() {
             let before = cluster.votes_of(0);
             // The second start finds a journal again, which is still no record.
             for restore in [true, false] {
-                cluster.crash([0]).await;
+                cluster.reboot([0]).await;
                 if restore {
                     cluster.nodes[0].restore(&backup);
                 }
@@ -227,7 +226,7 @@ fn an_emptied_disk_is_not_taken_for_a_new_chain() {
     run(7, 4, BLOCK_TIME, async |cluster| {
         cluster.start(0..3);
         cluster.advance(3).await;
-        cluster.crash([0]).await;
+        cluster.reboot([0, 3]).await;
         cluster.nodes[0].restore(&Backup::default());
         let before = last_view_voted(cluster, 0);
         // It hears of no certificate from node 3, which has never run.
@@ -245,7 +244,7 @@ fn an_emptied_disk_is_not_taken_for_a_new_chain() {
 fn every_machine_in_turn_can_be_replaced_by_an_empty_one() {
     run_started(8, 4, async |cluster| {
         for index in 0..4 {
-            cluster.crash([index]).await;
+            cluster.reboot([index]).await;
             cluster.nodes[index].restore(&Backup::default());
             cluster.start([index]);
             cluster.all_sign().await;
@@ -292,30 +291,44 @@ fn a_notarized_block_that_is_invalid_does_not_block_the_restart() {
     });
 }
 
-/// The known limit. No peer saw the lost vote or its notarization, the chain is stalled, and the
-/// image is exactly what an earlier power cut would have left. The validator counts as one of the f.
+/// No peer saw the lost vote or its notarization, the chain is stalled, and the image is exactly what an earlier power
+/// cut would have left.
 #[test]
-fn a_vote_that_nobody_saw_can_be_contradicted_from_a_restored_disk_without_a_fork() {
-    assert_eq!(double_votes_after_losing_an_unseen_vote(Provenance::Original), 1);
-}
-
-#[test]
-fn a_home_that_is_known_to_be_a_copy_contradicts_no_vote_that_nobody_saw() {
-    for provenance in [Provenance::Copy, Provenance::Replacement] {
-        assert_eq!(double_votes_after_losing_an_unseen_vote(provenance), 0);
+fn a_restored_disk_contradicts_no_vote_that_nobody_saw() {
+    for has_mark in [true, false] {
+        run_started(10, 4, async |cluster| {
+            lose_an_unseen_vote(cluster).await;
+            if !has_mark {
+                cluster.nodes[0].witness.set(None);
+            }
+            cluster.start([0]);
+            cluster.sleep(MINUTE).await;
+            cluster.start([3]);
+            cluster.advance(3).await;
+        });
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: unseen vote")]
-fn known_issue_a_restored_disk_can_contradict_a_vote_that_nobody_saw() {
-    assert_eq!(double_votes_after_losing_an_unseen_vote(Provenance::Original), 0, "known issue: unseen vote");
+/// Leaves node 3 off, and node 0 off with a disk from before its last vote to finalize. It gives the mark of that time.
+pub async fn lose_an_unseen_vote(cluster: &Cluster) -> Option<stepwise_signer::Mark> {
+    cluster.crash([3]).await;
+    cluster.turn_of(1).await;
+    cluster.sleep(5 * SECOND).await;
+    let (backup, mark) = (cluster.nodes[0].backup(), cluster.nodes[0].witness.get());
+    for peer in [1, 2] {
+        cluster.sim.cut(&cluster.nodes[0].machine, &cluster.nodes[peer].machine);
+    }
+    next_vote(cluster, 0, |choice| matches!(choice, Choice::Finalize(_))).await;
+    cluster.crash([0]).await;
+    cluster.sleep(10 * SECOND).await;
+    cluster.nodes[0].restore(&backup);
+    cluster.sim.heal();
+    mark
 }
 
-/// One of the three founders stops for good, as a liar may. The fourth cannot know that it never voted.
+/// One of the three founders stops for good, as a liar may. The fourth's first mark shows that it never voted.
 #[test]
-#[should_panic(expected = "known issue: missed founding")]
-fn known_issue_a_validator_that_missed_the_founding_cannot_replace_one_that_stops() {
+fn a_validator_that_missed_the_founding_replaces_one_that_stops() {
     run(11, 4, BLOCK_TIME, async |cluster| {
         cluster.start(0..3);
         cluster.advance(2).await;
@@ -324,34 +337,8 @@ fn known_issue_a_validator_that_missed_the_founding_cannot_replace_one_that_stop
         let height = cluster.height();
         cluster.start([3]);
         cluster.sleep(5 * MINUTE).await;
-        assert!(cluster.height() > height, "known issue: missed founding");
+        assert!(cluster.height() > height);
     });
-}
-
-fn double_votes_after_losing_an_unseen_vote(provenance: Provenance) -> usize {
-    run_started(10, 4, async |cluster| {
-        cluster.crash([3]).await;
-        cluster.turn_of(1).await;
-        cluster.sleep(5 * SECOND).await;
-        let backup = cluster.nodes[0].backup();
-        for peer in [1, 2] {
-            cluster.sim.cut(&cluster.nodes[0].machine, &cluster.nodes[peer].machine);
-        }
-        next_vote(cluster, 0, |choice| matches!(choice, Choice::Finalize(_))).await;
-        cluster.crash([0]).await;
-        cluster.sleep(10 * SECOND).await;
-        cluster.nodes[0].restore(&backup);
-        cluster.nodes[0].behaviour.lock().provenance = provenance;
-        cluster.sim.heal();
-        cluster.start([0]);
-        if provenance != Provenance::Original {
-            cluster.sleep(MINUTE).await;
-            cluster.start([3]);
-        }
-        cluster.advance(3).await;
-        cluster.excused = vec![0];
-        cluster.sim.double_votes().len()
-    })
 }
 
 /// The validator may not sign before it holds that block, and the chain cannot move until it signs.

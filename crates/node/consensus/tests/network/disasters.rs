@@ -14,21 +14,21 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
-use stepwise_consensus::{Committee, Provenance, Recovery};
+use stepwise_consensus::{Committee, Recovery};
 use stepwise_host::sim::Choice;
 use stepwise_types::{Hash, faults};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MACHINES: usize = 7;
 
-/// Longer than any wait for silent validators.
+/// A chain that can go on does so within this time.
 const PATIENCE: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug)]
 enum Harm {
-    /// A backup is put back, on a machine that has rebooted.
+    /// A backup or a disk image is restored, and the mark is lost.
     Backup,
-    /// A disk image is put back, on a machine that remembers the last vote.
+    /// The same, while the witness keeps the mark.
     Image,
     /// The home is made again.
     Loss,
@@ -78,28 +78,21 @@ impl Disasters<'_> {
 
     fn harm(&mut self, index: usize, harm: Harm, backup: usize) {
         let node = &self.cluster.nodes[index];
-        let (mut disk, last_vote) = (self.backups[backup][index].clone(), node.behaviour.lock().last_vote);
-        let provenance = match harm {
-            Harm::Backup => Provenance::Copy,
-            Harm::Image if disk.last_vote < last_vote => {
-                disk.last_vote = last_vote;
-                Provenance::Copy
-            }
-            // It has cast no vote to finalize since.
-            Harm::Image => return,
+        let mut disk = self.backups[backup][index].clone();
+        match harm {
+            Harm::Backup => node.witness.set(None),
+            Harm::Image => {}
             Harm::Loss => {
                 disk = Backup::default();
-                Provenance::Replacement
+                node.witness.set(None);
             }
             Harm::Damage => {
                 disk = node.backup();
                 disk.consensus.damage_end("-votes", self.random.random());
                 node.machine.allow_panics(true);
-                node.behaviour.lock().provenance
             }
-        };
+        }
         node.restore(&disk);
-        node.behaviour.lock().provenance = provenance;
     }
 
     /// Lets a block become final on one validator alone, which it gives, while f others are off.
@@ -219,7 +212,6 @@ impl Disasters<'_> {
         self.pause().await;
         let witness = if self.random.random_bool(0.5) { Some(self.leave_one_witness().await) } else { None };
         let harmed = self.strike(witness).await;
-        self.cluster.excused.extend(&harmed);
         if harmed.iter().filter(|index| members.contains(index)).count() <= faults(members.len()) {
             self.restart((0..MACHINES).collect()).await;
             self.cluster.advance(3).await;

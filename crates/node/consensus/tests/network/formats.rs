@@ -229,6 +229,8 @@ fn storage_of_the_first_format_still_opens() {
     let images: Vec<DiskImage> = borsh::from_slice(include_bytes!("storage-v1.bin")).unwrap();
     run(2, 4, BLOCK_TIME, async |cluster| {
         cluster.nodes.iter().zip(&images).for_each(|(node, image)| node.machine.restore_disk(image));
+        cluster.nodes.iter().for_each(|node| node.witness.set(None));
+        cluster.vouch(0..3).await;
         cluster.start(0..3);
         cluster.advance(4).await;
         let second = cluster.nodes[0].ledger.lock()[1].block.header.hash();

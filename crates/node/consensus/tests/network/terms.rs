@@ -2,14 +2,14 @@
 //! epoch whose last block lacks a seal of its own.
 
 use crate::{
-    cluster::{BLOCK_TIME, Backup, Cluster, Node, run, run_started},
+    cluster::{BLOCK_TIME, Backup, Cluster, HOUR, Node, run, run_started},
     random_faults::{for_seeds, strike_and_heal},
     toy::Term,
 };
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys, Provenance, Recovery};
+use stepwise_consensus::{Committee, Keys, Recovery};
 use stepwise_host::sim::Choice;
 use stepwise_types::Height;
 
@@ -28,7 +28,7 @@ pub fn schedule(cluster: &Cluster, first_height: Height, members: impl IntoItera
     terms.push(Term { committee: committee.unwrap(), kept: Vec::new() });
 }
 
-async fn reach(cluster: &Cluster, height: Height) {
+pub async fn reach(cluster: &Cluster, height: Height) {
     cluster.until("the height", || cluster.height() >= height).await;
 }
 
@@ -84,22 +84,26 @@ fn a_last_block_that_misses_its_view_is_proposed_again_and_gets_no_child_in_its_
 }
 
 #[test]
-fn disk_images_from_the_start_of_a_term_wait_for_the_silent_as_long_as_any() {
-    run_started(5, 4, async |cluster| {
-        let last = cluster.height() + 1;
-        schedule(cluster, last + 1, 0..4);
-        while cluster.nodes.iter().any(|node| node.height() < last) {
-            cluster.sleep(Duration::from_millis(1)).await;
-        }
-        let backups = Vec::from_iter(cluster.nodes[..3].iter().map(Node::backup));
-        cluster.advance(2).await;
-        cluster.crash(0..4).await;
-        cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
-        let votes = cluster.sim.votes().len();
-        cluster.start(0..3);
-        cluster.sleep(10 * SECOND).await;
-        assert_eq!((cluster.sim.votes().len(), cluster.nodes[0].height()), (votes, last));
-    });
+fn disk_images_from_the_start_of_a_term_never_begin_it_again() {
+    for has_marks in [true, false] {
+        run_started(5, 4, async |cluster| {
+            let last = cluster.height() + 1;
+            schedule(cluster, last + 1, 0..4);
+            while cluster.nodes.iter().any(|node| node.height() < last) {
+                cluster.sleep(Duration::from_millis(1)).await;
+            }
+            let backups = Vec::from_iter(cluster.nodes[..3].iter().map(Node::backup));
+            cluster.advance(2).await;
+            cluster.crash(0..4).await;
+            cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
+            if !has_marks {
+                cluster.reboot(0..3).await;
+            }
+            cluster.start(0..3);
+            cluster.stays_silent(HOUR).await;
+            assert_eq!(cluster.nodes[0].height(), last);
+        });
+    }
 }
 
 #[test]
@@ -188,7 +192,7 @@ fn a_recovery_keeps_a_block_that_only_the_lost_disks_knew_to_be_final() {
         cluster.crash(0..4).await;
         for node in &cluster.nodes[..3] {
             node.restore(&Backup::default());
-            node.behaviour.lock().provenance = Provenance::Replacement;
+            node.witness.set(None);
         }
         cluster.sim.heal();
         cluster.start(0..4);

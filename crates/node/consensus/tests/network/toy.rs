@@ -9,10 +9,10 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 use stepwise_consensus::{
-    Ancestors, App, Birthmarks, Committee, Discard, Keys, Link, Network, Provenance, Seat, StartingPoint,
-    Voter,
+    Ancestors, App, Committee, Discard, Keys, Link, Network, Seat, StartingPoint, Voter,
 };
 use stepwise_host::Host;
+use stepwise_signer::{Mark, MemoryWitness, Witness, WitnessError};
 use stepwise_types::{
     Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
     Transaction, encode,
@@ -89,34 +89,28 @@ pub struct Behaviour {
     pub lagging: bool,
     /// What it removes before it votes.
     pub discard: Option<Discard>,
-    pub provenance: Provenance,
-    /// What its birthmarks name.
-    pub last_vote: u64,
-    /// Where a pending change of roster would end the term.
-    pub end: Option<Height>,
+    /// How long a message to or from its witness takes.
+    pub witness_delay: Duration,
+    /// Whether the answers of its witness are lost.
+    pub is_witness_down: bool,
     /// Builds on an epoch's last block, and votes for that.
     pub overruns: bool,
     /// Has no time for repairs, nor to fetch blocks by itself.
     pub is_busy: bool,
 }
 
-struct Marks(Arc<Mutex<Behaviour>>);
-
-impl Birthmarks for Marks {
-    fn last_vote(&self) -> u64 {
-        self.0.lock().last_vote
+/// The way to its witness.
+impl Witness for Toy {
+    fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>> {
+        Box::pin(self.ask_witness(self.witness.read()))
     }
 
-    fn renew(&self, last_vote: u64) -> Result<(), String> {
-        let mut behaviour = self.0.lock();
-        (behaviour.provenance, behaviour.last_vote) = (Provenance::Original, last_vote);
-        Ok(())
-    }
-
-    fn disown(&self, last_vote: u64) -> Result<(), String> {
-        let mut behaviour = self.0.lock();
-        (behaviour.provenance, behaviour.last_vote) = (Provenance::Copy, last_vote);
-        Ok(())
+    fn swap<'a>(
+        &'a self,
+        expected: Option<&'a Mark>,
+        new: Option<&'a Mark>,
+    ) -> BoxFuture<'a, Result<(), WitnessError>> {
+        Box::pin(self.ask_witness(self.witness.swap(expected, new)))
     }
 }
 
@@ -137,6 +131,7 @@ pub struct Toy {
     pub keys: Keys,
     pub genesis: Genesis,
     pub ledger: Ledger,
+    pub witness: MemoryWitness,
     pub behaviour: Arc<Mutex<Behaviour>>,
     pub voter: Arc<Mutex<Option<Voter>>>,
 }
@@ -150,11 +145,30 @@ impl Toy {
         self.ledger.lock().len() as Height
     }
 
+    async fn ask_witness<T>(
+        &self,
+        request: BoxFuture<'_, Result<T, WitnessError>>,
+    ) -> Result<T, WitnessError> {
+        let delay = self.behaviour.lock().witness_delay;
+        let travel = async || {
+            if !delay.is_zero() {
+                self.host.sleep(delay).await;
+            }
+        };
+        travel().await;
+        let answer = request.await;
+        travel().await;
+        if self.behaviour.lock().is_witness_down {
+            Err(WitnessError::Unreachable("it is down".into()))
+        } else {
+            answer
+        }
+    }
+
     pub async fn run(self, listen: SocketAddr, peers: BTreeMap<PublicKey, String>) {
         let (network, links) =
             Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
-        let network = network.with_provenance(self.behaviour.lock().provenance);
-        let network = network.with_birthmarks(Arc::new(Marks(self.behaviour.clone())));
+        let network = network.with_witness(Arc::new(self.clone()));
         let discard = self.behaviour.lock().discard;
         if let Some(what) = discard {
             network.discard(what).await.unwrap();
@@ -162,6 +176,7 @@ impl Toy {
         self.host.spawn("sync", self.clone().sync(links.sync.clone()));
         let first = Term { committee: network.committee().clone(), kept: Vec::new() };
         let (mut joined, mut behind, block_time) = (None, false, self.genesis.params.block_time());
+        let mut inquiry = None;
         loop {
             let (terms, height) = (self.terms.lock().clone(), self.height());
             let (begun, coming) =
@@ -171,11 +186,13 @@ impl Toy {
             if joined.replace(term.committee.term()) != Some(term.committee.term()) {
                 let voter = self.join(&network, term).await;
                 *self.voter.lock() = voter;
+                inquiry = None;
             }
             let age = Duration::from_millis(self.host.now_ms().saturating_sub(self.header(height).time_ms));
             let voter = self.voter.lock().clone();
-            if !term.committee.has(&self.keys.identity.public()) && age < block_time {
-                network.stand_by(&term.committee).await;
+            if let Some(next) = coming.first().filter(|_| !term.committee.has(&self.keys.identity.public())) {
+                let inquiry = inquiry.get_or_insert_with(|| network.inquire(&term.committee));
+                network.stand_by(inquiry, next.committee.base()).await;
             }
             let tip = voter.as_ref().and_then(|voter| voter.status().tip);
             let was_behind = std::mem::replace(&mut behind, tip > Some(self.height()));
@@ -184,7 +201,7 @@ impl Toy {
             if is_due || voter.is_none() || !coming.is_empty() && age > 2 * block_time {
                 links.sync.broadcast(encode(&(self.height() + 1, None::<()>)).into());
             }
-            voter.iter().for_each(|voter| voter.expect_end(self.behaviour.lock().end));
+            voter.iter().for_each(|voter| voter.expect_end(coming.first().map(|next| next.committee.base())));
             if tip.is_some() && !behind && !self.behaviour.lock().lagging {
                 voter.inspect(Voter::caught_up);
             }
@@ -210,6 +227,7 @@ impl Toy {
             last_height: Arc::new(move || ending.last_height()),
             kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
             is_named: committee.term().recoveries > 0 && self.voter.lock().is_some(),
+            requires_marks: false,
         };
         network.vote(toy, seat).await.unwrap()
     }

@@ -8,7 +8,7 @@ mod votes;
 use crate::{
     Join, Joins, Keys, Mark, Past, Place, Recorded, Trouble, Write, answers::Answers, custody::Custody,
 };
-use stepwise_trust::{Committee, VoteKind};
+use stepwise_trust::Committee;
 use stepwise_types::{Hash, Height, PublicKey};
 
 /// Join numbers follow the clock up to here, which leaves room to count on whatever a clock says.
