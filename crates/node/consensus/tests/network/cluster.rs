@@ -33,6 +33,8 @@ pub struct Cluster {
     pub genesis: Genesis,
     pub nodes: Vec<Node>,
     pub terms: Arc<Mutex<Vec<Term>>>,
+    /// The nodes that a scenario allows to vote twice.
+    pub excused: Vec<usize>,
 }
 
 /// Runs a scenario, and then checks that no height has two blocks and that nobody voted twice.
@@ -50,7 +52,7 @@ pub fn run<T>(
         let keys = toy::keys(size);
         let genesis = toy::genesis(&keys, block_time);
         let nodes = keys.into_iter().map(|keys| Node::new(sim.machine(), keys)).collect();
-        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default() };
+        let mut cluster = Cluster { sim, genesis, nodes, terms: Arc::default(), excused: Vec::new() };
         let output = scenario(&mut cluster).await;
         cluster.check(seed);
         output
@@ -248,7 +250,11 @@ impl Cluster {
     }
 
     fn check(&self, seed: u64) {
-        assert_eq!(self.sim.double_votes(), [], "seed {seed}");
+        let excused =
+            Vec::from_iter(self.excused.iter().map(|&index| self.nodes[index].keys.identity.public()));
+        let mut double_votes = self.sim.double_votes();
+        double_votes.retain(|(vote, _)| !excused.contains(&vote.signer));
+        assert_eq!(double_votes, [], "seed {seed}");
         let longest = self.nodes.iter().max_by_key(|node| node.height()).unwrap().ledger.lock().clone();
         for node in &self.nodes {
             for (ours, theirs) in node.ledger.lock().iter().zip(&longest) {

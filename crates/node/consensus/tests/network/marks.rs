@@ -197,17 +197,16 @@ fn a_validator_that_has_testified_finalizes_nothing_until_a_quorum_answers_again
 
 /// These are the limits of the design: the validator is then one of the faulty.
 #[test]
-fn a_witness_from_a_snapshot_or_a_false_word_can_cause_a_double_vote_that_nobody_can_foresee() {
+fn a_witness_from_a_snapshot_or_a_false_word_can_contradict_a_vote_that_nobody_saw_without_a_fork() {
     for is_snapshot in [true, false] {
-        let failure = std::panic::catch_unwind(|| {
-            run_started(10, 4, async |cluster| {
-                let mark = lose_an_unseen_vote(cluster).await;
-                cluster.nodes[0].witness.set(mark.filter(|_| is_snapshot));
-                cluster.vouch((0..1).filter(|_| !is_snapshot)).await;
-                cluster.start([0]);
-                cluster.advance(3).await;
-            });
+        run_started(10, 4, async |cluster| {
+            let mark = lose_an_unseen_vote(cluster).await;
+            cluster.nodes[0].witness.set(mark.filter(|_| is_snapshot));
+            cluster.vouch((0..1).filter(|_| !is_snapshot)).await;
+            cluster.start([0]);
+            cluster.advance(3).await;
+            cluster.excused = vec![0];
+            assert_eq!(cluster.sim.double_votes().len(), 1);
         });
-        assert!(failure.unwrap_err().downcast::<String>().unwrap().contains("Nullify"));
     }
 }

@@ -11,6 +11,7 @@ use std::{
 };
 use stepwise_consensus::{Discard, Network};
 use stepwise_host::{Host, HostConfig};
+use stepwise_signer::MemoryWitness;
 use stepwise_types::{PublicKey, limits::MAX_TRANSACTIONS_BYTES};
 use tokio::net::TcpSocket;
 
@@ -34,7 +35,13 @@ fn peers(addresses: &[SocketAddr]) -> BTreeMap<PublicKey, String> {
 }
 
 /// Runs four validators, each on its own runtime, until all have applied `height`.
-fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]) {
+fn run_to(
+    height: usize,
+    body_bytes: usize,
+    directory: &Path,
+    ledgers: &[Ledger],
+    witnesses: &[MemoryWitness],
+) {
     let (keys, (addresses, _sockets)) = (toy::keys(4), &reserve_addresses());
     let genesis = &toy::genesis(&keys, Duration::from_millis(200));
     std::thread::scope(|scope| {
@@ -51,6 +58,7 @@ fn run_to(height: usize, body_bytes: usize, directory: &Path, ledgers: &[Ledger]
                         keys,
                         genesis,
                         ledger,
+                        witness: witnesses[index].clone(),
                         behaviour,
                         voter: Arc::default(),
                     };
@@ -82,14 +90,15 @@ fn folders_left(directory: &Path, what: Discard) -> usize {
 fn a_chain_runs_over_tcp_restarts_from_its_files_and_carries_the_largest_block() {
     let directory = tempfile::tempdir().unwrap();
     let ledgers = [(); 4].map(|()| Ledger::default());
-    run_to(6, 1 << 20, directory.path(), &ledgers);
-    // One of them keeps only its vote record, and a folder that is not its own.
+    let witnesses = [(); 4].map(|()| MemoryWitness::with_first_mark());
+    run_to(6, 1 << 20, directory.path(), &ledgers, &witnesses);
+    // One of them keeps only its vote record and join numbers, and a folder that is not its own.
     let first = directory.path().join("0");
     std::fs::create_dir(first.join("lost+found")).unwrap();
-    assert_eq!(folders_left(&first, Discard::Blocks), 3);
+    assert_eq!(folders_left(&first, Discard::Blocks), 4);
     let largest = MAX_TRANSACTIONS_BYTES - 200;
     let height = ledgers.iter().map(|ledger| ledger.lock().len()).max().unwrap() + 2;
-    run_to(height, largest, directory.path(), &ledgers);
+    run_to(height, largest, directory.path(), &ledgers, &witnesses);
     let last = ledgers[0].lock()[height - 1].block.clone();
     assert_eq!(last.body.transactions[0].call.len(), largest);
     assert!(ledgers.iter().all(|ledger| ledger.lock()[height - 1].block == last));
