@@ -1,6 +1,6 @@
 //! Stands between a node and its peers, so that a simulation can watch it, slow it or make it lie.
 
-use crate::{app::App, network::Link, validator::Network};
+use crate::{app::App, network::Link, roll_call::Message, validator::Network};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -17,4 +17,12 @@ pub fn roll_call(network: &mut Network) -> &mut Link {
 /// Passes every message that `link` sends through `rewrite`.
 pub fn rewrite_sent(link: &mut Link, rewrite: impl Fn(Bytes) -> Bytes + Send + Sync + 'static) {
     link.rewrite = Some(Arc::new(rewrite));
+}
+
+/// Loses a newcomer's inquiries, so that no validator answers them.
+pub fn drop_inquiries(network: &mut Network) {
+    rewrite_sent(roll_call(network), |message| match borsh::from_slice(&message) {
+        Ok(Message::Inquiry { .. }) => Bytes::new(),
+        _ => message,
+    });
 }

@@ -14,6 +14,7 @@ use crate::{
     record::{Discard, Store},
     roll_call::{Inquiry, Post, RollCall},
     voter::{Voter, Votes, invalid_seal},
+    wait::Wait,
 };
 use commonware_runtime::{Spawner, Supervisor};
 use parking_lot::Mutex;
@@ -170,17 +171,23 @@ impl Network {
         Inquiry::new(committee.clone(), self.open_roll_call(committee), self.host.random())
     }
 
-    /// Says whether a node with no seat can vote from the start of the epoch after block `last`. One without a mark
-    /// gets one once its inquiry is answered, so call this until it says yes.
-    pub async fn stand_by(&self, inquiry: &mut Inquiry, last: Height) -> bool {
+    /// Succeeds if a node with no seat can vote from the start of the epoch after block `last`. One without a mark
+    /// gets one once its inquiry is answered, so call this again after a failure.
+    pub async fn stand_by(&self, inquiry: &mut Inquiry, last: Height) -> Result<(), Error> {
         let (is_open, committee) = (inquiry.is_term_open(last), inquiry.committee());
         if !self.keeper().update(|signer| signer.stand_by(committee, last, is_open, self.host.now_ms())) {
-            return false;
+            let trouble = self.keeper().read(|signer| signer.trouble().map(|it| Wait::from(it).to_string()));
+            return Err(Error(
+                trouble.unwrap_or("it has no mark, and no quorum of validators has answered it".into()),
+            ));
         }
         // The record lets an operator vouch for the home, should every machine reboot as the epoch begins.
-        let Some(record) = self.store.open(committee.term().number()).await else { return false };
+        let record = self.store.open(committee.term().number()).await.ok_or_else(|| {
+            let advice = "Make the home again with `stepwise node join`";
+            Error(format!("its vote record is of a later term than the chain's. {advice}"))
+        })?;
         record.store(Some(MARGIN + 1), self.keeper().read(|signer| signer.joins().clone())).await;
-        true
+        Ok(())
     }
 
     /// What the vote record and the mark say, for a validator that cannot join the term. It has none of the blocks.

@@ -1,6 +1,7 @@
 //! Why a validator waits, in words for its operator.
 
 use std::{collections::BTreeSet, fmt};
+use stepwise_signer::Trouble;
 use stepwise_types::PublicKey;
 
 /// Why a validator that has started can neither vote nor answer clients.
@@ -30,6 +31,15 @@ impl Wait {
     /// Whether the chain stays stopped until a person acts.
     pub fn has_stopped(&self) -> bool {
         matches!(self, Self::Unmarked(_) | Self::Unfounded(_) | Self::LostRecords(_))
+    }
+}
+
+impl From<&Trouble> for Wait {
+    fn from(trouble: &Trouble) -> Self {
+        match trouble {
+            Trouble::Superseded => Self::Superseded,
+            Trouble::Unreachable(reason) => Self::Witness(reason.clone()),
+        }
     }
 }
 

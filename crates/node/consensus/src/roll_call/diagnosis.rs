@@ -3,15 +3,13 @@
 use super::{caller::Findings, replies::Post};
 use crate::{protocol::Timeouts, wait::Wait};
 use std::collections::BTreeSet;
-use stepwise_signer::{Signer, Standing, Trouble};
+use stepwise_signer::{Signer, Standing};
 
 /// Once the roll call is answered, this is `None` only if the node may serve.
 pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
     let Post { host, committee, index, gate, pacer, progress, attendance, .. } = post;
-    match gate.keeper.read(|signer| signer.trouble().cloned()) {
-        Some(Trouble::Superseded) => return Some(Wait::Superseded),
-        Some(Trouble::Unreachable(reason)) => return Some(Wait::Witness(reason)),
-        None => {}
+    if let Some(trouble) = gate.keeper.read(|signer| signer.trouble().map(Wait::from)) {
+        return Some(trouble);
     }
     let (timeouts, (view, idle), own) = (Timeouts::new(committee), pacer.view(), post.standing());
     let is_current = findings.serves_from.is_some();

@@ -14,3 +14,4 @@ pub use caller::RollCall;
 pub use diagnosis::diagnose;
 pub use inquiry::Inquiry;
 pub use replies::Post;
+pub use wire::Message;

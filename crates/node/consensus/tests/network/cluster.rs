@@ -153,12 +153,17 @@ impl Cluster {
 
     /// Checks that no running node votes, or may serve, for this long.
     pub async fn stays_silent(&self, time: Duration) {
-        let (votes, end) = (self.sim.votes().len(), self.now() + time);
+        let votes = self.sim.votes().len();
+        self.serves_nothing(time).await;
+        assert_eq!(self.sim.votes().len(), votes);
+    }
+
+    pub async fn serves_nothing(&self, time: Duration) {
+        let end = self.now() + time;
         while self.now() < end {
             self.sleep(Duration::from_millis(250)).await;
             assert!(self.running().filter_map(Node::status).all(|it| it.tip.is_none() || it.wait.is_some()));
         }
-        assert_eq!(self.sim.votes().len(), votes);
     }
 
     pub fn identities(&self, nodes: Range<usize>) -> BTreeSet<PublicKey> {

@@ -5,7 +5,7 @@ use crate::{
     cluster::{BLOCK_TIME, Cluster, HOUR, run, run_started},
     coming_back::{lose_an_unseen_vote, next_vote},
     random_faults::for_seeds,
-    restores::{intact, restore_three},
+    restores::intact,
     terms::{add_machines, reach, schedule},
 };
 use std::time::Duration;
@@ -168,13 +168,16 @@ fn old_disks_that_missed_a_change_of_validators_do_not_go_on_in_their_term() {
 #[test]
 fn a_false_word_is_dropped_once_a_peer_shows_a_later_vote() {
     run_started(5, 4, async |cluster| {
-        restore_three(cluster, false).await;
-        cluster.vouch(0..2).await;
-        cluster.start([0, 1, 3]);
-        let votes = [0, 1].map(|index| cluster.votes_of(index));
+        cluster.crash([3]).await;
+        let backup = cluster.nodes[0].backup();
+        cluster.advance(3).await;
+        cluster.reboot([0]).await;
+        cluster.nodes[0].restore(&backup);
+        cluster.vouch([0]).await;
+        let votes = cluster.votes_of(0);
+        cluster.start([0]);
         cluster.sleep(MINUTE).await;
-        assert_eq!([0, 1].map(|index| cluster.votes_of(index)), votes);
-        assert_eq!(intact(cluster).await, [false, false, true]);
+        assert_eq!((cluster.votes_of(0), intact(cluster).await), (votes, vec![false, true, true]));
     });
 }
 

@@ -40,7 +40,8 @@ fn a_restored_quorum_waits_for_the_rest_takes_their_blocks_and_goes_on_only_with
                 assert!(cluster.advance(1).await <= 3 * BLOCK_TIME);
                 cluster.all_sign().await;
             } else {
-                cluster.assert_waits(restored.clone(), Wait::Unmarked, restored.clone());
+                let wait = if is_empty { Wait::Unfounded } else { Wait::Unmarked };
+                cluster.assert_waits(restored.clone(), wait, restored.clone());
                 cluster.start(rest.clone());
                 cluster.stays_silent(MINUTE).await;
                 assert!(cluster.nodes.iter().all(|node| node.height() == height));
@@ -74,7 +75,7 @@ fn homes_that_were_only_moved_wait_until_a_quorum_is_vouched_for() {
 }
 
 /// Restores the first three to before two blocks, of which the fourth has the only trace. All are left off.
-pub async fn restore_three(cluster: &Cluster, has_marks: bool) {
+async fn restore_three(cluster: &Cluster, has_marks: bool) {
     cluster.sleep(SECOND).await;
     let backups = Vec::from_iter(cluster.nodes[..3].iter().map(Node::backup));
     cluster.advance(2).await;
@@ -128,7 +129,7 @@ fn images_of_a_quorum_are_not_intact_and_sign_nothing_however_young() {
 }
 
 #[test]
-fn two_images_and_a_validator_that_missed_their_blocks_sign_nothing() {
+fn two_images_and_a_validator_that_missed_their_blocks_serve_nothing_and_make_no_block() {
     for has_marks in [true, false] {
         run_started(15, 4, async |cluster| {
             cluster.crash([3]).await;
@@ -137,8 +138,10 @@ fn two_images_and_a_validator_that_missed_their_blocks_sign_nothing() {
             cluster.crash(0..3).await;
             cluster.reboot((0..2).filter(|_| !has_marks)).await;
             cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
+            let votes = [0, 1].map(|index| cluster.votes_of(index));
             cluster.start([0, 1, 3]);
-            cluster.stays_silent(5 * MINUTE).await;
+            cluster.serves_nothing(5 * MINUTE).await;
+            assert_eq!([0, 1].map(|index| cluster.votes_of(index)), votes);
             assert_eq!(intact(cluster).await, [false, false, true]);
         });
     }

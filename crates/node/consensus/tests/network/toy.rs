@@ -168,7 +168,7 @@ impl Toy {
     pub async fn run(self, listen: SocketAddr, peers: BTreeMap<PublicKey, String>) {
         let (network, links) =
             Network::start(&self.host, &self.keys, &self.genesis, listen, &peers).await.unwrap();
-        let network = network.with_witness(Arc::new(self.clone()));
+        let network = network.with_witness(Arc::new(Self { voter: Arc::default(), ..self.clone() }));
         let discard = self.behaviour.lock().discard;
         if let Some(what) = discard {
             network.discard(what).await.unwrap();
@@ -192,7 +192,7 @@ impl Toy {
             let voter = self.voter.lock().clone();
             if let Some(next) = coming.first().filter(|_| !term.committee.has(&self.keys.identity.public())) {
                 let inquiry = inquiry.get_or_insert_with(|| network.inquire(&term.committee));
-                network.stand_by(inquiry, next.committee.base()).await;
+                drop(network.stand_by(inquiry, next.committee.base()).await);
             }
             let tip = voter.as_ref().and_then(|voter| voter.status().tip);
             let was_behind = std::mem::replace(&mut behind, tip > Some(self.height()));

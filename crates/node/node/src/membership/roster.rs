@@ -5,7 +5,7 @@ use super::readiness::Preparation;
 use crate::{env::Env, life::Life, links::Exchange, pool::Messages, voting::Voting};
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
-use stepwise_consensus::{Inquiry, Keys, Links, Network, Term};
+use stepwise_consensus::{Inquiry, Keys, Links, Network};
 use stepwise_engine::State;
 use stepwise_types::{Epoch, Height, PublicKey, encode, lag::stale_after, limits::ROLL_CALL_BLOCKS, quorum};
 
@@ -26,10 +26,7 @@ type Addresses = BTreeMap<PublicKey, Option<String>>;
 
 /// How far a newcomer has got towards standing by in one term.
 struct Candidacy {
-    term: Term,
-    /// It is gone once a quorum has answered.
-    inquiry: Option<Inquiry>,
-    has_record: bool,
+    inquiry: Inquiry,
     /// The height at which to say that it cannot report ready.
     warn_at: Option<Height>,
 }
@@ -183,8 +180,8 @@ impl Roster {
         })
     }
 
-    /// Gives a newcomer its vote record and birthmarks, once the validators have told this run that their term goes on.
-    /// An original gets the record without their word. It says whether the next epoch can count on this home.
+    /// Says whether the next epoch can count on this newcomer. One that has lost its mark gets a new one, once the
+    /// validators have told this run that their term goes on.
     async fn stand_by(
         &self,
         network: &Network,
@@ -196,29 +193,16 @@ impl Roster {
         else {
             return false;
         };
-        let term = committee.term();
-        candidacy.take_if(|it| it.term != term);
-        let has_record =
-            candidacy.is_none() && network.is_original() && network.begin_record(&committee).await;
-        let Candidacy { inquiry, has_record, warn_at, .. } = candidacy.get_or_insert_with(|| Candidacy {
-            term,
-            has_record,
-            inquiry: Some(network.inquire(&committee)),
+        candidacy.take_if(|it| it.inquiry.committee().term() != committee.term());
+        let Candidacy { inquiry, warn_at } = candidacy.get_or_insert_with(|| Candidacy {
+            inquiry: network.inquire(&committee),
             warn_at: Some(state.height() + INQUIRY_BLOCKS),
         });
-        if inquiry.take_if(|it| it.is_term_open(next.first_height - 1)).is_some() {
-            *has_record = network.stand_by(&committee).await;
-        }
-        if !*has_record && warn_at.take_if(|height| *height <= state.height()).is_some() {
-            let cause = if inquiry.is_some() {
-                "this home is no original, and no quorum has answered it. Update the validators to 0.6.0. Or, if \
-                 its keys are no founder's, stop this node and run `stepwise node vouch`"
-            } else {
-                "its vote record is of a later term than the chain's. Make the home again with `stepwise node join`"
-            };
+        let Err(cause) = network.stand_by(inquiry, next.first_height - 1).await else { return true };
+        if warn_at.take_if(|height| *height <= state.height()).is_some() {
             tracing::warn!("not ready for the change of validators: {cause}");
         }
-        *has_record
+        false
     }
 
     /// One that stays or joins is ready once it hears a quorum of the next epoch.

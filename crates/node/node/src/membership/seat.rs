@@ -49,12 +49,17 @@ impl Seating {
             let tenure = height.map(|height| data.epochs().after(height).clone());
             if let Some(tenure) = tenure.filter(|tenure| Some(tenure.committee.term()) > joined) {
                 (joined, first_tip) = (Some(tenure.committee.term()), None);
-                let voter = self.join(network, data, &tenure).await?;
-                is_seated.send_if_modified(|was| std::mem::replace(was, voter.is_some()) != *was);
+                self.join(network, data, &tenure).await?;
             }
-            let voter = self.voting.voter();
-            if let Some(voter) = voter {
-                let status = voter.status();
+            let seated = self.voting.voter().map(|voter| (voter.status(), voter));
+            // Consensus may be held up for as long as a witness does not answer.
+            let gets_blocks =
+                seated.as_ref().is_some_and(|(it, _)| !matches!(it.wait, Some(Wait::Witness(_))));
+            is_seated.send_if_modified(|was| std::mem::replace(was, gets_blocks) != *was);
+            if let Some((status, voter)) = seated {
+                if let Some(wait @ Wait::Superseded) = status.wait {
+                    return Err(Error::Fault(wait.to_string()));
+                }
                 first_tip = first_tip.or(status.tip);
                 self.heed(&voter, status, first_tip, data);
                 let is_stuck =
@@ -76,7 +81,7 @@ impl Seating {
         }
     }
 
-    async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<Option<Voter>> {
+    async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<()> {
         let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
         self.voting.rereads_record();
         self.files.forget_given_up_votes(network, data.epochs()).await?;
@@ -107,6 +112,7 @@ impl Seating {
                 last_height: Arc::new(move || last_height.last_height()),
                 kept: self.files.kept_blocks(tenure),
                 is_named: self.testifier.is_named(tenure),
+                requires_marks: self.life.state().is_some_and(|state| state.system().rules().requires_marks),
             };
             network.vote(Arc::new(app), seat).await.map_err(|error| Error::Fault(error.to_string()))?
         } else {
@@ -121,7 +127,7 @@ impl Seating {
             self.life.tell(Event::Waits((!has_seat).then_some(Wait::NoSeat)));
             self.life.wake();
         }
-        Ok(voter)
+        Ok(())
     }
 
     fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {

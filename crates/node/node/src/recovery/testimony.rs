@@ -142,7 +142,7 @@ impl Testifier {
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
-            is_inherited: votes.as_ref().is_some_and(|votes| votes.is_inherited),
+            is_inherited: false,
             view,
             final_view,
             held_view,
