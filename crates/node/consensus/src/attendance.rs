@@ -26,6 +26,7 @@ pub struct Word {
 struct Signs {
     voted_at: Option<Duration>,
     word: Option<Word>,
+    has_remote_witness: bool,
 }
 
 pub struct Attendance {
@@ -58,6 +59,15 @@ impl Attendance {
         let since =
             word.filter(|last| is_alike(last) && self.still_holds(last)).map_or(at, |last| last.since);
         *word = Some(Word { standing, since, at });
+    }
+
+    pub fn set_remotely_witnessed(&self, validator: usize, is_remote: bool) {
+        self.signs.lock()[validator].has_remote_witness = is_remote;
+    }
+
+    /// How many others last said that their witness is on another machine.
+    pub fn remotely_witnessed(&self) -> usize {
+        self.signs.lock().iter().filter(|signs| signs.has_remote_witness).count()
     }
 
     /// A validator calls the roll for as long as it is not informed.

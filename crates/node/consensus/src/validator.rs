@@ -75,8 +75,6 @@ pub struct Network {
     keys: Keys,
     store: Store,
     keeper: OnceLock<Arc<Keeper>>,
-    /// Whether each peer last said that its witness is remote.
-    remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
     terms: Mutex<Terms>,
 }
 
@@ -119,9 +117,9 @@ impl Network {
         let (transport, links) = Transport::start(host, keys, genesis, listen, peers, address).await?;
         let context = host.context().expect("the transport has one").child("consensus");
         let store = Store::new(context.child("store"), &genesis.chain_id(), &keys.identity.public());
-        let (wrap, keeper, remote, terms) = Default::default();
+        let (wrap, keeper, terms) = Default::default();
         let (host, keys) = (host.clone(), keys.clone());
-        Ok((Self { transport, wrap, host, context, keys, store, keeper, remote, terms }, links))
+        Ok((Self { transport, wrap, host, context, keys, store, keeper, terms }, links))
     }
 
     /// Names the validator's witness. Without one, every start is like one after a reboot.
@@ -136,13 +134,6 @@ impl Network {
 
     fn keeper(&self) -> &Arc<Keeper> {
         self.keeper.get_or_init(|| self.start_keeper(Arc::new(MemoryWitness::default())))
-    }
-
-    /// The validators whose witness is on another machine, by their last word. This one is included.
-    pub fn remotely_witnessed(&self) -> Vec<PublicKey> {
-        let mut remote = self.remote.lock().clone();
-        remote.insert(self.keys.identity.public(), self.keeper().is_remote());
-        remote.into_iter().filter_map(|(validator, is_remote)| is_remote.then_some(validator)).collect()
     }
 
     /// Ends this validator's part in the last term that it joined.
@@ -252,7 +243,7 @@ impl Network {
         // Storage that cannot be opened is a panic, which stops the host and this task with it.
         let Ok((marshal, start)) = marshal.await else { return std::future::pending().await };
         let post = Post { host, committee, index, link, gate, pacer, progress, attendance };
-        let roll_call = RollCall::start(post.clone(), record, self.remote.clone(), requires_marks);
+        let roll_call = RollCall::start(post.clone(), record, requires_marks);
         let mut findings = roll_call.findings.clone();
         // Before that, views would only time out.
         self.host.spawn("simplex start", async move {

@@ -65,6 +65,8 @@ pub struct Status {
     pub connected: BTreeSet<PublicKey>,
     /// Those of them that vote. One that halts or restarts leaves at once, and a frozen one within two views.
     pub voters: BTreeSet<PublicKey>,
+    /// How many of the term's validators, this one included, say that their witness is on another machine.
+    pub remotely_witnessed: usize,
     /// Why the chain cannot go on, or may be further on than this validator knows.
     pub wait: Option<Wait>,
 }
@@ -150,6 +152,7 @@ impl Voter {
             dependable: is_confirmed && self.post.standing() > Standing::Joining,
             connected: attendance.connected().into_iter().collect(),
             voters: attendance.voters(),
+            remotely_witnessed: attendance.remotely_witnessed() + usize::from(gate.keeper.is_remote()),
             wait: diagnose(&self.post, &findings),
         }
     }

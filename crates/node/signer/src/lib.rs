@@ -17,7 +17,7 @@ pub use keys::Keys;
 pub use mark::{Mark, Past, Place};
 pub use record::{Recorded, Refusal};
 pub use signer::{Sight, Signer};
-pub use witness::{MemoryWitness, Witness, WitnessError, place_first, release, vouch};
+pub use witness::{MemoryWitness, Witness, WitnessError, vouch};
 
 /// A key can have voted at most this many views above a quorum's highest certificate.
 ///

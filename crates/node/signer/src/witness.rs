@@ -35,23 +35,12 @@ pub trait Witness: Send + Sync {
     }
 }
 
-/// Gives an empty witness the first mark. The caller has just made the key, or has erased the only such mark.
-pub async fn place_first(witness: &dyn Witness) -> Result<(), WitnessError> {
-    witness.swap(None, Some(&Mark::first())).await
-}
-
 /// Says that the validator's home is its latest, and that no other witness holds its mark. Its node then makes a mark
 /// from the vote record, at once if it runs. It does not if the home has never voted, or lacks a vote that is known.
 pub async fn vouch(witness: &dyn Witness) -> Result<(), WitnessError> {
     let held = witness.read().await?;
     let vouched = Mark { is_vouched: true, ..held.clone().unwrap_or(Mark::new(Past::Unknown, 0)) };
     witness.swap(held.as_ref(), Some(&vouched)).await
-}
-
-/// Erases the mark of a stopped validator, and gives it.
-pub async fn release(witness: &dyn Witness) -> Result<Option<Mark>, WitnessError> {
-    let held = witness.read().await?;
-    witness.swap(held.as_ref(), None).await.map(|()| held)
 }
 
 /// A witness inside this process, for simulations. It starts empty, and its clones are the same witness.

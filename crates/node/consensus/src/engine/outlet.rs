@@ -49,7 +49,12 @@ impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
         if let Some((boot, signer)) = &self.observer {
             let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
             let view = self.committee.chain_view(vote.view().get());
-            boot.observe(SignedVote { signer: *signer, view, choice: choice(&vote) });
+            boot.observe(SignedVote {
+                signer: *signer,
+                view,
+                term: self.committee.id(),
+                choice: choice(&vote),
+            });
         }
         self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
     }

@@ -12,10 +12,8 @@ use crate::{
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::Viewable;
-use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 use stepwise_signer::{Answer, Sight, Signer, Standing};
@@ -58,21 +56,15 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    /// `remote` learns who has a remote witness. Unless the protocol `requires_marks`, answers of 0.6.0 count.
-    pub fn start(
-        post: Post,
-        record: Record,
-        remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
-        requires_marks: bool,
-    ) -> Self {
+    /// Unless the protocol `requires_marks`, answers of 0.6.0 count.
+    pub fn start(post: Post, record: Record, requires_marks: bool) -> Self {
         let host = post.host.clone();
         let (orders, ordered) = watch::channel(Orders::default());
         let (found, findings) = watch::channel(Findings { began: host.elapsed(), ..Findings::default() });
         let mut seed: Nonce = host.random();
         seed[..NONCE_TAG.len()].copy_from_slice(NONCE_TAG);
         let (heard, stuck, questions) = Default::default();
-        let mut caller =
-            Caller { post, seed, shown: 0, heard, stuck, questions, remote, requires_marks, found };
+        let mut caller = Caller { post, seed, shown: 0, heard, stuck, questions, requires_marks, found };
         caller.review();
         host.spawn("roll call", caller.run(record, ordered));
         Self { orders, findings }
@@ -103,7 +95,6 @@ struct Caller {
     /// When each peer last said that it is stuck.
     stuck: BTreeMap<usize, Duration>,
     questions: BTreeMap<PublicKey, Question>,
-    remote: Arc<Mutex<BTreeMap<PublicKey, bool>>>,
     requires_marks: bool,
     found: watch::Sender<Findings>,
 }
@@ -265,14 +256,14 @@ impl Caller {
                     attendance.abstains(index);
                 }
                 attendance.said(index, call.standing);
-                self.remote.lock().insert(peer, call.has_remote_witness);
+                attendance.set_remotely_witnessed(index, call.has_remote_witness);
                 if call.join.take().is_none_or(|join| gate.update(|signer| signer.hear_of(peer, join))) {
                     self.questions.insert(peer, Question::Call(call));
                 }
             }
             Ok(Message::OldCall { nonce }) if !nonce.starts_with(NONCE_TAG) => {
                 attendance.abstains(index);
-                self.remote.lock().remove(&peer);
+                attendance.set_remotely_witnessed(index, false);
                 self.questions.insert(peer, Question::OldCall(nonce));
             }
             Ok(Message::Reply(reply)) => self.take(peer, index, reply),
@@ -305,7 +296,7 @@ impl Caller {
         if !joins.into_iter().all(is_true) {
             return;
         }
-        self.remote.lock().insert(peer, has_remote_witness);
+        attendance.set_remotely_witnessed(index, has_remote_witness);
         self.stuck.remove(&index);
         self.stuck.extend(is_stuck.then(|| (index, host.elapsed())));
         self.heard.insert(index);

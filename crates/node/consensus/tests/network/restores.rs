@@ -9,7 +9,7 @@ use futures::future::join_all;
 use std::{ops::Range, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_host::sim::Choice;
-use stepwise_signer::{place_first, release};
+use stepwise_signer::Mark;
 use stepwise_types::quorum;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -55,10 +55,7 @@ fn a_restored_quorum_waits_for_the_rest_takes_their_blocks_and_goes_on_only_with
 #[test]
 fn homes_that_were_only_moved_wait_until_a_quorum_is_vouched_for() {
     run_started(1, 4, async |cluster| {
-        cluster.crash(0..4).await;
-        for node in &cluster.nodes {
-            assert!(release(&node.witness).await.unwrap().is_some());
-        }
+        cluster.reboot(0..4).await;
         cluster.start(0..3);
         cluster.stays_silent(MINUTE).await;
         cluster.assert_waits(0..3, Wait::Unmarked, 0..3);
@@ -240,7 +237,7 @@ fn running_homes_found_a_chain_as_soon_as_a_quorum_has_first_marks() {
                 if marked + 1 < running {
                     cluster.assert_waits(0..running, Wait::Unfounded, marked..running);
                 }
-                place_first(&cluster.nodes[marked].witness).await.unwrap();
+                cluster.nodes[marked].witness.set(Some(Mark::first()));
             }
             assert!(cluster.advance(1).await < BLOCK_TIME);
             cluster.all_sign().await;

@@ -176,7 +176,7 @@ impl Toy {
         self.host.spawn("sync", self.clone().sync(links.sync.clone()));
         let first = Term { committee: network.committee().clone(), kept: Vec::new() };
         let (mut joined, mut behind, block_time) = (None, false, self.genesis.params.block_time());
-        let mut inquiry = None;
+        let (mut inquiry, known_at_start) = (None, self.terms.lock().len());
         loop {
             let (terms, height) = (self.terms.lock().clone(), self.height());
             let (begun, coming) =
@@ -184,7 +184,7 @@ impl Toy {
             let term = begun.last().unwrap_or(&first);
             coming.iter().take(1).for_each(|next| network.expect(&next.committee));
             if joined.replace(term.committee.term()) != Some(term.committee.term()) {
-                let voter = self.join(&network, term).await;
+                let voter = self.join(&network, term, begun.len() > known_at_start).await;
                 *self.voter.lock() = voter;
                 inquiry = None;
             }
@@ -209,7 +209,7 @@ impl Toy {
         }
     }
 
-    async fn join(&self, network: &Network, Term { committee, kept }: &Term) -> Option<Voter> {
+    async fn join(&self, network: &Network, Term { committee, kept }: &Term, is_new: bool) -> Option<Voter> {
         if !committee.has(&self.keys.identity.public()) {
             network.leave();
             network.follow(committee);
@@ -226,7 +226,7 @@ impl Toy {
             start: start.unwrap_or_else(|| StartingPoint::Anchor(self.header(base))),
             last_height: Arc::new(move || ending.last_height()),
             kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
-            is_named: committee.term().recoveries > 0 && self.voter.lock().is_some(),
+            is_named: committee.term().recoveries > 0 && is_new,
             requires_marks: false,
         };
         network.vote(toy, seat).await.unwrap()

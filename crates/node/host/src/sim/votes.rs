@@ -9,6 +9,8 @@ pub struct SignedVote {
     pub signer: PublicKey,
     /// The view that it is for.
     pub view: u64,
+    /// The id of its term. Two branches may have views with the same numbers.
+    pub term: Hash,
     /// What it says.
     pub choice: Choice,
 }
@@ -28,7 +30,7 @@ impl SignedVote {
     /// Whether an honest validator may not cast both votes.
     pub fn conflicts_with(&self, other: &Self) -> bool {
         use Choice::{Finalize, Notarize, Nullify};
-        (self.signer, self.view) == (other.signer, other.view)
+        (self.signer, self.view, self.term) == (other.signer, other.view, other.term)
             && match (self.choice, other.choice) {
                 (Notarize(one), Notarize(another)) | (Finalize(one), Finalize(another)) => one != another,
                 (Nullify, Finalize(_)) | (Finalize(_), Nullify) => true,

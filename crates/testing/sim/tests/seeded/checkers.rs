@@ -128,7 +128,7 @@ fn an_honest_double_vote() {
     catches("votes", |record| {
         let mut identities = record.first.genesis_document().validators.iter().map(|it| it.identity);
         let signer = identities.find(|identity| !record.excused.contains(identity)).unwrap();
-        let vote = |choice| SignedVote { signer, view: 9, choice };
+        let vote = |choice| SignedVote { signer, view: 9, term: Default::default(), choice };
         record.double_votes.push((vote(Choice::Nullify), vote(Choice::Finalize(Hash::default()))));
     });
 }
