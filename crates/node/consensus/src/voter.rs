@@ -74,7 +74,7 @@ pub struct Status {
 /// Controls a running validator. Dropping it changes nothing.
 #[derive(Clone)]
 pub struct Voter {
-    post: Post,
+    post: Arc<Post>,
     roll_call: RollCall,
     marshal: Marshal,
     engine: Arc<Handle<()>>,
@@ -86,7 +86,7 @@ pub fn invalid_seal(header: &Header) -> Error {
 
 impl Voter {
     pub(crate) fn new(post: Post, roll_call: RollCall, marshal: Marshal, engine: Handle<()>) -> Self {
-        Self { post, roll_call, marshal, engine: Arc::new(engine) }
+        Self { post: Arc::new(post), roll_call, marshal, engine: Arc::new(engine) }
     }
 
     /// Ends all its tasks, and gives its term.
@@ -100,7 +100,7 @@ impl Voter {
     /// Says that the node has applied this block by itself. Delivery goes on with its child, once
     /// the block has been fetched from a peer. If peers have pruned it, a later starting point is needed.
     pub fn raise_floor(&self, header: Header, seal: Seal) {
-        let Post { committee, progress, .. } = &self.post;
+        let Post { committee, progress, .. } = &*self.post;
         if header.height <= progress.applied() {
             return;
         }
@@ -142,7 +142,7 @@ impl Voter {
 
     /// Where the validator stands.
     pub fn status(&self) -> Status {
-        let Post { committee, gate, pacer, progress, attendance, .. } = &self.post;
+        let Post { committee, gate, pacer, progress, attendance, .. } = &*self.post;
         let (findings, (view, _)) = (*self.roll_call.findings.borrow(), pacer.view());
         let is_confirmed = gate.read(|signer| signer.has_quorum() && !signer.has_stopped());
         Status {
@@ -189,7 +189,7 @@ impl Voter {
 
     /// What it knows of its votes in this term.
     pub async fn votes(&self) -> Votes {
-        let Post { committee, index, gate, progress, .. } = &self.post;
+        let Post { committee, index, gate, progress, .. } = &*self.post;
         let (finalize, applied) = (progress.certificates().finalize_of(*index), progress.applied());
         let (mut wanted, mut blocks) =
             (finalize.as_ref().map(|proposal| proposal.payload.block()), Vec::new());

@@ -24,7 +24,7 @@ const FAN_OUT: usize = 8;
 
 /// The way out for certificates.
 #[derive(Clone)]
-pub struct Relay {
+pub(crate) struct Relay {
     pub sender: Sender,
     pub host: Host,
     pub committee: Committee,
