@@ -6,9 +6,10 @@ use crate::{
     life::{Event, Life},
     recovery::Losses,
 };
+use parking_lot::Mutex;
 use std::{
     convert::Infallible,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Weak},
     time::Duration,
 };
 use stepwise_chain::{Data, Peers, Sealed};
@@ -24,18 +25,19 @@ pub struct Tips {
     chain: Arc<Chain>,
     life: Arc<Life>,
     losses: Arc<Losses>,
-    /// The peers that it watches.
-    peers: OnceLock<Peers>,
+    /// The peers, for as long as it watches them. A run that has ended must not keep its upstream nodes.
+    peers: Mutex<Weak<Peers>>,
 }
 
 impl Tips {
     pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, losses: Arc<Losses>) -> Self {
-        Self { env, chain, life, losses, peers: OnceLock::new() }
+        Self { env, chain, life, losses, peers: Mutex::default() }
     }
 
     /// One round with the peers that it watches, if it does and enough answer.
     pub async fn ask_now(self: &Arc<Self>) -> Option<Height> {
-        self.ask(self.peers.get()?).await.ok()
+        let peers = self.peers.lock().upgrade()?;
+        self.ask(&peers).await.ok()
     }
 
     /// The highest sealed height that enough peers show now, and the time at which they were asked. It starts no
@@ -100,7 +102,8 @@ impl Tips {
     /// Keeps asking how far the chain is, and says so if nobody tells. The blocks that come cannot, and nor can
     /// consensus: on a slow disk or link, both fall behind.
     pub async fn watch(self: &Arc<Self>, peers: &Peers) -> Infallible {
-        self.peers.get_or_init(|| peers.clone());
+        let peers = &Arc::new(peers.clone());
+        *self.peers.lock() = Arc::downgrade(peers);
         let block_time = self.env.block_time();
         let period = if self.env.identity.is_some() { tip_period(block_time) } else { block_time };
         let (mut asked, mut quiet_since) = (self.env.host.elapsed(), self.env.host.elapsed());
