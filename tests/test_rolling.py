@@ -1,4 +1,4 @@
-"""A network that a release founded takes this binary and each later protocol, under load and in mid-migration."""
+"""A network that 0.6.0 founded takes this binary and its protocol, under load and in mid-migration."""
 
 import ipaddress
 import json
@@ -7,13 +7,11 @@ import signal
 import subprocess
 from contextlib import ExitStack
 
-import pytest
 from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, released, running, stepwise, stop
 
 
-@pytest.mark.parametrize(("release", "first"), [("0.4.0", 1), ("0.5.0", 2)])
-def test_a_released_network_is_rolled_and_takes_the_new_protocols(tmp_path, release, first):
-    program = released(release)
+def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
+    program, first = released(), 3
 
     def old(*arguments):
         return json.loads(subprocess.check_output([program, "--json", *arguments], cwd=tmp_path))
@@ -66,9 +64,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocols(tmp_path, rele
                 assert lacking["lacking_newest_protocol"] == [last]
                 refused = attempt(*change, "--timeout=3s", **options)
                 assert refused.returncode == 4, refused.stderr
-                assert "have not said that they have protocol 3" in refused.stderr
-                if release == "0.5.0":
-                    check_lapses_behind_an_old_leader(old, node["api"], options, status_when)
+                assert "have not said that they have protocol 4" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
             stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / f"new{index}.log"))
@@ -76,15 +72,13 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocols(tmp_path, rele
             rolled = status_when("its status", lambda it: it["protocol"] == first, index)["height"]
             status_when("more blocks", lambda it, rolled=rolled: it["height"] > rolled + 4, index)
 
-        for version in range(first + 1, 4):
-            decided = stepwise(*change, f"--version={version}", **options)["decision"]
-            height = decided["motion"]["action"]["protocol"]["height"]
+        height = stepwise(*change, **options)["decision"]["motion"]["action"]["protocol"]["height"]
 
-            def has_changed(status, version=version, height=height):
-                assert status["protocol"] == version - (status["height"] < height)
-                return status["protocol"] == version
+        def has_changed(status):
+            assert status["protocol"] == first + (status["height"] >= height)
+            return status["protocol"] > first
 
-            assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
+        assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
         stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)
         end = status_when("the finish", lambda status: status["migration"]["phase"] == "finished")
 
@@ -96,16 +90,3 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocols(tmp_path, rele
         assert audit["offline_root_matches"]
     for index in range(4):
         assert "halted" not in (tmp_path / f"new{index}.log").read_text()
-
-
-def check_lapses_behind_an_old_leader(old, api, options, status_when):
-    """0.5.0 takes the motion unasked, and can decide it in a block of its own."""
-    stepwise("upgrade", "protocol", "--height=+60", "--out=early.json", **options)
-    stepwise("upgrade", "approve", "early.json", "--key=operators", "--out=approvals.json", **options)
-    assert (
-        attempt("upgrade", "submit", "approvals.json", "--timeout=1s", f"--node={api}", **options).returncode
-        == 4
-    )
-    old("upgrade", "submit", "approvals.json", f"--node={api}")
-    status = status_when("its end", lambda it: (it["protocol_change"] or {}).get("ending"))
-    assert (status["protocol_change"]["ending"], status["protocol_change"]["ready"]) == ("lapsed", 0)

@@ -1,7 +1,8 @@
 //! Three of four homes that are put back, made again or moved, with the tools that operators use.
 
-use crate::harness::{Network, Running, eventually};
-use std::{fs, process::Command};
+use crate::harness::{Network, OWN_MEMORY, Running, eventually};
+use std::{fs, process::Command, time::Duration};
+use stepwise_types::api::BlockSummary;
 
 /// Runs a script once for each of the first three homes, whose name is `$node`.
 fn for_three(network: &Network, script: &str) {
@@ -15,21 +16,23 @@ fn start(network: &Network, nodes: std::ops::Range<usize>) -> Vec<Running> {
     nodes.map(|node| network.start(&format!("node --home net/node{node}"))).collect()
 }
 
-/// Waits until a node gives this reason at `height` or above. It must not serve meanwhile.
-fn refuses(network: &Network, node: usize, reason: &str, height: u64) {
+/// Waits until a node gives this reason. It must neither serve nor vote meanwhile.
+fn refuses(network: &Network, node: usize, reason: &str) {
     eventually(reason, || {
         let status = network.ask(node, async |client| client.node().await).ok()?;
-        assert!(status.reason.is_some() || status.applied_height >= height, "it serves {status:?}");
-        (status.reason?.contains(reason) && status.applied_height >= height).then_some(())
+        assert!(status.reason.is_some() && !status.voting, "{status:?}");
+        status.reason?.contains(reason).then_some(())
     });
+    assert!(network.ask(node, async |client| client.ready().await).is_err());
 }
 
-/// Stops the network after some blocks, and gives its height and the identity of its last node.
-fn run_a_while(network: &Network) -> (u64, String) {
+/// Stops the network after some blocks, and gives one of them.
+fn run_a_while(network: &Network) -> BlockSummary {
     let height = network.status_when(3, "a status", |_| true).height;
-    let status = network.status_when(3, "more blocks", |status| status.height > height + 3);
+    let height = network.status_when(3, "more blocks", |status| status.height > height + 3).height;
+    let block = network.ask(3, async |client| client.block(height, Duration::ZERO).await).unwrap();
     network.run("devnet down --dir net");
-    (status.height, status.node.identity.unwrap().to_string())
+    block
 }
 
 #[test]
@@ -58,65 +61,75 @@ fn a_diff_finds_damage_under_a_hash_that_is_the_nodes() {
     assert!(damaged.code == Some(3) && damaged.json["damage"].is_string(), "{}", damaged.stderr);
 }
 
+/// Runs a network past a backup of three homes, stops it, and does `restore` to them. It gives a final block.
+fn restored(restore: &str) -> (Network, BlockSummary) {
+    let network = Network::up(50);
+    run_a_while(&network);
+    for_three(&network, "mkdir -p backup; cp -a net/$node backup");
+    network.run("devnet up --dir net");
+    let last = run_a_while(&network);
+    for_three(&network, restore);
+    if restore.ends_with("consensus") {
+        for node in 0..3 {
+            network.run(&format!("node seed --home net/node{node} --genesis genesis"));
+        }
+    }
+    (network, last)
+}
+
+const RESTORES: [&str; 3] = [
+    "rm -r net/$node; cp -a backup/$node net",
+    "rm -r net/$node/*; tar -C backup -c $node | tar -C net -x",
+    "rm -r net/$node/state net/$node/history net/$node/consensus",
+];
+
+/// Gives every later command a new machine's memory.
+fn reboot(network: &Network) {
+    fs::create_dir(network.path().join(OWN_MEMORY)).unwrap();
+}
+
 #[test]
-fn a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits() {
-    for restore in [
-        "rm -r net/$node; cp -a backup/$node net",
-        "rm -r net/$node/*; tar -C backup -c $node | tar -C net -x",
-        // A slow backup of a running home misses the mark that changes, and is put back around the one that lasts.
-        "rm backup/$node/consensus/birthmarks/last*; mv net/$node/consensus/birthmarks/first* .; rm -r net/$node; \
-         cp -a backup/$node net; mv first* net/$node/consensus/birthmarks",
-        // A whole disk image, in which every file keeps the moment of its creation.
-        "mv net/$node/consensus/birthmarks/first* marks/$node; rm -r net/$node; cp -a backup/$node net; \
-         rm net/$node/consensus/birthmarks/*; mv marks/$node/* net/$node/consensus/birthmarks",
-        "rm -r net/$node/state net/$node/history net/$node/consensus",
-    ] {
-        let network = Network::up(50);
-        run_a_while(&network);
-        for_three(&network, "mkdir -p backup marks/$node; cp -a net/$node backup");
-        for_three(&network, "ln net/$node/consensus/birthmarks/last* marks/$node");
-        network.run("devnet up --dir net");
-        let (height, intact) = run_a_while(&network);
-        for_three(&network, restore);
-        if restore.ends_with("consensus") {
-            for node in 0..3 {
-                network.run(&format!("node seed --home net/node{node} --genesis genesis"));
+fn a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits() {
+    for restore in RESTORES {
+        let (network, _) = restored(restore);
+        reboot(&network);
+        let mut running = Vec::new();
+        for nodes in [0..3, 3..4] {
+            running.extend(start(&network, nodes.clone()));
+            for node in 0..nodes.end {
+                refuses(&network, node, "run `stepwise");
             }
         }
-
-        let _restored = start(&network, 0..3);
-        for node in 0..3 {
-            refuses(&network, node, &format!("later blocks: {intact}. "), 0);
-            assert!(network.ask(node, async |client| client.ready().await).is_err());
-        }
-        let _intact = start(&network, 3..4);
-        (0..4).for_each(|node| refuses(&network, node, "vote records", height));
     }
 }
 
 #[test]
-fn copies_that_have_all_answered_stay_copies_after_a_restart() {
+fn a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them() {
+    for restore in RESTORES {
+        let (network, last) = restored(restore);
+        let _restored = start(&network, 0..3);
+        (0..3).for_each(|node| refuses(&network, node, "WHY"));
+        let _intact = start(&network, 3..4);
+        for node in 0..4 {
+            network.status_when(node, "more blocks", |status| status.height > last.height + 5);
+            let block = network.ask(node, async |client| client.block(last.height, Duration::ZERO).await);
+            assert_eq!(block.unwrap().state_root, last.state_root);
+        }
+    }
+}
+
+#[test]
+fn homes_that_have_all_answered_still_lack_marks_after_a_restart() {
     let network = Network::up(50);
-    let (height, _) = run_a_while(&network);
-    for_three(&network, "cp -a net/$node moved; rm -r net/$node; mv moved net/$node");
+    run_a_while(&network);
+    let _marked = start(&network, 3..4);
+    reboot(&network);
     for _ in 0..2 {
-        let _all = start(&network, 0..4);
-        (0..4).for_each(|node| refuses(&network, node, "stop it and run `stepwise node vouch`", height));
+        let _rebooted = start(&network, 0..3);
+        (0..4).for_each(|node| refuses(&network, node, "stepwise node vouch"));
         let is_intact = |node| network.ask(node, async |client| client.testimony().await).unwrap().is_intact;
         assert_eq!([0, 1, 2, 3].map(is_intact), [false, false, false, true]);
     }
-}
-
-#[test]
-fn a_quorum_that_was_moved_goes_on_without_the_rest_once_operators_vouch_for_it() {
-    let network = Network::up(50);
-    let (height, _) = run_a_while(&network);
-    for_three(&network, "cp -a net/$node moved; rm -r net/$node; mv moved net/$node");
-    for node in 0..3 {
-        network.run(&format!("node vouch --home net/node{node}"));
-    }
-    let _moved = start(&network, 0..3);
-    network.status_when(2, "more blocks", |status| status.height > height + 3);
 }
 
 #[test]

@@ -1,0 +1,208 @@
+"""Reboots, power cuts and moves, with validators that each have a machine's memory of their own."""
+
+import json
+import os
+import shutil
+import signal
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from harness import PROGRAM, attempt, eventually, fetch, follower, running, stepwise, stop
+from test_ceremony import Ceremony
+
+
+class Machines(ExitStack):
+    """Runs each home with the memory of its own machine."""
+
+    def __init__(self, folder):
+        super().__init__()
+        self.folder, self.memories = folder, {}
+
+    def reboot(self, home):
+        self.memories[home] = tempfile.mkdtemp(dir=self.folder)
+
+    def on(self, home):
+        return {
+            "env": os.environ | {"STEPWISE_MEMORY_DIR": self.memories.get(home, ""), "STEPWISE_THREADS": "1"}
+        }
+
+    def start(self, *homes):
+        for home in homes:
+            command = [PROGRAM, "node", "--home", home]
+            self.enter_context(running(command, home / "node.log", signal.SIGKILL, **self.on(home)))
+
+    def cut_power(self, *homes):
+        for home in homes:
+            stop(home)
+            self.reboot(home)
+
+    def node(self, command, home, *options):
+        return attempt("--json", "node", command, "--home", home, *options, **self.on(home))
+
+    def check(self, home, name):
+        return next(it for it in json.loads(self.node("ready", home).stdout)["checks"] if it["name"] == name)
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with Machines(tmp_path) as started:
+        yield started
+
+
+def node(api):
+    return json.loads(fetch(f"{api}/v1/node") or "{}")
+
+
+def goes_on(apis, past=0):
+    """Waits until each votes and has new blocks, and gives a final height."""
+    height = max(past, eventually("an answer", lambda: node(apis[0]))["applied_height"]) + 3
+    for api in apis:
+        eventually(
+            f"votes of {api}",
+            lambda api=api: (it := node(api)).get("voting") and it["applied_height"] >= height,
+        )
+    return height
+
+
+def waits(api, reason):
+    def gives_reason():
+        status = node(api)
+        assert not status.get("voting")
+        return reason in (status.get("reason") or "")
+
+    eventually(reason, gives_reason)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_with_remote_witnesses_a_power_cut_needs_no_person_though_one_stays_off(devnet, machines):
+    goes_on(devnet.apis)
+    assert "would come back" in machines.check(devnet.homes[0], "power-cut")["detail"]
+    witnesses = [
+        Path(it["home"]) for it in json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"]
+    ]
+    # Running validators fill witnesses that have come back empty.
+    machines.cut_power(*witnesses)
+    machines.start(*witnesses)
+    height = goes_on(devnet.apis)
+    machines.cut_power(*devnet.homes)
+    machines.start(*devnet.homes[:3])
+    goes_on(devnet.apis[:3], height)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_without_them_it_waits_until_a_quorum_has_vouched_one_by_one(devnet, machines):
+    height = goes_on(devnet.apis)
+    assert "would need" in machines.check(devnet.homes[0], "power-cut")["detail"]
+    machines.cut_power(*devnet.homes)
+    refused = attempt("devnet", "up", "--dir", devnet.folder / "net", **machines.on(devnet.homes[0]))
+    assert refused.returncode == 1 and "--vouch" in refused.stderr
+    machines.start(*devnet.homes)
+    for index, home in enumerate(devnet.homes[:3]):
+        for api in devnet.apis[index:]:
+            waits(api, "stepwise node vouch")
+        assert "stepwise node vouch" in machines.check(home, "node")["detail"]
+        assert not any(fetch(f"{api}/readyz") for api in devnet.apis)
+        assert machines.node("vouch", home).returncode == 0
+    goes_on(devnet.apis, height)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_follower_without_upstream_is_a_witness_and_a_missing_memory_is_reported(devnet, machines):
+    home = devnet.folder / "follower"
+    api = follower(devnet, home)
+    machines.reboot(home)
+    machines.start(home)
+    goes_on(devnet.apis)
+    devnet.run("devnet", "down", "--dir=net")
+    for config in (it / "config.toml" for it in devnet.homes):
+        config.write_text(f'witness = "http://{api}"\n{config.read_text()}')
+    machines.start(*devnet.homes)
+    height = goes_on(devnet.apis)
+
+    machines.cut_power(*devnet.homes)
+    stop(home)
+    machines.memories[devnet.homes[3]] = str(devnet.folder / "missing")
+    machines.start(home, *devnet.homes)
+    goes_on(devnet.apis[:3], height)
+    waits(devnet.apis[3], "STEPWISE_MEMORY_DIR")
+    assert not machines.check(devnet.homes[3], "witness")["holds"]
+    eventually("a log line", lambda: "STEPWISE_MEMORY_DIR" in (devnet.homes[3] / "node.log").read_text())
+
+
+def test_slips_in_a_founding_need_no_vouching_and_it_cannot_be_repeated(tmp_path, machines):
+    ceremony = Ceremony(tmp_path, 4)
+    ceremony.run(*ceremony.assemble(ceremony.cards))
+    homes, apis = [own / "home" for own in ceremony.operators], [f"http://{api}" for api in ceremony.apis]
+
+    def join_again():
+        for index, home in enumerate(homes):
+            shutil.rmtree(home, ignore_errors=True)
+            ceremony.run(*ceremony.join(index, "--genesis=genesis"))
+
+    # Each home is made twice, one after it has run, and from keys that were copied.
+    join_again()
+    machines.start(homes[0])
+    eventually("its start", lambda: node(apis[0]))
+    stop(homes[0])
+    for own in ceremony.operators:
+        shutil.copytree((own / "keys").rename(own / "old-keys"), own / "keys")
+    join_again()
+    # Two homes move to other machines, and one founder is late.
+    for home in homes[1:3]:
+        machines.reboot(home)
+    machines.start(*homes[:3])
+    for api in apis[1:3]:
+        waits(api, "stepwise deploy found")
+    found = ["deploy", "found", "--node", ",".join(apis[1:3])]
+    for outcome in ("delivered", "not-needed"):
+        assert [it["first_mark"] for it in stepwise(*found)["nodes"]] == [outcome] * 2
+    height = goes_on(apis[:3])
+    stop(homes[0])
+    machines.start(homes[3])
+    goes_on(apis[1:], height)
+
+    machines.reboot(homes[0])
+    machines.cut_power(*homes[1:])
+    join_again()
+    assert [machines.node("vouch", home).returncode for home in homes] == [1] * 4
+    machines.start(*homes)
+    for api in apis:
+        waits(api, "stepwise deploy found")
+    assert attempt("deploy", "found", "--node", ",".join(apis)).returncode == 3
+    assert [machines.node("vouch", home).returncode for home in homes] == [1] * 4
+    assert [(it["applied_height"], it["voting"]) for it in map(node, apis)] == [(0, False)] * 4
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet, machines):
+    goes_on(devnet.apis)
+    assert machines.node("release", devnet.homes[0]).returncode == 1, "it runs"
+    devnet.run("devnet", "down", "--dir=net")
+    backup = shutil.copytree(devnet.homes[0], devnet.folder / "backup")
+    devnet.run("devnet", "up", "--dir=net")
+    height = goes_on(devnet.apis)
+    devnet.run("devnet", "down", "--dir=net")
+    assert machines.node("vouch", backup).returncode == 1, "the witness knows a later vote"
+
+    old, apis = devnet.homes[:3], devnet.apis[:3]
+    new = [shutil.copytree(home, devnet.folder / f"new-{home.name}") for home in old]
+    for left, home in zip(old, new):
+        machines.reboot(home)
+        # Both machines have this one's id, so the home is told that its last machine had another.
+        trail = json.loads((home / "witness.json").read_text()) | {"holder": {"machine": "00" * 32}}
+        (home / "witness.json").write_text(json.dumps(trail))
+        refused = machines.node("vouch", home)
+        assert refused.returncode == 1 and "stepwise node release" in refused.stderr
+        receipt = json.loads(machines.node("release", left).stdout)["receipt"]
+        assert machines.node("vouch", home, "--receipt", receipt).returncode == 0
+    machines.start(*new)
+    goes_on(apis, height)
+
+    for home in new:
+        stop(home)
+    machines.start(*old)
+    for api in apis:
+        waits(api, "stepwise node vouch")
+    assert not any(fetch(f"{api}/readyz") for api in apis)
