@@ -71,8 +71,7 @@ pub fn found(
         let config = Config { api: site.api, listen: site.listen, peers: peers.clone(), ..template.clone() };
         let home =
             Home { dir: site.home.clone(), config, genesis: genesis.clone(), keys: Some(keys) }.save()?;
-        home.add_names(&names)?;
-        home.mark_original(0).map(|()| home)
+        home.add_names(&names).map(|()| home)
     });
     homes.collect()
 }

@@ -11,17 +11,11 @@ use stepwise_consensus::Keys;
 pub(super) const KEYS: &str = "validator.key";
 
 /// Writes keys, durably, into a missing or empty folder.
-pub(super) fn write_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
+pub fn write_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
     check_unused(dir)?;
     fs::create_dir_all(dir).map_err(at(dir))?;
     write(&dir.join(KEYS), 0o600, &keys.reveal())?;
     File::open(dir).and_then(|folder| folder.sync_all()).map_err(at(dir))
-}
-
-/// Writes keys that no home has held yet, into a folder that will know whether it is a copy.
-pub fn write_new_keys(dir: &Path, keys: &Keys) -> Result<(), HomeError> {
-    write_keys(dir, keys)?;
-    super::birthmarks::Folder::of(dir).renew(0, |_| ()).map_err(at(dir))
 }
 
 /// Reads the keys in a folder.

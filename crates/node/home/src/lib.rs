@@ -1,25 +1,21 @@
 //! A node's folder: settings, keys, the genesis document and its data. Also the ceremony that founds a network.
 
-mod birthmarks;
 mod ceremony;
 mod config;
 mod founding;
 mod keys;
 mod lock;
-mod memory;
 mod names;
-mod provenance;
 mod witness;
 
 pub use ceremony::{Card, CeremonyError, Charter};
 pub use config::Config;
 pub use founding::{Site, found, split_address};
-pub use keys::{read_keys, write_new_keys};
+pub use keys::{read_keys, write_keys};
 pub use lock::{Lock, running_chains, running_pid};
-pub use provenance::{Findings, MAX_AGE};
 pub use witness::{WitnessHome, witness_key};
 
-use keys::{KEYS, write_keys};
+use keys::KEYS;
 use std::{
     fmt::Display,
     fs::{self, File, OpenOptions},

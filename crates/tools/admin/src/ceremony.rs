@@ -94,7 +94,7 @@ pub struct Seat {
 pub fn card(name: &str, address: &str, out: &Path) -> anyhow::Result<Card> {
     let (operator, validator, memory) = (keys::generate(), Keys::generate(), Memory::own()?);
     let card = Card::new(name, address, &operator, &validator)?;
-    home::write_new_keys(out, &validator)?;
+    home::write_keys(out, &validator)?;
     note_new_key(&memory, &validator.identity)?;
     keys::write_folder(&out.join(OPERATOR), &[operator])?;
     write_json(&out.join(CARD), &card).map(|()| card)

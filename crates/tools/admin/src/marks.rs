@@ -1,9 +1,17 @@
 //! What operators do about a validator's mark: `node vouch` and `node release`.
 
-use anyhow::Result;
-use stepwise_home::Home;
-use stepwise_signer::{Past, Witness};
+use anyhow::{Context, Result, bail};
+use std::time::{Duration, Instant};
+use stepwise_consensus::check_word;
+use stepwise_home::{Home, running_pid};
+use stepwise_host::{Host, HostConfig};
+use stepwise_signer::{Mark, Past, Refusal, Witness, WitnessError};
 use stepwise_witness::Custody;
+use tokio::{task::spawn_blocking, time::sleep};
+
+/// How long a running node may take to read an operator's word. It looks once a second.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(50);
 
 /// Why the witness that last held a moved home's mark holds it no longer.
 #[derive(clap::Args)]
@@ -27,14 +35,55 @@ pub async fn has_mark(home: &Home) -> Result<bool> {
     Ok(Custody::open(home)?.read().await?.is_some_and(|mark| mark.past != Past::Unknown || mark.is_vouched))
 }
 
-/// Takes an operator's word that a validator's home is its latest.
+/// Takes an operator's word that a validator's home is its latest. A stopped node acts on it at its next start.
 pub async fn vouch(home: &Home, last: &LastWitness) -> Result<()> {
+    let is_running = running_pid(home.dir())?.is_some();
+    let _lock = (!is_running).then(|| home.lock_as_owner()).transpose()?;
     let custody = Custody::open(home)?;
+    let mark = custody.read().await?;
+    if mark.as_ref().is_some_and(|mark| mark.past == Past::Unused) {
+        return Ok(());
+    }
     if !last.last_witness_is_gone {
         custody.check_released(last.receipt.as_deref()).await?;
     }
-    home.vouch()?;
+    if is_running {
+        return tell_node(&custody).await;
+    }
+    let (chain_id, identity) = (home.genesis().chain_id(), home.identity().context("it has no keys")?);
+    let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
+    let check = async move |host: Host| check_word(&host, &chain_id, &identity, mark.as_ref()).await;
+    spawn_blocking(|| Host::run(config, check)).await?.map_err(refuse)?;
     Ok(stepwise_signer::vouch(&custody).await?)
+}
+
+/// A running node checks its vote record itself. A word that it does not read is taken back.
+async fn tell_node(custody: &Custody) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    while let Err(error) = stepwise_signer::vouch(custody).await {
+        if error != WitnessError::Conflict || Instant::now() > deadline {
+            bail!(error);
+        }
+    }
+    loop {
+        sleep(POLL).await;
+        match custody.read().await?.context("the witness has come back empty: vouch again")? {
+            Mark { is_vouched: false, past: Past::Unknown, .. } => return Err(refuse(Refusal::NeverVoted)),
+            Mark { is_vouched: false, .. } => return Ok(()),
+            mark if Instant::now() > deadline => {
+                custody.swap(Some(&mark), Some(&Mark { is_vouched: false, ..mark.clone() })).await?;
+                bail!("the node has not acted on it. Stop the node, vouch again, and start it");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn refuse(refusal: Refusal) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{refusal}. It joins by itself once a quorum of the others runs. If too few can, see \
+         docs/disaster-recovery.md, or docs/deploy.md if the chain has not begun"
+    )
 }
 
 /// Erases a stopped validator's mark, and gives a receipt.

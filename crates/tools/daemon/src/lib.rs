@@ -1,7 +1,6 @@
 //! The process around a node: its threads, log, API and signals, and how it starts itself again after a fault.
 
 mod log;
-mod marks;
 mod process;
 mod restart;
 mod upstream;

@@ -1,6 +1,6 @@
 //! The process around a node: threads, logs, the API and signals.
 
-use crate::{log, marks::Marks, restart, upstream::Http, witness};
+use crate::{log, restart, upstream::Http, witness};
 use anyhow::Context;
 use sd_notify::NotifyState;
 use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
@@ -124,10 +124,6 @@ async fn role(host: &Host, home: &Home, node: &Node, custody: Option<Arc<Custody
         config.address.as_deref(),
     )
     .await?;
-    let marks = Marks::open(home)?;
-    host.spawn("birthmarks", marks.clone().keep_fresh(host.clone()));
-    host.spawn("served", marks.clone().note_service(host.clone(), node.clone()));
-    let network = network.with_provenance(marks.provenance()).with_birthmarks(marks);
     let network = network.with_witness(custody);
     let clock_memory = Arc::new(stepwise_witness::ClockFiles::of(home)?);
     Ok(Role::Validator(Box::new(Validator {

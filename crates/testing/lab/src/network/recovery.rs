@@ -61,7 +61,7 @@ impl Devnet {
             eprintln!("Making {} again from the backup of its keys", node.home.display());
             // An emptied home may have been given a log since.
             let _ = fs::remove_file(node.log());
-            copy_settings(&self.key_backup(node), &node.home)?.mark_served()?;
+            copy_settings(&self.key_backup(node), &node.home)?;
         }
         ports::renew(&self.dir)?;
         self.start_witnesses(program, Lifetime::Detached).await?;

@@ -42,7 +42,6 @@ impl Devnet {
             |name: &String| !self.dir.join(name).exists() && !self.key_backups().join(name).exists();
         let name = (2..).map(|turn| format!("node{index}-{turn}")).find(is_free).expect("some name is free");
         let home = Home::create(&self.dir.join(&name), &config, homes[index].genesis(), Some(&keys))?;
-        home.mark_original(0)?;
         note_new_key(&Memory::own()?, &keys.identity)?;
         for known in self.nodes.iter().filter_map(|node| Home::open(&node.home).ok()) {
             home.add_names(&known.names()?)?;

@@ -1,12 +1,6 @@
 //! A node's folder.
 
-use std::{
-    fs,
-    os::unix::fs::{MetadataExt, PermissionsExt},
-    path::Path,
-    time::UNIX_EPOCH,
-};
-use stepwise_consensus::Provenance;
+use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 use stepwise_home::{self as home, Config, Home, HomeError, Site};
 use stepwise_sim::cluster::{genesis_folder, operators};
 use stepwise_types::{Genesis, Names, PublicKey};
@@ -83,7 +77,7 @@ fn the_settings_keep_their_format() {
 }
 
 #[test]
-fn names_and_birthmarks_keep_their_format() {
+fn names_keep_their_format() {
     let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
     let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
     let (path, text) = (home.dir().join("names.toml"), format!("{} = \"Bänk\"\n", "01".repeat(32)));
@@ -91,42 +85,4 @@ fn names_and_birthmarks_keep_their_format() {
     home.add_names(&Names::default()).unwrap();
     assert_eq!(home.names().unwrap().0, [(PublicKey([1; 32]), "Bänk".to_owned())].into());
     assert_eq!(fs::read_to_string(path).unwrap(), text);
-
-    let before = UNIX_EPOCH.elapsed().unwrap().as_millis();
-    home.mark_original(7).unwrap();
-    let mut kinds = Vec::new();
-    for mark in fs::read_dir(home.dir().join("consensus/birthmarks")).unwrap().map(Result::unwrap) {
-        let (name, metadata) = (mark.file_name().into_string().unwrap(), mark.metadata().unwrap());
-        let born = metadata.created().map(|it| it.duration_since(UNIX_EPOCH).unwrap().as_nanos().to_string());
-        kinds.push(name.replace(&born.unwrap_or(format!("{}.{}", metadata.ino(), metadata.mtime())), "TIME"));
-    }
-    kinds.sort();
-    let cast = kinds[1].split(['.', '-']).nth(2).unwrap().parse::<u128>().unwrap();
-    assert!((before..=UNIX_EPOCH.elapsed().unwrap().as_millis()).contains(&cast));
-    assert_eq!(kinds, ["first-TIME".to_owned(), format!("last.7.{cast}-TIME")]);
-
-    let joined = format!("joined-{}", &home.genesis().chain_id().to_string()[..16]);
-    fs::write(dir.path().join(joined), "").unwrap();
-    assert!(!home.dir().join("served").exists());
-    home.inherit_from(dir.path()).unwrap();
-    assert!(home.dir().join("served").exists());
-}
-
-#[test]
-fn birthmarks_of_0_5_0_still_tell_a_copy_from_a_home_that_may_be_an_original() {
-    for (offset, provenance) in [(0, Provenance::Aged), (1, Provenance::Copy)] {
-        let (dir, (_folder, snapshot)) = (TempDir::new().unwrap(), genesis_folder());
-        let home = found(dir.path(), snapshot.genesis()).unwrap().remove(0);
-        let folder = home.dir().join("consensus/birthmarks");
-        fs::remove_dir_all(&folder).unwrap();
-        fs::create_dir(&folder).unwrap();
-        for (kind, offset) in [("first", 0), ("last", offset)] {
-            let metadata = fs::File::create(folder.join("new")).unwrap().metadata().unwrap();
-            let born = metadata.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap().as_nanos());
-            let name = format!("{kind}-{}", born.unwrap_or(metadata.ino().into()) + offset);
-            fs::rename(folder.join("new"), folder.join(name)).unwrap();
-        }
-        let findings = home.examine().unwrap();
-        assert_eq!((findings.provenance, findings.last_vote), (provenance, 0));
-    }
 }

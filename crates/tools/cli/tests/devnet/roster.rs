@@ -92,8 +92,6 @@ fn a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_w
     network.run(&format!(
         "node join --home fifth --keys keys --peers net/node0/config.toml --api {api} {node} --chain-id {chain}"
     ));
-    let birthmarks = network.path().join("fifth/consensus/birthmarks");
-    assert!(!birthmarks.exists(), "a copy of these keys may have joined before");
     let _fifth = network.start("node --home fifth");
     let enact = |change: &str, epoch| {
         // On a slow machine a change may lapse, which changes nothing.
@@ -106,7 +104,6 @@ fn a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_w
     eventually("its votes", || {
         (network.start("node ready --home fifth").wait().code == Some(0)).then_some(())
     });
-    assert!(birthmarks.exists());
     let third = Home::open(&network.home(3)).unwrap().identity().unwrap();
     signal(network.pid(3), "KILL");
     enact(&format!("--remove-validator {third}"), 2);

@@ -89,12 +89,8 @@ fn resume(version: &str) -> Network {
         unpack(version, dir);
         move_to_free_ports(dir);
         fs::create_dir(dir.join(OWN_MEMORY)).unwrap();
-        // Unpacking makes copies of homes that have birthmarks. Older ones cannot know, and go on once all answer.
-        for home in fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path()) {
-            if home.join("consensus/birthmarks").exists() {
-                run(dir, &format!("node vouch --home {}", home.display()));
-            }
-        }
+        // Earlier releases left no marks.
+        run(dir, "devnet up --dir net --vouch");
     })
 }
 
