@@ -148,6 +148,8 @@ pub struct Health {
     pub epoch: Arc<Epoch>,
     /// The validators that it has a link to.
     pub peers: usize,
+    /// The validators, itself included, that have said that they have a remote witness.
+    pub remotely_witnessed: usize,
     /// The other validators that it sees vote and keep up.
     pub voters: BTreeSet<PublicKey>,
     /// Transactions waiting.

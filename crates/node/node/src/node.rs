@@ -80,6 +80,7 @@ impl Node {
             view: voting.view(),
             epoch: state.map_or_else(|| Epoch::first(&env.genesis).into(), |state| state.epoch().clone()),
             peers: voting.peers(),
+            remotely_witnessed: voting.remotely_witnessed(),
             voters: laggards.voters(),
             pool_transactions: pool.transactions,
             pool_bytes: pool.bytes,

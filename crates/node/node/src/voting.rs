@@ -108,6 +108,11 @@ impl Voting {
         matches!(self.term.lock().part, Part::LaterRecord)
     }
 
+    /// How many of the term's validators have said that they have a remote witness.
+    pub fn remotely_witnessed(&self) -> usize {
+        self.read(|status| status.remotely_witnessed)
+    }
+
     /// The other validators of the term that are connected.
     pub fn connected(&self) -> BTreeSet<PublicKey> {
         self.read(|status| status.connected.clone())

@@ -106,6 +106,7 @@ fn without_notices(app: &App) -> api::NodeStatus {
         validators: health.epoch.validators.len(),
         peers: health.voters.len(),
         connected_peers: health.peers,
+        remotely_witnessed: health.remotely_witnessed,
         pool_transactions: health.pool_transactions,
         peak_rss_bytes: peak_rss_bytes(),
         memory_room_bytes: None,

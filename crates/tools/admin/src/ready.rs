@@ -73,6 +73,7 @@ impl Expected {
             format!("version {}: {state}", node.version),
         ));
         if node.identity.is_some() {
+            checks.extend(node.voting.then(|| power_cut(&node)));
             checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
         }
         checks.extend([disk(&node), memory(&node)?]);
@@ -124,6 +125,18 @@ async fn witness(home: &Home) -> anyhow::Result<Check> {
         }
     };
     Ok(check("witness", true, detail))
+}
+
+/// Either answer is safe, so neither fails.
+fn power_cut(node: &NodeStatus) -> Check {
+    let (count, needed) = (node.remotely_witnessed, stepwise_types::quorum(node.validators));
+    let outcome =
+        if count >= needed { "would come back unattended" } else { "would need its operators to vouch" };
+    let detail = format!(
+        "after one on all validators, the chain {outcome}: {count} of {} have a remote witness, and a quorum is {needed}",
+        node.validators
+    );
+    check("power-cut", true, detail)
 }
 
 /// A network that needs this validator has no failure to spare, which is no state to upgrade in.

@@ -60,7 +60,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         let stopped = stop_requested(stop_with_stdin)?;
         let custody = home.keys().map(|_| Custody::open(home).map(Arc::new)).transpose()?;
         let desk = witness::desk(home, &node, custody.clone())?;
-        let role = role(&host, home, &node, custody).await?;
+        let role = role(&host, home, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
         let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
         let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
@@ -109,7 +109,7 @@ async fn tell_systemd(node: Node) {
     }
 }
 
-async fn role(host: &Host, home: &Home, node: &Node, custody: Option<Arc<Custody>>) -> anyhow::Result<Role> {
+async fn role(host: &Host, home: &Home, custody: Option<Arc<Custody>>) -> anyhow::Result<Role> {
     let config = home.config();
     let Some((keys, custody)) = home.keys().cloned().zip(custody) else {
         let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);

@@ -163,6 +163,10 @@ pub struct NodeStatus {
     /// Those that it has a link to, whether or not they vote.
     #[serde(default)]
     pub connected_peers: usize,
+    /// The validators, itself included, that have told it that they have a remote witness. If they are a quorum, the
+    /// chain comes back from a power cut unattended. A follower is not told.
+    #[serde(default)]
+    pub remotely_witnessed: usize,
     /// The transactions in its pool.
     pub pool_transactions: usize,
     /// The most memory that the process has held, where the system tells.

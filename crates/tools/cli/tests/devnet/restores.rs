@@ -83,6 +83,11 @@ const RESTORES: [&str; 3] = [
     "rm -r net/$node/state net/$node/history net/$node/consensus",
 ];
 
+fn wait_for_the_fourth(network: &Network) {
+    let intact = network.manifest["nodes"][3]["identity"].as_str().unwrap();
+    (0..3).for_each(|node| refuses(network, node, &format!("later blocks: {intact}. ")));
+}
+
 /// Gives every later command a new machine's memory.
 fn reboot(network: &Network) {
     fs::create_dir(network.path().join(OWN_MEMORY)).unwrap();
@@ -93,13 +98,10 @@ fn a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits() {
     for restore in RESTORES {
         let (network, _) = restored(restore);
         reboot(&network);
-        let mut running = Vec::new();
-        for nodes in [0..3, 3..4] {
-            running.extend(start(&network, nodes.clone()));
-            for node in 0..nodes.end {
-                refuses(&network, node, "run `stepwise");
-            }
-        }
+        let _restored = start(&network, 0..3);
+        wait_for_the_fourth(&network);
+        let _intact = start(&network, 3..4);
+        (0..4).for_each(|node| refuses(&network, node, "recovery"));
     }
 }
 
@@ -108,11 +110,12 @@ fn a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them() {
     for restore in RESTORES {
         let (network, last) = restored(restore);
         let _restored = start(&network, 0..3);
-        (0..3).for_each(|node| refuses(&network, node, "WHY"));
+        wait_for_the_fourth(&network);
         let _intact = start(&network, 3..4);
         for node in 0..4 {
-            network.status_when(node, "more blocks", |status| status.height > last.height + 5);
-            let block = network.ask(node, async |client| client.block(last.height, Duration::ZERO).await);
+            network.status_when(node, "more blocks", |status| status.height > last.header.height + 5);
+            let block =
+                network.ask(node, async |client| client.block(last.header.height, Duration::ZERO).await);
             assert_eq!(block.unwrap().state_root, last.state_root);
         }
     }
