@@ -5,7 +5,7 @@ Eight bugs had one root: a recovery bound each node at once, on that node's own 
 ## The rule
 
 It is the first phase of Paxos, run by people. A testimony gives a branch and the view in which it was voted for, and views compare across terms. A draft keeps the branch of the highest view.
-A validator that took a recovery testifies to its kept blocks under the view that they came from, until its own term has votes. `consensus/src/protocol/recovery/testimony.rs` has the rule, with no clock, disk or socket.
+A validator that took a recovery testifies to its kept blocks under the view that they came from, until its own term has votes. `trust/src/recovery/` has the rule, with no clock, disk or socket.
 
 The draft carries a *basis*: that view, the highest height known to be final, and a random name of each process that testified. Operators sign it beside the recovery, whose own format and hash are unchanged.
 A validator weighs it against its own testimony, and stops signing in the same step. Peers learn a recovery as a handover only together with a seal of its term. Before that, validators fetch its basis and blocks and weigh it, and others ignore it.
@@ -32,8 +32,8 @@ It came from reading only. These parts changed:
 ## What remains
 
 - A block that only lost disks knew is gone. With at most f intact records nothing can show that there is none, so the commands ask for `--accept-loss`.
-- A survivor might cast the last vote for a block only after its testimony, while holding the lost validators' earlier votes. It then refuses the recovery, and `apply` sends nothing if it is named. If it is not, and a quorum of others takes the recovery, that block is dropped and the survivor halts. From reading; not tried.
-- Validators can lie in a testimony.
+- A survivor might cast the last vote for a block only after its testimony, while holding the lost validators' earlier votes. If it was not named in `apply`, that block was dropped. Since 0.7.0, testifying on a stopped chain holds back its votes to finalize. Anybody may ask for a testimony, so the hold also ends once a quorum with marks answers a new roll call.
+- Validators can lie in a testimony. [The draft says how many it would take](what-a-draft-can-prove.md).
 
 ## Do the tests bite?
 

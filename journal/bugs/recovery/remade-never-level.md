@@ -10,8 +10,13 @@ Found by a model that wrote none of the code, on real processes, in a check of [
 
 **Test.** `homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level`, with and without pruning.
 
-**Open.** A home with no state at all, as `node join` makes it, cannot testify, so no draft can name it. A snapshot must be restored into it. `known_issue_homes_with_no_state_get_level_before_a_lost_change` shows it.
-`recover draft` said only "The node is catching up" of it. It now names the node and the cure.
+## Homes with no state at all
+
+Such a home, as `node join` makes it, could not testify, so no draft could name it, and a snapshot had to be restored into it.
+
+**Fix.** If it knows that an epoch has ended, it testifies with no last block, and lists the epochs in which it has a seat. It is never intact. The recovery then names the state to fetch.
+
+**Test.** `homes_with_no_state_get_level_before_a_lost_change`.
 
 ## A founder that was made again ended there too
 

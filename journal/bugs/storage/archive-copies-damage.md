@@ -10,4 +10,16 @@ Found by a model that wrote none of the code. A bit flipped in a cold page befor
 
 **Cost.** The follower's wait at H grows by a read of its state. Not measured.
 
-**Not fixed.** The archive is still lost, since peers have moved past H-1 by then. The audit needs an earlier snapshot, or a second archive follower.
+## The archive was still lost
+
+Peers had moved past H-1 by the time that the check failed.
+
+**Fix.** The follower leases that state from its upstream nodes before it copies, and downloads the archive from them if its own copy is damaged. The sync that then repairs its state gives the archive its blocks before it prunes any.
+
+**Test.** `the_peers_state_is_archived_in_place_of_a_damaged_one_though_they_move_on`.
+
+**Cost.** The upstream nodes cannot free the old state while the follower copies. They end that lease, like any other, before half of their free disk is gone.
+
+**Way not taken.** Checking the state when the upgrade is authorized. The notice can be ten blocks, and a repair fetches the whole state. Damage can also come after the check.
+
+**What remains.** Peers offer only their last two sealed states. So a follower that is further behind at H, or a block H-1 without its own seal, leaves nothing to lease.

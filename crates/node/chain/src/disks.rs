@@ -62,6 +62,11 @@ impl Disks {
         Ok(read_record(&*self.history, crate::epochs::FILE)?.unwrap_or_default())
     }
 
+    /// Gives the disks of a new node the handovers that it is to trust.
+    pub fn start_with(&self, epochs: &crate::Epochs) -> Result<()> {
+        crate::epochs::save(epochs, &*self.history)
+    }
+
     /// The same folders, which are neither made nor checked.
     pub fn existing(dir: &Path) -> Self {
         let [state, history] = Self::FOLDERS.map(|folder| Arc::new(OsDisk::new(dir.join(folder))));

@@ -22,8 +22,8 @@ pub use committee::{Committee, Sealed, Term, VoteKey, possession_namespace};
 pub use epochs::{Epochs, Handover, Tenure};
 pub use history::{Cut, Outline, Relation, Side, compare};
 pub use recovery::{
-    Basis, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile, SignedRecovery,
-    Testimony,
+    Assurance, Basis, Ending, Heard, Loss, NextRoster, Objection, Occasion, Recovery, RecoveryFile,
+    SignedRecovery, Succession, Survivor, Testimony, Verdict,
 };
 pub use scheme::{Guard, VoteKind};
 

@@ -67,16 +67,23 @@ pub fn recovery(input: &[u8]) {
 }
 
 fn testified() -> Vec<Testimony> {
-    let blocks = String::from_iter(encode(&vec![&CHAIN.block(2).0]).iter().map(|byte| format!("{byte:02x}")));
-    let testimony = |keys: &stepwise_consensus::Keys| {
-        json!({
-            "chain_id": CHAIN.genesis.chain_id(), "identity": keys.identity.public(), "run": Hash::default(),
-            "epoch": 0, "recoveries": 0, "validators": 4, "operators": CHAIN.genesis.operators,
-            "last": CHAIN.header(1), "is_stopped": true, "known_height": 1, "may_know_more": false,
-            "is_intact": true, "view": 2, "final_view": 1, "held_view": 2, "blocks": blocks,
-        })
+    let testimony = |identity| Testimony {
+        chain_id: CHAIN.genesis.chain_id(),
+        identity: Some(identity),
+        validators: 4,
+        operators: CHAIN.genesis.operators.clone(),
+        last: Some(CHAIN.header(1).clone()),
+        is_stopped: true,
+        known_height: 1,
+        is_intact: true,
+        join: Some(0),
+        view: 2,
+        final_view: 1,
+        held_view: 2,
+        blocks: vec![CHAIN.block(2).0.clone().into()],
+        ..Testimony::default()
     };
-    validators().iter().map(|keys| serde_json::from_value(testimony(keys)).unwrap()).collect()
+    validators().iter().map(|keys| testimony(keys.identity.public())).collect()
 }
 
 pub fn testimonies() -> Vec<Vec<u8>> {

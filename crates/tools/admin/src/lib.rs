@@ -3,6 +3,7 @@
 pub mod blocks;
 pub mod ceremony;
 pub mod deploy;
+mod exit;
 pub mod files;
 pub mod founding;
 pub mod hold;
@@ -11,5 +12,9 @@ pub mod marks;
 pub mod may_stop;
 pub mod processes;
 pub mod ready;
+pub mod recovery;
 pub mod seeding;
+pub mod snapshot;
 pub mod upgrade;
+
+pub use exit::Exit;

@@ -1,22 +1,22 @@
 //! The `stepwise` command.
 //!
-//! [`arguments`], [`files`], [`histories`] and [`output`] are shared. Each other folder is a family of commands,
+//! [`arguments`], [`files`] and [`output`] are shared. Each other folder is a family of commands,
 //! and those do not use each other, except that `node` lists the subcommands that write a home.
 
 mod arguments;
 mod client;
 mod devnet;
 mod founding;
-mod histories;
 mod memory;
 mod node;
 mod offline;
 mod output;
+mod paths;
 mod runtime;
 mod snapshot;
 
 use clap::{
-    CommandFactory, Parser,
+    CommandFactory, FromArgMatches, Parser,
     error::{ContextKind, ContextValue},
 };
 use output::Output;
@@ -77,7 +77,9 @@ fn main() -> ExitCode {
 }
 
 fn run() -> ExitCode {
-    let cli = Cli::try_parse().unwrap_or_else(|error| hide_login(error).exit());
+    let matches = paths::refuse_urls(Cli::command()).try_get_matches();
+    let cli =
+        matches.and_then(|it| Cli::from_arg_matches(&it)).unwrap_or_else(|error| hide_login(error).exit());
     // A store keeps its segments open, and a validator has a socket for each peer. If the limit
     // cannot be raised, running out of files is reported where it happens.
     let _ = rlimit::increase_nofile_limit(u64::MAX);

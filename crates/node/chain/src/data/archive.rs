@@ -44,7 +44,7 @@ impl Archive {
     }
 
     fn folder(&self, height: Height) -> PathBuf {
-        self.dir.join(height.to_string())
+        folder(&self.dir, height)
     }
 
     fn load(&mut self, height: Height) -> Result<()> {
@@ -85,10 +85,15 @@ impl Archive {
         if self.reviewed != Some(epochs.term()) {
             self.review(history, epochs)?;
         }
-        let (height, folder) = (parent.height(), self.folder(parent.height()));
         if parent.system().layout == child.system().layout {
             return Ok(());
         }
+        self.copy(parent, store, history, epochs)
+    }
+
+    /// Copies `parent`, the store's latest commit, unless it is archived.
+    pub fn copy(&mut self, parent: &State, store: &Store, history: &History, epochs: &Epochs) -> Result<()> {
+        let (height, folder) = (parent.height(), self.folder(parent.height()));
         if is_finished(&folder) {
             self.review(history, epochs)?;
             if self.attached.contains_key(&height) {
@@ -101,10 +106,7 @@ impl Archive {
         tracing::info!(height, "archiving the state before the migration");
         let copy = Writer::copying(&folder, store)?;
         if let Err(error) = copy.store().audit() {
-            tracing::error!(
-                height,
-                "the state cannot be archived, so an audit needs an earlier snapshot: {error}"
-            );
+            tracing::error!(height, "the node's own state cannot be archived: {error}");
             drop(copy);
             fs::remove_dir_all(&folder)?;
             return Err(error.into());
@@ -121,6 +123,11 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// The folder in `dir` for the archive whose snapshot is at `height`.
+pub fn folder(dir: &Path, height: Height) -> PathBuf {
+    dir.join(height.to_string())
 }
 
 /// Whether the node's own blocks, or else a seal, show that an archive's last block is on its chain.

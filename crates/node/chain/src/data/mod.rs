@@ -17,6 +17,7 @@ use crate::{
     Disks, Epochs, Error, History, Result, Retention, Sealed,
     disks::{commit_state, committed_state},
     history::window_of,
+    snapshot::is_finished,
 };
 use archive::Archive;
 use leases::Leases;
@@ -59,6 +60,7 @@ struct Shared {
     history: History,
     /// Held for every change.
     archive: Mutex<Option<Archive>>,
+    archive_dir: Option<PathBuf>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
     /// See [`Data::lead_to`].
@@ -99,7 +101,7 @@ impl Data {
         let lock = disks.lock()?;
         let has_state = install::recover(&disks)?;
         let history = History::open(disks.history.clone(), options.retention)?;
-        let archive = options.archive.map(|dir| Archive::open(&dir)).transpose()?;
+        let archive = options.archive.as_deref().map(Archive::open).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
             epochs: RwLock::new(crate::epochs::load(&*disks.history, genesis)?),
@@ -108,6 +110,7 @@ impl Data {
             runtimes,
             history,
             archive: Mutex::new(archive),
+            archive_dir: options.archive,
             current: RwLock::default(),
             leases: Mutex::default(),
             signed_end: Mutex::default(),
@@ -229,9 +232,25 @@ impl Data {
         Ok(())
     }
 
+    /// The folder in which the present state has yet to be archived, if `next` follows it and leaves a new migration open.
+    pub(crate) fn missing_archive(&self, next: &Header) -> Option<PathBuf> {
+        let dir = self.0.archive_dir.as_ref().filter(|_| next.migration.phase.is_open())?;
+        let parent = self.0.history.header(next.height.checked_sub(1)?).ok()??;
+        let opens = !parent.migration.phase.is_open() && self.0.history.last() == Some(parent.height);
+        Some(archive::folder(dir, parent.height)).filter(|folder| opens && !is_finished(folder))
+    }
+
+    /// Archives the present state, which the commit of a migration's first block would otherwise do.
+    pub(crate) fn archive_state(&self) -> Result<()> {
+        let mut archive = self.0.archive.lock();
+        let Current { state, store, .. } = self.current()?;
+        archive.as_mut().map_or(Ok(()), |it| it.copy(&state, &store, &self.0.history, &self.epochs()))
+    }
+
     /// Removes old history that is over the budget. Call it after each commit.
     pub fn prune(&self) -> Result<()> {
-        let _writing = self.0.archive.lock();
+        let mut archive = self.0.archive.lock();
+        archive.iter_mut().try_for_each(|archive| archive.keep_blocks(&self.0.history))?;
         self.0.history.prune()
     }
 

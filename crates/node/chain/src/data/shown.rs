@@ -22,9 +22,13 @@ pub struct Dispute {
 impl Data {
     /// Compares the history with the one that ends in `theirs`, and gives its own block at that height.
     pub(super) fn relation_to(&self, theirs: &Header) -> Result<(Relation, Option<Header>)> {
-        let held = Outline::up_to(self.0.history.last().unwrap_or(0));
-        let ours = self.0.history.header(theirs.height)?;
-        Ok((compare(&held.with(ours.as_ref()), &Outline::ending_in(theirs)), ours))
+        let (last, ours) = (self.0.history.last().unwrap_or(0), self.0.history.header(theirs.height)?);
+        let relation = match compare(&Outline::up_to(last).with(ours.as_ref()), &Outline::ending_in(theirs)) {
+            // Whether a later block continues this history shows only once the node gets there.
+            Relation::Unknown if theirs.height > last => Relation::Behind,
+            relation => relation,
+        };
+        Ok((relation, ours))
     }
 
     /// Compares the history with a sealed header from anybody, and remembers one that it lacks.

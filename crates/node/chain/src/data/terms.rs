@@ -42,7 +42,8 @@ impl Data {
 
     /// See [`Epochs::continued_by`].
     pub fn continued_by(&self, recoveries: &[Handover]) -> Epochs {
-        self.epochs().continued_by(recoveries, self.state().map_or(Height::MAX, |state| state.height()))
+        let without_state = if self.has_begun() { Height::MAX } else { 0 };
+        self.epochs().continued_by(recoveries, self.state().map_or(without_state, |state| state.height()))
     }
 
     /// Forgets the recoveries after `term`, which [`crate::Peers::term_that_went_on`] has shown to be dead.

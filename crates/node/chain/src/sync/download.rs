@@ -69,7 +69,18 @@ impl Peers {
         self.learn_terms().await?;
         let tip = self.tip(self.witnesses()).await?;
         let lease = self.lease(interrupted, tip.sealed.map_or(0, |sealed| sealed.header.height)).await?;
+        self.save_leased(&lease, folder, runtimes.clone(), progress).await?;
+        self.blocking(move |_| Snapshot::open(dir, runtimes)).await
+    }
 
+    /// Downloads a leased state into a snapshot's folder, and finishes that.
+    pub(super) async fn save_leased(
+        &self,
+        lease: &Lease,
+        folder: Folder,
+        runtimes: Runtimes,
+        progress: &(dyn Fn(Transfer) + Sync),
+    ) -> Result<()> {
         let disk = folder.disks.state.clone();
         // The download never reads again what it has.
         let is_intact = |store: &Store| store.latest().0.check(&|_| {}).is_ok();
@@ -78,13 +89,12 @@ impl Peers {
             None => wipe(&*disk, &[]).and_then(|()| Ok(Store::create(disk)?)),
         };
         let store = self.blocking(begin).await?;
-        self.download(&lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
+        self.download(lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
         let finish = move |peers: &Self| {
             crate::epochs::save(&peers.epochs(), &*folder.disks.history)?;
             let (tree, header) = committed_state(&store)?;
-            let state = folder.history.open_state(runtimes.clone(), tree, header)?;
-            folder.finish(&state)?;
-            Snapshot::open(dir, runtimes)
+            let state = folder.history.open_state(runtimes, tree, header)?;
+            folder.finish(&state)
         };
         self.blocking(finish).await
     }

@@ -1,7 +1,7 @@
 //! Fetching the blocks between a node's history and the state that it downloads, without running them.
 
 use super::{Peers, Sealed, recall::Recalled};
-use crate::{Error, History, Result};
+use crate::{Data, Error, History, Result};
 use futures::{StreamExt, TryStreamExt};
 use std::time::Duration;
 use stepwise_types::Header;
@@ -27,7 +27,7 @@ impl Peers {
             return appended.map(|()| false);
         }
         let held = history.clone();
-        let ours = self.blocking(move |_| held.prune().and_then(|()| held.header(height))).await;
+        let ours = self.blocking(move |peers| peers.prune(&held).and_then(|()| held.header(height))).await;
         let appended = appended.and_then(|()| match (1..=height).contains(&history.heights().end) {
             true => Err(Error::Retry("the peers' blocks do not lead to that state".into())),
             false => Ok(()),
@@ -47,11 +47,16 @@ impl Peers {
         }
     }
 
+    /// A node's archives must get their blocks first.
+    fn prune(&self, history: &History) -> Result<()> {
+        self.data().map_or_else(|| history.prune(), Data::prune)
+    }
+
     /// The history's share of the disk shrinks as a state fills that, so blocks that came first must give way.
     pub(super) async fn prune_until(&self, mut end: impl Future + Unpin, history: &History) -> Result<()> {
         while self.host().timeout(PRUNING_PAUSE, &mut end).await.is_none() {
             let history = history.clone();
-            self.blocking(move |_| history.prune()).await?;
+            self.blocking(move |peers| peers.prune(&history)).await?;
         }
         Ok(())
     }
@@ -65,12 +70,12 @@ impl Peers {
         while let Some((Recalled { header, body, receipts }, seal)) = blocks.try_next().await? {
             let (history, seal) =
                 (history.clone(), (header == target.header).then(|| target.seal.clone()).or(seal));
-            let append = move |_: &Self| {
+            let append = move |peers: &Self| {
                 history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())?;
                 if history.disk_bytes() < synced_bytes + SYNCED_BYTES {
                     return Ok(synced_bytes);
                 }
-                history.prune().map(|()| history.disk_bytes())
+                peers.prune(&history).map(|()| history.disk_bytes())
             };
             synced_bytes = self.blocking(append).await?;
         }

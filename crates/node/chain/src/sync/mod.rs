@@ -5,6 +5,8 @@
 //! A header vouches for its parent, its body, its receipts and its state's roots, and a root vouches for
 //! each chunk below it. Nothing is stored or returned before its link to a seal is checked.
 
+mod agreement;
+mod archiving;
 mod blocks;
 mod branches;
 mod differences;

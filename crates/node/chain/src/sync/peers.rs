@@ -255,6 +255,10 @@ impl Peers {
         self.0.standing.lock().sources[peer].clone()
     }
 
+    pub(super) fn name(&self, peer: Peer) -> String {
+        self.source(peer).name()
+    }
+
     fn count(&self) -> usize {
         self.0.standing.lock().current.len()
     }
@@ -357,7 +361,7 @@ impl Peers {
 
     /// Notes how a peer did, and returns what to say about it if it missed.
     pub(super) fn judge<T>(&self, peer: Peer, attempt: &Attempt<T>) -> String {
-        let name = self.source(peer).name();
+        let name = self.name(peer);
         let Standing { strikes, first_lie, .. } = &mut *self.0.standing.lock();
         let strikes = &mut strikes[peer];
         let (added, reason) = match attempt {

@@ -2,7 +2,10 @@
 
 use crate::{
     epochs::{GENESIS, recovery},
-    fixture::{CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved, validators},
+    fixture::{
+        CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
+        simulate, validators,
+    },
 };
 use std::path::Path;
 use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
@@ -79,12 +82,47 @@ fn a_damaged_state_is_not_archived() {
     let data = machine.open_with(options(dir.path())).unwrap();
     let (block, seal) = CHAIN.block(H);
     let applied = data.state().unwrap().draft().unwrap().apply(block).unwrap();
+    damage(&machine);
+    assert!(matches!(data.commit(block, &applied, seal.as_ref()), Err(Error::Damaged(_))));
+    assert!(!dir.path().join((H - 1).to_string()).exists());
+}
+
+fn damage(machine: &Machine) {
     for name in machine.state.list().unwrap().iter().filter(|name| name.ends_with(".segment")) {
         let bytes = machine.state.read(name).unwrap().len() as u64;
         (bytes / 2..bytes).step_by(1000).for_each(|offset| assert!(machine.state.flip(name, offset)));
     }
-    assert!(matches!(data.commit(block, &applied, seal.as_ref()), Err(Error::Damaged(_))));
-    assert!(!dir.path().join((H - 1).to_string()).exists());
+}
+
+#[test]
+fn the_peers_state_is_archived_in_place_of_a_damaged_one_though_they_move_on() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
+    let (data, source) =
+        (machine.open_with(options(dir.path())).unwrap(), Machine::at(H - 2).open().unwrap());
+    let block = &CHAIN.block(H - 1).0;
+    let seal = source.epochs().latest().committee.seal(&validators(), &block.header).unwrap();
+    source
+        .commit(block, &source.state().unwrap().draft().unwrap().apply(block).unwrap(), Some(&seal))
+        .unwrap();
+    advance(&source, H).unwrap();
+    damage(&machine);
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &source)]);
+        let move_on = async {
+            host.sleep(std::time::Duration::from_millis(1)).await;
+            advance(&source, LAST).unwrap();
+        };
+        let (archived, ()) = futures::join!(peers.archive_before(&data, CHAIN.header(H)), move_on);
+        assert!(matches!(archived, Err(Error::Damaged(_))));
+        drop(data);
+        Data::mend(&machine.disks()).unwrap();
+        let data = machine.open_with(options(dir.path())).unwrap();
+        peers.attach(&data);
+        peers.sync(&data, &|_| {}).await.unwrap();
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+    assert_state(archive.state(), H - 1);
+    assert!(archive.check_archive().unwrap().unwrap().is_complete);
 }
 
 #[test]

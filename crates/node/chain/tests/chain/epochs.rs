@@ -34,12 +34,12 @@ pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Genesis {
 
 impl Machine {
     /// Opens it on this file's chain.
-    fn run(&self) -> Result<Data, Error> {
+    pub fn run(&self) -> Result<Data, Error> {
         Data::open(self.disks(), &GENESIS, RUNTIMES.clone(), Options::default())
     }
 }
 
-fn founded() -> Machine {
+pub fn founded() -> Machine {
     static FOUNDED: LazyLock<Machine> = LazyLock::new(|| {
         let machine = Machine::default();
         machine.run().unwrap().found(&genesis_folder().1).unwrap();
@@ -52,7 +52,7 @@ fn first_header() -> Header {
     founded().run().unwrap().state().unwrap().header().clone()
 }
 
-fn peers(host: &Host, sources: impl IntoIterator<Item = Arc<dyn Source>>) -> Peers {
+pub fn peers(host: &Host, sources: impl IntoIterator<Item = Arc<dyn Source>>) -> Peers {
     Peers::new(host.clone(), &GENESIS, sources.into_iter().collect()).unwrap()
 }
 
@@ -74,7 +74,7 @@ fn next(data: &Data, governance: Vec<Message>) -> Proposal {
     state.draft().unwrap().propose(0, state.height(), governance, Vec::new(), &|| true).unwrap()
 }
 
-fn seal(committee: &Committee, header: &Header) -> Seal {
+pub fn seal(committee: &Committee, header: &Header) -> Seal {
     committee.seal(&keys(committee.term().epoch), header).unwrap()
 }
 
@@ -84,7 +84,7 @@ fn block(data: &Data, governance: Vec<Message>) -> Result<(), Error> {
 }
 
 /// Locks in a wholly new set, and stops before the old one's last block.
-fn approach_a_change(data: &Data) {
+pub fn approach_a_change(data: &Data) {
     let state = data.state().unwrap();
     let (epoch, sequence, first) =
         (state.epoch().number, state.system().ballots.sequence, state.height() + NOTICE);
@@ -103,7 +103,7 @@ fn approach_a_change(data: &Data) {
     blocks(data, first - 2 - height(data));
 }
 
-fn blocks(data: &Data, count: u64) {
+pub fn blocks(data: &Data, count: u64) {
     (0..count).for_each(|_| block(data, Vec::new()).unwrap());
 }
 

@@ -79,10 +79,15 @@ fn responses() {
     let header = entries(1, 2).remove(0).0.header;
     let sealed = Sealed { header: header.clone(), seal: Seal(vec![9]) };
     let header_hex = hex::encode(encode(&header));
+    assert_eq!(
+        hex::encode(encode(&Request::Show(sealed.clone().into()))),
+        format!("0c{header_hex}0100000009")
+    );
     let offer = Offer { sealed: None, roots: [Hash([1; 32]); 3] };
     let responses = [
         (Response::Unavailable, "00".to_owned()),
         (Response::Behind, "01".to_owned()),
+        (Response::Shown(stepwise_trust::Relation::Forked), "0b04".to_owned()),
         (Response::Pruned, "02".to_owned()),
         (Response::Stays(vec![Default::default()]), format!("0a01000000{}", "00".repeat(32))),
         (Response::Tip(Some(sealed.into())), format!("0401{header_hex}0100000009")),

@@ -7,6 +7,7 @@ mod download;
 mod epochs;
 mod fixture;
 mod golden;
+mod histories;
 mod history;
 mod mending;
 mod snapshot;

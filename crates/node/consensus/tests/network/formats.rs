@@ -151,7 +151,7 @@ fn a_recovery_with_an_occasion_and_the_epochs_after_it_are_pinned() {
     };
     assert_eq!(encode(&recovery), bytes(3));
     assert_eq!(borsh::from_slice::<Recovery>(&bytes(2)).unwrap(), drafted(&genesis, &first, 7, false));
-    assert!([0, 1, 4, 7].iter().all(|&flags| borsh::from_slice::<Recovery>(&bytes(flags)).is_err()));
+    assert!([0, 1, 4, 5, 8, 11].iter().all(|&flags| borsh::from_slice::<Recovery>(&bytes(flags)).is_err()));
     assert_eq!(
         json!(recovery)["occasion"],
         json!({"runs": "07".repeat(32), "follows": [first.id()], "time_ms": 5})
@@ -206,8 +206,13 @@ fn a_recovery_and_the_seals_of_later_terms_are_pinned() {
         ]
     );
 
-    let file =
-        RecoveryFile { signed, operators: vec![operator.public()], basis: None, blocks: vec![kept.into()] };
+    let file = RecoveryFile {
+        signed,
+        operators: vec![operator.public()],
+        basis: None,
+        assurance: None,
+        blocks: vec![kept.into()],
+    };
     let text = include_str!("recovery.json");
     assert_eq!(serde_json::from_str::<RecoveryFile>(text).unwrap(), file);
     assert_eq!(serde_json::to_string_pretty(&file).unwrap(), text.trim_end());

@@ -87,8 +87,11 @@ impl Recoveries {
         }
         if self.testifier.testify().await?.must_be_led_by(&recovery, &basis) {
             data.lead_to(recovery.last.clone());
-            let mut heights = self.life.heights();
-            let is_level = async { drop(heights.wait_for(|height| *height >= recovery.last.height).await) };
+            let is_level = async {
+                while !self.testifier.testify().await.is_ok_and(|it| !it.must_be_led_by(&recovery, &basis)) {
+                    self.env.host.sleep(self.env.tick()).await;
+                }
+            };
             if self.env.host.timeout(LEVEL_PATIENCE, is_level).await.is_none() {
                 return Err(Refused::Early(format!("it is still fetching block {}", recovery.last.height)));
             }
@@ -99,7 +102,7 @@ impl Recoveries {
             _ => rejected(objection),
         })?;
         let gives_up_terms = kept_term < term;
-        if gives_up_terms && !testimony.run.is_some_and(|run| basis.names(&run)) {
+        if gives_up_terms && !basis.names(&testimony.run) {
             return Err(rejected("it knows of a later term, and the draft did not hear this run of it"));
         }
         let blocks = blocks.await?;

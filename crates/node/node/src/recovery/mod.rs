@@ -3,11 +3,13 @@
 mod adopt;
 mod files;
 mod losses;
+mod seals;
 mod stranded;
 mod testimony;
 
 pub use adopt::Recoveries;
 pub use files::RecoveryFiles;
 pub use losses::Losses;
+pub use seals::Seals;
 pub use stranded::Stranded;
 pub use testimony::Testifier;

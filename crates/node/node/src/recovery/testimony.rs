@@ -13,7 +13,7 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
 };
-use stepwise_chain::{Sealed, Tenure};
+use stepwise_chain::{Data, Sealed, Tenure};
 use stepwise_consensus::{NextRoster, Recovery, Testimony, Voter, Votes, Wait};
 use stepwise_types::{Block, Hash, Header, lag::stale_after};
 
@@ -35,8 +35,6 @@ pub struct Testifier {
     files: Arc<RecoveryFiles>,
     /// As in [`Testimony::run`].
     run: OnceLock<Hash>,
-    /// The last block that it has testified to, and [`Testimony::asked_ms`].
-    asked: Mutex<(Hash, u64)>,
     recorded: Mutex<Option<Votes>>,
     keeps_failing: AtomicBool,
 }
@@ -56,7 +54,6 @@ impl Testifier {
             voting,
             files,
             run: OnceLock::new(),
-            asked: Mutex::default(),
             recorded: Mutex::default(),
             keeps_failing: AtomicBool::new(false),
         }
@@ -71,9 +68,15 @@ impl Testifier {
     /// It comes with the highest view of the [`Votes`] that it rests on.
     pub async fn testify_with_vote(self: &Arc<Self>) -> Result<(Testimony, u64), Unavailable> {
         let data = self.chain.data().ok_or(Unavailable::Syncing)?;
+        if let Some(testimony) = self.without_state(data) {
+            return Ok((testimony, 0));
+        }
         let (voter, has_no_seat) = (self.voting.voter(), self.life.status().wait() == Some(&Wait::NoSeat));
+        let may_be_stopped = self.is_stopped(true);
         let votes = match &voter {
             _ if self.life.is_halted() => None,
+            // A draft may rest on this word, so no later vote may complete a block that it lacks.
+            Some(voter) if may_be_stopped => Some(voter.testify().await),
             Some(voter) => Some(voter.votes().await),
             None => self.recorded.lock().clone(),
         };
@@ -106,24 +109,13 @@ impl Testifier {
 
         let final_view = votes.as_ref().filter(|it| it.final_view > 0);
         let final_view = final_view.map_or(0, |votes| committee.chain_view(votes.final_view));
-        // The validators of a later term may all be gone, and then no round of questions ends to note these.
-        let reached =
-            data.reached().map_or(0, |it| it.header.height).max(handed_over(data.epochs().latest()));
-        let heard = self.life.status().network_height().max(reached);
-        let known_height = heard.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
+        let common = self.of_term(data, &tenure);
+        let known_height =
+            common.known_height.max(voter.as_ref().map_or(0, Voter::known_height)).max(last.height);
         let is_level = known_height == last.height && final_view <= held_view;
         let is_failing = self.is_failing();
         let testimony = Testimony {
-            chain_id: self.env.chain_id,
             identity: self.env.identity.filter(|identity| committee.has(identity)),
-            run: Some(*self.run.get_or_init(|| Hash(self.env.host.random()))),
-            epoch: epoch.number,
-            recoveries: committee.term().recoveries,
-            recovery: tenure.recovery().map(Recovery::hash),
-            term: Some(committee.id()),
-            cuts: data.epochs().cuts(),
-            validators: committee.members().len() as u32,
-            operators: epoch.operators.clone(),
             next_roster: state.system().proposed_epoch().filter(|next| next.number > epoch.number).map(
                 |next| NextRoster {
                     first_height: next.first_height,
@@ -131,8 +123,7 @@ impl Testifier {
                 },
             ),
             notice_blocks: state.params().notice_blocks.min(state.params().repair_notice_blocks),
-            asked_ms: self.first_asked_at(&last),
-            is_stopped: self.is_stopped(is_level),
+            is_stopped: may_be_stopped && self.is_stopped(is_level),
             known_height,
             knows_later_epoch: data.epochs().term().epoch > epoch.number,
             may_know_more: is_unread
@@ -142,22 +133,53 @@ impl Testifier {
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
-            is_inherited: false,
+            join: Some(votes.as_ref().map_or(0, |votes| votes.join)),
+            joins: votes.iter().flat_map(|votes| votes.joins.iter().copied()).collect(),
             view,
             final_view,
             held_view,
             blocks,
-            last,
+            last: Some(last),
+            ..common
         };
         Ok((testimony, votes.map_or(0, |votes| votes.view.max(votes.final_view))))
     }
 
-    fn first_asked_at(&self, last: &Header) -> u64 {
-        let mut asked = self.asked.lock();
-        if asked.0 != last.hash() {
-            *asked = (last.hash(), self.env.host.now_ms());
+    /// What it can say of a term from its handovers alone.
+    fn of_term(&self, data: &Data, tenure: &Tenure) -> Testimony {
+        let Tenure { committee, epoch, .. } = tenure;
+        // The validators of a later term may all be gone, and then no round of questions ends to note these.
+        let reached =
+            data.reached().map_or(0, |it| it.header.height).max(handed_over(data.epochs().latest()));
+        Testimony {
+            chain_id: self.env.chain_id,
+            run: *self.run.get_or_init(|| Hash(self.env.host.random())),
+            epoch: epoch.number,
+            recoveries: committee.term().recoveries,
+            recovery: tenure.recovery().map(Recovery::hash),
+            term: committee.id(),
+            cuts: data.epochs().cuts(),
+            validators: committee.members().len() as u32,
+            operators: epoch.operators.clone(),
+            known_height: self.life.status().network_height().max(reached),
+            join: Some(0),
+            ..Testimony::default()
         }
-        asked.1
+    }
+
+    /// The word of a node that holds no block, and knows that an epoch has ended. It takes no state of that epoch until a
+    /// recovery names one, so the draft must hear it as it is.
+    fn without_state(&self, data: &Data) -> Option<Testimony> {
+        let (epochs, identity) = (data.epochs(), self.env.identity);
+        let seated =
+            epochs.tenures().filter(|it| identity.is_some_and(|identity| it.committee.has(&identity)));
+        (!data.has_begun() && epochs.term().epoch > 0).then(|| Testimony {
+            identity,
+            seats: seated.map(|tenure| tenure.epoch.number).collect(),
+            is_stopped: true,
+            knows_later_epoch: true,
+            ..self.of_term(data, epochs.latest())
+        })
     }
 
     /// A node that knows of a later final block than its own first gets the time to fetch that.

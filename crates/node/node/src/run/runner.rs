@@ -9,6 +9,7 @@ use crate::{
     chain::Chain,
     env::{Env, MIN_FREE_BYTES},
     life::{Event, Life},
+    recovery::Seals,
     sync::{Answerer, Opener},
     voting::Voting,
 };
@@ -34,6 +35,7 @@ pub struct Runner {
     pub opener: Arc<Opener>,
     pub answerer: Arc<Answerer>,
     pub damage: Arc<Damage>,
+    pub seals: Arc<Seals>,
 }
 
 impl Runner {
@@ -106,6 +108,7 @@ impl Runner {
             && !halt().is_given_up()
         {
             peers.attach(data);
+            self.seals.show_fork(peers, halt().height()).await;
             if let Err(error) = peers.check_branch(data.sealed()).await {
                 self.life.stop_for(error);
                 write_record(&*self.env.storage.home, halt());

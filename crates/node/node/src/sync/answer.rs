@@ -6,7 +6,7 @@ use crate::{
     env::Env,
     life::{Life, Status},
     membership::Leave,
-    recovery::RecoveryFiles,
+    recovery::{RecoveryFiles, Seals},
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -20,6 +20,7 @@ pub struct Answerer {
     life: Arc<Life>,
     jobs: Arc<Jobs>,
     files: Arc<RecoveryFiles>,
+    seals: Arc<Seals>,
     leave: Arc<Leave>,
     /// The blocks of damaged data, while the node waits for peers that can replace its state.
     salvaged: Mutex<Option<History>>,
@@ -32,9 +33,10 @@ impl Answerer {
         life: Arc<Life>,
         jobs: Arc<Jobs>,
         files: Arc<RecoveryFiles>,
+        seals: Arc<Seals>,
         leave: Arc<Leave>,
     ) -> Self {
-        Self { env, chain, life, jobs, files, leave, salvaged: Mutex::default() }
+        Self { env, chain, life, jobs, files, seals, leave, salvaged: Mutex::default() }
     }
 
     pub async fn answer(self: &Arc<Self>, request: Request) -> Response {
@@ -47,6 +49,7 @@ impl Answerer {
         let answer = move |this: &Arc<Self>| match request {
             Request::Stays => Response::Stays(this.leave.stays()),
             Request::Proposal(part, index) => this.files.proposal_piece(part, index),
+            Request::Show(sealed) => this.seals.weigh(*sealed).map_or(Response::Unavailable, Response::Shown),
             request => this.answer_from_data(&request).unwrap_or(Response::Unavailable),
         };
         self.env.blocking(self, answer).await

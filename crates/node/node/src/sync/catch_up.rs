@@ -89,6 +89,7 @@ impl CatchUp {
         {
             let header = block.header.clone();
             self.life.tell(Event::HeardFinal(header.height));
+            peers.archive_before(data, &header).await?;
             // The stream fetches and checks later blocks only while it is polled.
             let is_held;
             (is_held, next) = join(self.finalizer.replay(block, seal), blocks.next()).await;

@@ -14,7 +14,7 @@ use std::{
 };
 use stepwise_chain::{Data, Peers, Sealed};
 use stepwise_types::{
-    Height,
+    Hash, Height,
     lag::{stale_after, tip_period},
     quorum,
 };
@@ -81,6 +81,10 @@ impl Tips {
         if tip.answers < enough {
             return Err(wait(format!("only {} did", tip.answers)));
         }
+        let term = latest.committee.id();
+        let height =
+            height.max(self.env.blocking(self, move |this| this.believe_shown(term)).await.unwrap_or(0));
+        self.life.tell(Event::HeardFinal(height));
         self.life.tell(Event::TipShown { asked, tip: height });
         Ok(height)
     }
@@ -97,6 +101,12 @@ impl Tips {
         let own = data.and_then(Data::reached);
         let heights = shown.into_iter().chain(own).map(|sealed| sealed.header.height);
         heights.chain(data.map(|data| handed_over(data.epochs().latest()))).max().unwrap_or(0)
+    }
+
+    /// The height of a seal that the node was shown and lacks, now that its term is known not to have ended. It halts if
+    /// that contradicts its own history.
+    fn believe_shown(&self, term: Hash) -> Option<Height> {
+        self.chain.data()?.believe_shown(term).map_err(|error| self.life.stop_for(error)).ok()?
     }
 
     /// Keeps asking how far the chain is, and says so if nobody tells. The blocks that come cannot, and nor can

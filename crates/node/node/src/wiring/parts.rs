@@ -11,7 +11,7 @@ use crate::{
     membership::{Cure, Laggards, Leave, Preparation, Roster, Seating},
     pool::{Keeper, Messages, Pool},
     protocols::Protocols,
-    recovery::{Losses, Recoveries, RecoveryFiles, Stranded, Testifier},
+    recovery::{Losses, Recoveries, RecoveryFiles, Seals, Stranded, Testifier},
     run::{Damage, Runner},
     sync::{Answerer, Backlog, CatchUp, Opener, Tips},
     voting::Voting,
@@ -44,6 +44,7 @@ pub struct Parts {
     pub reports: Arc<Reports>,
     pub testifier: Arc<Testifier>,
     pub recoveries: Arc<Recoveries>,
+    pub seals: Arc<Seals>,
     pub stranded: Arc<Stranded>,
     pub laggards: Arc<Laggards>,
     pub leave: Arc<Leave>,
@@ -91,6 +92,7 @@ impl Parts {
         let losses = part!(Losses::new(life, pool));
         let testifier = part!(Testifier::new(env, chain, life, voting, files));
         let recoveries = part!(Recoveries { env, chain, life, voting, files, losses, testifier });
+        let seals = part!(Seals::new(env, chain, life));
         let stranded = part!(Stranded { env, chain, voting, files });
 
         let laggards = part!(Laggards::new(env, life, voting));
@@ -117,10 +119,11 @@ impl Parts {
             opener,
             backlog
         });
-        let answerer = part!(Answerer::new(env, chain, life, jobs, files, leave));
+        let answerer = part!(Answerer::new(env, chain, life, jobs, files, seals, leave));
 
         let damage = part!(Damage { env, life, tips });
-        let runner = part!(Runner { env, chain, life, voting, commits, warmth, opener, answerer, damage });
+        let runner =
+            part!(Runner { env, chain, life, voting, commits, warmth, opener, answerer, damage, seals });
         Self {
             env,
             chain,
@@ -140,6 +143,7 @@ impl Parts {
             reports,
             testifier,
             recoveries,
+            seals,
             stranded,
             laggards,
             leave,

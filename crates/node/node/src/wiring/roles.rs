@@ -59,6 +59,8 @@ async fn run_follower(parts: &Parts, upstream: &[Arc<dyn Upstream>]) -> Halt {
         together!(
             parts.catch_up.keep_up(&data, &peers, env.tick()),
             parts.tips.watch(&peers),
+            parts.seals.watch(&peers),
+            parts.seals.show_upstream(&data, &peers),
             parts.tips.survey_upstream(&peers, upstream.len()),
             parts.sweeper.sweep_ahead(),
             parts.relay.relay(&for_relay),
@@ -129,6 +131,7 @@ async fn validate(
     together!(
         leading,
         parts.tips.watch(contacts.peers),
+        parts.seals.watch(contacts.peers),
         parts.laggards.watch(contacts.exchange),
         parts.reports.send(&links.pace),
         parts.sweeper.sweep_ahead(),
@@ -150,7 +153,7 @@ fn vet(protocols: Arc<Protocols>, peers: Peers) -> Vet {
         if protocols.is_too_old(&validator) {
             return Some(ready(false).boxed());
         }
-        peers.epochs().branchless_loss()?;
+        stepwise_trust::legacy::branchless_loss(&peers.epochs())?;
         let peers = peers.clone();
         Some(async move { peers.shares_branch(validator).await }.boxed())
     })

@@ -127,15 +127,7 @@ mod tests {
     #[test]
     fn equal_testimonies_share_their_bytes_for_as_long_as_one_is_being_sent() {
         let file: RecoveryFile = serde_json::from_str(FILE).unwrap();
-        let word = |view: u64| Testimony {
-            blocks: file.blocks.clone(),
-            ..serde_json::from_value(json!({
-                "chain_id": file.signed.recovery.chain_id, "epoch": 0, "recoveries": 0, "validators": 4,
-                "operators": [], "last": file.signed.recovery.last, "is_stopped": true, "known_height": 8,
-                "may_know_more": false, "is_intact": true, "view": view, "blocks": "00000000",
-            }))
-            .unwrap()
-        };
+        let word = |view: u64| Testimony { blocks: file.blocks.clone(), view, ..Testimony::default() };
         let mut answered = Answered::default();
         let [first, second, other] = [1, 1, 2].map(|view| answered.json_of(word(view)).0);
         assert!(Arc::ptr_eq(&first, &second));

@@ -33,11 +33,6 @@ impl Epochs {
             .collect()
     }
 
-    /// See [`legacy::branchless_loss`].
-    pub fn branchless_loss(&self) -> Option<&Recovery> {
-        legacy::branchless_loss(self)
-    }
-
     /// Compares the branches of two chains of trust at a block that `theirs` leads to. It is unknown if they do not, or
     /// if these terms can lead there too.
     pub fn compare_branches(&self, theirs: &Self, Sealed { header, seal }: &Sealed) -> Relation {

@@ -179,7 +179,7 @@ impl Epochs {
         };
         match recoveries.last().and_then(Handover::recovery) {
             Some(signed) if goes_back(&signed.recovery) => {
-                Self { tenures: self.up_to(height.saturating_add(1)).into() }
+                Self { tenures: self.up_to(height.max(signed.recovery.last.height).saturating_add(1)).into() }
             }
             _ => self.clone(),
         }

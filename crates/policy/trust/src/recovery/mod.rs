@@ -1,12 +1,18 @@
 //! The operators' word that a stopped chain goes on from a certain block.
 
+mod ending;
+mod survivors;
 mod testimony;
+mod verdict;
 
-pub use testimony::{Ending, Loss, NextRoster, Objection, Testimony};
+pub use ending::Ending;
+pub use survivors::{Succession, Survivor};
+pub use testimony::{NextRoster, Objection, Testimony};
+pub use verdict::{Assurance, Loss, Verdict};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 use stepwise_types::{Block, Hash, Header, Height, PublicKey, SecretKey, Signature, encode, quorum};
 
 /// Ends a term of consensus whose vote records are lost. The same validators begin a new one, in which
@@ -217,6 +223,9 @@ pub struct RecoveryFile {
     /// A draft of 0.5.0 has none, and no node takes that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub basis: Option<Basis>,
+    /// How well the testimonies ruled out a loss. It informs those who sign, and binds no node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub assurance: Option<Assurance>,
     /// The blocks that it keeps.
     #[serde(with = "blocks_in_hex")]
     pub blocks: Vec<Arc<Block>>,
@@ -259,6 +268,38 @@ impl RecoveryFile {
     pub fn missing(&self) -> usize {
         let of_basis = self.basis.as_ref().map(|basis| basis.missing(&self.signed.recovery, &self.operators));
         self.signed.missing(&self.operators).max(of_basis.unwrap_or(0))
+    }
+
+    /// Whether the chain that it goes on with lacks final payments.
+    pub fn verdict(&self) -> Verdict {
+        let without_doubt = self.assurance.map_or(Verdict::Unproven(0), Assurance::verdict);
+        self.loss().map_or(without_doubt, Verdict::Loss)
+    }
+
+    /// Says why it must not be sent to the nodes that gave these testimonies, if so. A validator that takes a recovery
+    /// gives up its votes in the old term, so it must not be left alone in the new one.
+    pub fn check_worth_sending(&self, testimonies: &[Testimony]) -> crate::Result<()> {
+        let (recovery, basis) = (&self.signed.recovery, self.basis()?);
+        let refuse = |reason: &str| Err(crate::Error(reason.to_owned()));
+        if testimonies.iter().any(|word| matches!(word.foresee(recovery, basis), Err(Objection::Ahead(_)))) {
+            return refuse("the draft no longer holds");
+        }
+        let willing = Vec::from_iter(testimonies.iter().filter(|word| word.foresee(recovery, basis).is_ok()));
+        let Some(validators) = willing.iter().find(|it| it.last.is_some()).map(|it| it.validators as usize)
+        else {
+            return refuse("no validator that was named can take it");
+        };
+        let lost = basis.heard.iter().filter(|heard| !heard.is_intact).count();
+        let (count, needed) =
+            (BTreeSet::from_iter(willing.iter().map(|it| it.identity)).len(), quorum(validators));
+        let has_begun = willing.iter().any(|word| word.recovery == Some(recovery.hash()));
+        if validators.saturating_sub(lost) >= needed && !has_begun && count < needed {
+            return refuse(&format!(
+                "a quorum may still have its vote records, and have gone on. Name {needed} validators that can take \
+                 it, not {count}"
+            ));
+        }
+        Ok(())
     }
 
     /// What signing it gives up.

@@ -6,35 +6,27 @@ fn block(parent: &Header, time_ms: u64) -> Arc<Block> {
     Arc::new(Block { header, body: Default::default() })
 }
 
+fn first() -> Header {
+    BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap()
+}
+
+fn at(height: Height) -> Option<Header> {
+    Some(Header { height, ..first() })
+}
+
 /// Five of seven validators, of which the first three are intact.
 fn testimonies() -> Vec<Testimony> {
-    let last: Header = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     let testimony = |index| Testimony {
-        chain_id: Hash::default(),
         identity: Some(PublicKey([index; 32])),
-        run: Some(Hash([index; 32])),
-        epoch: 0,
-        recoveries: 0,
-        recovery: None,
-        term: Some(Hash::default()),
-        cuts: Vec::new(),
+        run: Hash([index; 32]),
         validators: 7,
         operators: vec![operator().public()],
-        next_roster: None,
         notice_blocks: 3,
-        last: last.clone(),
-        asked_ms: 0,
+        last: Some(first()),
         is_stopped: true,
-        known_height: 0,
-        may_know_more: false,
-        is_failing: false,
-        knows_later_epoch: false,
-        is_inherited: false,
         is_intact: index < 3,
-        view: 0,
-        final_view: 0,
-        held_view: 0,
-        blocks: Vec::new(),
+        join: Some(1),
+        ..Testimony::default()
     };
     (0..5).map(testimony).collect()
 }
@@ -58,7 +50,7 @@ fn weigh(word: &Testimony, file: &RecoveryFile) -> Result<(), Objection> {
 #[test]
 fn a_draft_keeps_the_branch_of_the_highest_vote_and_says_when_payments_may_be_lost() {
     let mut words = testimonies();
-    let [earlier, later] = [1, 2].map(|time_ms| block(&words[0].last, time_ms));
+    let [earlier, later] = [1, 2].map(|time_ms| block(&first(), time_ms));
     vote(&mut words[0], 8, &[earlier.clone(), block(&earlier.header, 3)]);
     vote(&mut words[1], 9, std::slice::from_ref(&later));
     let recovery = draft(&words).signed.recovery;
@@ -89,11 +81,13 @@ fn no_draft_lacks_a_quorum_that_has_stopped_on_one_block() {
         spoil(&mut words[4]);
         Ending::of(&words).and_then(|ending| ending.draft()).unwrap_err().to_string()
     };
-    assert!(refusal(|it| it.last.height = 1).starts_with("1 validators hold"));
+    assert!(refusal(|it| it.last = at(1)).starts_with("1 validators hold"));
     assert!(refusal(|it| it.identity = None).starts_with("4 validators hold"));
     assert!(refusal(|it| it.is_stopped = false).ends_with("has stopped"));
-    assert!(refusal(|it| it.last.weight = 1).contains("different chains"));
-    assert!(refusal(|it| it.run = None).contains("0.6.0"));
+    assert!(refusal(|it| it.last = Some(Header { weight: 1, ..first() })).contains("different chains"));
+    assert!(refusal(|it| it.join = None).contains("0.7.0"));
+    assert!(refusal(|it| it.validators = 1).contains("one of them lies"));
+    assert!(refusal(|it| it.last = None).contains("still fetching"));
 }
 
 #[test]
@@ -116,7 +110,7 @@ fn any_sign_of_a_missing_final_block_is_a_loss_that_its_witness_accepts_once_it_
 fn a_branch_that_may_end_its_epoch_needs_intact_records_of_the_next_roster() {
     let may_lose = |first_height, validators: [u8; 4]| {
         let mut words = testimonies();
-        let kept = block(&words[0].last, 1);
+        let kept = block(&first(), 1);
         vote(&mut words[0], 8, &[kept]);
         let next = NextRoster { first_height, validators: validators.map(|it| PublicKey([it; 32])).into() };
         words.iter_mut().for_each(|word| word.next_roster = Some(next.clone()));
@@ -132,7 +126,7 @@ fn a_branch_that_may_end_its_epoch_needs_intact_records_of_the_next_roster() {
 fn a_motion_in_a_long_branch_may_have_ended_the_epoch() {
     let may_lose = |length, has_motion: bool| {
         let mut words = testimonies();
-        let mut blocks = vec![block(&words[0].last, 1)];
+        let mut blocks = vec![block(&first(), 1)];
         let messages = has_motion.then(|| stepwise_types::governance::Message::Upload(Vec::new()));
         Arc::make_mut(&mut blocks[0]).body.governance.extend(messages);
         (1..length).for_each(|index| blocks.push(block(&blocks[index - 1].header, 1)));
@@ -145,7 +139,7 @@ fn a_motion_in_a_long_branch_may_have_ended_the_epoch() {
 #[test]
 fn a_vote_since_the_draft_is_an_objection_unless_its_block_is_kept() {
     let mut words = testimonies();
-    let kept = block(&words[0].last, 1);
+    let kept = block(&first(), 1);
     vote(&mut words[0], 8, std::slice::from_ref(&kept));
     // The block of this vote is lost, so it excuses no other validator's vote in an earlier view.
     words[4].view = 12;
@@ -160,7 +154,7 @@ fn a_vote_since_the_draft_is_an_objection_unless_its_block_is_kept() {
 fn a_process_that_was_not_heard_needs_an_intact_record() {
     let mut words = testimonies();
     let file = draft(&words);
-    words.iter_mut().for_each(|word| word.run = Some(Hash([99; 32])));
+    words.iter_mut().for_each(|word| word.run = Hash([99; 32]));
     assert_eq!([weigh(&words[0], &file), weigh(&words[4], &file)], [Ok(()), Err(Objection::Unheard)]);
 }
 
@@ -183,7 +177,7 @@ fn only_the_same_processes_draft_the_same_recovery() {
     let first = draft(&words).signed.recovery;
     words.reverse();
     assert_eq!(draft(&words).signed.recovery, first);
-    words[0].run = Some(Hash([9; 32]));
+    words[0].run = Hash([9; 32]);
     assert_ne!(draft(&words).signed.recovery.hash(), first.hash());
 }
 
@@ -192,12 +186,117 @@ fn no_draft_hears_a_home_of_another_branch() {
     let cut = |end, name| Cut { end, recovery: Hash([name; 32]) };
     let agrees = |height, cuts: &[Cut]| {
         let mut words = testimonies();
-        words.iter_mut().for_each(|word| (word.last.height, word.cuts) = (20, vec![cut(10, 1)]));
-        (words[0].last.height, words[0].cuts) = (height, cuts.to_vec());
+        words.iter_mut().for_each(|word| (word.last, word.cuts) = (at(20), vec![cut(10, 1)]));
+        (words[0].last, words[0].cuts) = (at(height), cuts.to_vec());
         Ending::of(&words).is_ok()
     };
     assert!(agrees(10, &[]) && agrees(10, &[cut(10, 2)]) && agrees(15, &[cut(10, 1)]));
     for height in [11, 25] {
         assert!(!agrees(height, &[]) && !agrees(height, &[cut(10, 2)]));
     }
+}
+
+#[test]
+fn no_two_liars_of_seven_make_a_draft_deny_a_loss() {
+    let [sealed, forged] = [1, 2].map(|time_ms| block(&first(), time_ms));
+    let mut verdicts = BTreeSet::new();
+    // Validators 0 and 1 lie, and any five voted for a final block. Each honest one has its record, or has lost it.
+    for voters in (0..1u8 << 7).filter(|voters| voters.count_ones() == 5) {
+        for (intact, forges) in (0..1u8 << 7).flat_map(|intact| [(intact, false), (intact, true)]) {
+            let word = |index: u8| {
+                let (identity, run) = (Some(PublicKey([index; 32])), Hash([index; 32]));
+                let is_intact = intact >> index & 1 == 1;
+                let mut word = Testimony { identity, run, is_intact, ..TEMPLATE.clone() };
+                match index {
+                    0 | 1 if forges => vote(&mut word, 9, std::slice::from_ref(&forged)),
+                    2.. if is_intact && voters >> index & 1 == 1 => {
+                        vote(&mut word, 8, std::slice::from_ref(&sealed))
+                    }
+                    _ => {}
+                }
+                word
+            };
+            let file = draft(&Vec::from_iter((0..7).map(word)));
+            assert!(
+                file.verdict() != Verdict::NoLoss || file.blocks == [sealed.clone()],
+                "{voters:b} {intact:b}"
+            );
+            verdicts.insert(file.verdict().name());
+        }
+    }
+    assert_eq!(Vec::from_iter(verdicts), ["none", "possible", "unproven"]);
+}
+
+static TEMPLATE: std::sync::LazyLock<Testimony> = std::sync::LazyLock::new(|| testimonies().remove(0));
+
+#[test]
+fn a_record_is_intact_only_under_the_latest_mark_of_its_key() {
+    let verdict = |spoil: fn(&mut Vec<Testimony>)| {
+        let mut words = testimonies();
+        spoil(&mut words);
+        let file = draft(&words);
+        assert_eq!(file.signed.recovery.is_bound(), file.loss().is_some());
+        file.verdict().name()
+    };
+    assert_eq!(verdict(|words| words[4].joins = [(PublicKey([0; 32]), 1)].into()), "unproven");
+    assert_eq!(verdict(|words| words[4].joins = [(PublicKey([0; 32]), 2)].into()), "possible");
+    assert_eq!(verdict(|words| words.push(Testimony { run: Hash([9; 32]), ..words[0].clone() })), "possible");
+}
+
+#[test]
+fn a_validator_with_no_state_is_heard_and_led_to_the_last_block() {
+    let mut words = testimonies();
+    words[4] =
+        Testimony { last: None, epoch: 1, known_height: 9, knows_later_epoch: true, ..words[4].clone() };
+    assert!(Ending::of(&words).unwrap().draft().is_err(), "it has no seat in the epoch that goes on");
+    words[4].seats = vec![0, 1];
+    let file = draft(&words);
+    assert_eq!(words[4].foresee(&file.signed.recovery, file.basis().unwrap()), Ok(()));
+    assert_eq!(weigh(&words[4], &file), Err(Objection::Behind(0)));
+}
+
+#[test]
+fn a_bound_recovery_has_a_flag_that_earlier_releases_refuse() {
+    let mut words = testimonies();
+    words[0].is_intact = false;
+    let recovery = draft(&words).signed.recovery;
+    let mut bytes = encode(&recovery);
+    let flags = bytes.len() - encode(recovery.occasion.as_ref().unwrap()).len() - 1;
+    assert_eq!((bytes[flags], borsh::from_slice(&bytes).ok()), (7, Some(recovery)));
+    bytes[flags] = 5;
+    assert!(borsh::from_slice::<Recovery>(&bytes[..=flags]).is_err());
+}
+
+fn survivors(words: &[Testimony]) -> Vec<Survivor> {
+    words.iter().map(|word| Survivor { testimony: Some(word.clone()), ..Survivor::default() }).collect()
+}
+
+#[test]
+fn a_block_that_a_survivor_voted_for_is_kept_and_only_enough_intact_records_rule_out_more() {
+    let mut words = testimonies();
+    vote(&mut words[0], 9, &[block(&first(), 1)]);
+    let end = |third: &Testimony| {
+        Succession::after(&first(), &[], &survivors(&[words[0].clone(), words[1].clone(), third.clone()]))
+    };
+    let sure = end(&words[2]).unwrap();
+    assert_eq!((sure.kept.len(), sure.verdict(), sure.doubts), (1, Verdict::Unproven(0), Vec::new()));
+    for third in [&words[3], &words[0]] {
+        assert!(end(third).unwrap().doubts[0].starts_with("2 vote records are intact"));
+    }
+    assert!(end(&Testimony { is_stopped: false, ..words[2].clone() }).is_err());
+}
+
+#[test]
+fn a_snapshot_of_another_branch_than_a_named_nodes_is_refused() {
+    let header = at(8).unwrap();
+    let [cut, rival] = [1, 2].map(|name| Cut { end: 3, recovery: Hash([name; 32]) });
+    let agree = |snapshot: &[Cut], held, node: &[Cut]| {
+        let survivor = Survivor { cuts: Some(node.to_vec()), held, ..Survivor::default() };
+        Succession::after(&header, snapshot, &[survivor]).is_ok()
+    };
+    assert!(agree(&[cut], 5, &[cut]) && agree(&[cut], 3, &[]));
+    assert!(!agree(&[], 5, &[cut]) && !agree(&[rival], 5, &[cut]) && !agree(&[cut], 5, &[]));
+
+    let restored = Survivor { cuts: Some(vec![cut]), held: 2, reached: at(5), ..Survivor::default() };
+    assert!(Succession::after(&header, &[], &[restored]).is_err());
 }

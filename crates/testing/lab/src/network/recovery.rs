@@ -71,10 +71,7 @@ impl Devnet {
         let draft = async || {
             let testimonies = try_join_all(clients.iter().map(Client::testimony)).await?;
             let ending = Ending::of(&testimonies)?;
-            ensure!(
-                testimonies.iter().all(|it| it.last == ending.highest.last),
-                "a node lacks the last block"
-            );
+            ensure!(testimonies.iter().all(|it| it.holds(ending.last)), "a node lacks the last block");
             ensure!(ending.advice().is_none(), "consensus is failing, and vote records do not count yet");
             anyhow::Ok(ending.draft()?)
         };

@@ -20,6 +20,7 @@ mod recoveries;
 mod relayed_loss;
 mod restores;
 mod rosters;
+mod seals;
 mod serving;
 mod staging;
 mod void;

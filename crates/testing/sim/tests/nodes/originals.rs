@@ -326,7 +326,11 @@ fn marks_of_0_5_0_never_show_that_nothing_is_lost() {
         assert!(cluster.draft(FOUNDERS).await.loss().is_some());
         let words = cluster.testimonies(FOUNDERS).await.unwrap();
         assert!(
-            Ending::of(&words).unwrap().doubts.iter().any(|doubt| doubt.contains("2 homes last voted under"))
+            Ending::of(&words)
+                .unwrap()
+                .doubts
+                .iter()
+                .any(|doubt| doubt.contains("0 vote records are intact"))
         );
     });
 }
@@ -357,7 +361,7 @@ fn homes_that_0_5_0_marked_go_on_once_all_have_answered_or_one_at_a_time_and_ear
             }
             cluster.start_all(running).await;
             cluster.reach(cluster.held(0) + 10, running).await;
-            assert!(!cluster.node(0).testify().await.unwrap().is_inherited);
+            assert!(cluster.node(0).testify().await.unwrap().is_intact);
         });
     }
 }

@@ -431,8 +431,7 @@ fn restore_with_handovers(cluster: &mut Cluster, index: usize, backup: &Backup) 
 }
 
 #[test]
-#[should_panic(expected = "known issue: remade-never-level")]
-fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
+fn homes_with_no_state_get_level_before_a_lost_change() {
     simulate(4, async |cluster| {
         let backups = [0, 1].map(|index| cluster.back_up(index));
         let new = cluster.newcomers(1, ALL).await;
@@ -445,7 +444,11 @@ fn known_issue_homes_with_no_state_get_level_before_a_lost_change() {
         start(cluster, ALL).await;
         cluster.pass(60 * BLOCK_TIME).await;
         assert!(cluster.testimonies(&[0, 1]).await.is_some());
-        assert!(cluster.try_draft(ALL).await.is_some(), "known issue: remade-never-level");
+        assert!(cluster.testimonies(&[2, 3]).await.unwrap().iter().all(|word| word.last.is_none()));
+        let file = cluster.try_draft(ALL).await.expect("a draft");
+        apply(cluster, &file, &[2, 3, 0, 1]).await;
+        cluster.all_vote(ALL).await;
+        goes_on_with(cluster, &file.signed.recovery.last, ALL).await;
     });
 }
 

@@ -70,8 +70,19 @@ async fn lose_blocks(cluster: &mut Cluster, count: Height) -> [Transaction; 2] {
 }
 
 async fn accept_the_loss(cluster: &Cluster) {
+    accept_amended(cluster, |_| ()).await;
+}
+
+/// Such a recovery holds the time, and requires the tag only for a while.
+async fn accept_the_loss_as_0_6_0(cluster: &Cluster) {
+    accept_amended(cluster, |it| (it.is_bound, it.time_ms) = (false, cluster.host().now_ms())).await;
+}
+
+async fn accept_amended(cluster: &Cluster, amend: impl FnOnce(&mut stepwise_trust::Occasion)) {
     cluster.start_all(ALL).await;
-    let file = cluster.draft(ALL).await;
+    let mut file = cluster.draft(ALL).await;
+    amend(file.signed.recovery.occasion.as_mut().unwrap());
+    operators().iter().for_each(|key| file.approve(key));
     assert!(file.loss().is_some_and(|loss| !loss.is_certain()));
     for &index in ALL {
         cluster.node(index).recover(file.clone()).await.unwrap();
@@ -95,7 +106,7 @@ fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
     for protocol in [Protocol::numbered(1).unwrap(), Protocol::newest()] {
         simulate_on(protocol, 4, 1, async |cluster| {
             let old = lose_blocks(cluster, 60).await;
-            accept_the_loss(cluster).await;
+            accept_the_loss_as_0_6_0(cluster).await;
             let verdict = cluster.node(0).submit(vec![old[1].clone()]).await.remove(0);
             assert!(matches!(verdict, Err(Refused::Void(_))), "{verdict:?}");
             cluster.traffic(3, ALL).await;
@@ -112,11 +123,28 @@ fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
 }
 
 #[test]
+fn the_tag_is_required_for_good_even_if_no_clock_shows_that_time_was_lost() {
+    for protocol in [Protocol::numbered(1).unwrap(), Protocol::newest()] {
+        simulate_on(protocol, 4, 1, async |cluster| {
+            cluster.reach(3, ALL).await;
+            let old = lose_blocks(cluster, 60).await;
+            ALL.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
+            accept_the_loss(cluster).await;
+            replay(cluster, &old).await;
+            let verdict = cluster.node(0).submit(vec![untagged(cluster, cluster.held(0) + 50, "a4")]).await;
+            assert!(matches!(verdict[..], [Err(Refused::Void(_))]), "{verdict:?}");
+            cluster.traffic(3, ALL).await;
+            cluster.settle(ALL).await;
+        });
+    }
+}
+
+#[test]
 fn slow_clocks_on_half_of_the_machines_bring_back_nothing_that_was_lost() {
     simulate_on(Protocol::newest(), 4, 7, async |cluster| {
         let old = lose_blocks(cluster, 60).await;
         [2, 3].iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
-        accept_the_loss(cluster).await;
+        accept_the_loss_as_0_6_0(cluster).await;
         replay(cluster, &old).await;
     });
 }
@@ -176,32 +204,33 @@ fn an_approval_counts_only_on_the_branch_that_it_signs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: approvals-count-after-loss")]
-fn known_issue_a_lying_leader_cannot_count_approvals_from_the_lost_blocks() {
-    simulate_on(Protocol::newest(), 4, 3, async |cluster| {
-        lose_blocks(cluster, 3).await;
-        let old = old_approvals(cluster);
-        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
-            Arc::new(Replayer {
-                node,
-                app,
-                messages: old.clone(),
-                transactions: Vec::new(),
-                attempts: Arc::default(),
-            })
-        }));
-        accept_the_loss(cluster).await;
-        cluster.reach(cluster.held(0) + 30, ALL).await;
-        let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
-        assert_eq!(decided, 0, "known issue: approvals-count-after-loss");
-    });
+fn a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks() {
+    for protocol in [Protocol::numbered(2).unwrap(), Protocol::newest()] {
+        simulate_on(protocol, 4, 3, async |cluster| {
+            lose_blocks(cluster, 3).await;
+            let old = old_approvals(cluster);
+            cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+                Arc::new(Replayer {
+                    node,
+                    app,
+                    messages: old.clone(),
+                    transactions: Vec::new(),
+                    attempts: Arc::default(),
+                })
+            }));
+            accept_the_loss(cluster).await;
+            cluster.reach(cluster.held(0) + 30, ALL).await;
+            let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
+            assert_eq!(decided, 0);
+        });
+    }
 }
 
 #[test]
 fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
     simulate_on(Protocol::newest(), 4, 4, async |cluster| {
         lose_blocks(cluster, 3).await;
-        accept_the_loss(cluster).await;
+        accept_the_loss_as_0_6_0(cluster).await;
         cluster.reach(cluster.held(0) + 60, ALL).await;
         cluster.split(&[&[0, 1], &[2, 3]]);
         cluster.pass(2 * BLOCK_TIME).await;
@@ -221,7 +250,7 @@ fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
 fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
     simulate_on(Protocol::newest(), 4, 5, async |cluster| {
         lose_blocks(cluster, 3).await;
-        accept_the_loss(cluster).await;
+        accept_the_loss_as_0_6_0(cluster).await;
         let node = cluster.node(0);
         let void = || node.void_after(node.serving().unwrap().header());
         cluster.reach(void().unwrap().through + 20, ALL).await;

@@ -7,6 +7,7 @@ use crate::{
 };
 use serde_json::json;
 use std::{net::SocketAddr, path::PathBuf};
+use stepwise_admin::snapshot::home_on_history_of;
 use stepwise_admin::{
     ceremony::{self, Seat},
     founding::Founding,
@@ -170,8 +171,8 @@ fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
 }
 
 async fn join(Join { seat, peers, chain_id, nodes }: Join) -> anyhow::Result<Home> {
-    let home =
-        seat.join_running(&served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?, &peers)?;
+    let genesis = served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?;
+    let home = home_on_history_of(&genesis, &nodes.clients, || seat.join_running(&genesis, &peers)).await?;
     super::ceremony::ask_for_witness(&seat);
     Ok(home)
 }
@@ -181,5 +182,6 @@ async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
     let upstream = arguments.upstream.iter().map(|client| client.secret_url().to_owned()).collect();
     let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
-    Ok(Home::create(&arguments.home, &config, &genesis, None)?)
+    let create = || Ok(Home::create(&arguments.home, &config, &genesis, None)?);
+    home_on_history_of(&genesis, &arguments.upstream, create).await
 }

@@ -1,5 +1,6 @@
 //! The exit code that each error gets, in every command.
 
+pub use stepwise_admin::Exit;
 use stepwise_client::governance::Failure;
 use stepwise_types::api::Cause;
 
@@ -7,20 +8,6 @@ const FAILED: u8 = 1;
 const CHECK_FAILED: u8 = 3;
 const RETRYABLE: u8 = 4;
 const HALTED: u8 = 5;
-
-/// A command's own verdict, where no library's error implies one. Bad usage exits with 2.
-#[derive(Debug, thiserror::Error)]
-pub enum Exit {
-    /// The command ran, and what it checks did not hold.
-    #[error("{0}")]
-    CheckFailed(String),
-    /// The same command may work later.
-    #[error("{0}")]
-    Retryable(String),
-    /// A node stopped for safety. Restarting it will not help.
-    #[error("{0}")]
-    Halted(String),
-}
 
 pub fn code(error: &anyhow::Error) -> u8 {
     use stepwise_chain::Error::{Pruned, Retry};

@@ -5,16 +5,16 @@ use crate::{
     arguments::{NodeUrls, Trust, Trusted, served_genesis},
     output::Output,
 };
+use anyhow::Context;
 use serde::Serialize;
 use std::path::PathBuf;
-use stepwise_chain::Peers;
+use stepwise_admin::snapshot::agreeing_peers;
 use stepwise_engine::Runtimes;
-use stepwise_host::Host;
 use stepwise_offline::Meter;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Without --genesis or --chain-id, the first node's word is taken for which chain this is."
+    after_help = "Without --genesis or --chain-id, the nodes say which chain this is, and all that answer must agree."
 )]
 pub struct Save {
     #[command(flatten)]
@@ -37,7 +37,10 @@ impl Save {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (chain_id, trusted) = self.trust.expected()?;
         let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
-        let peers = Peers::new(Host::current(), &genesis, self.nodes.sources())?;
+        let peers = agreeing_peers(&genesis, &self.nodes.clients).await?;
+        if chain_id.is_none() {
+            peers.agree_on_chain().await.context("give --chain-id from your own records")?;
+        }
         let meter = Meter::of_bytes("downloading", 0);
         let progress = |transfer| meter.follow(transfer);
         let attempt = async || peers.save(&self.out, Runtimes::default(), &progress).await;

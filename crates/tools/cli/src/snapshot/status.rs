@@ -75,6 +75,7 @@ struct Checked {
 pub struct Summary {
     chain_id: Hash,
     height: Height,
+    block_hash: Hash,
     state_root: Hash,
     ledger_root: Hash,
     code_hash: Hash,
@@ -94,6 +95,7 @@ impl Summary {
         Self {
             chain_id: *state.chain_id(),
             height: header.height,
+            block_hash: header.hash(),
             state_root: header.state_root(),
             ledger_root: header.ledger_root,
             code_hash: header.code_hash,
@@ -112,6 +114,7 @@ impl fmt::Display for Summary {
         let Progress { phase, total, .. } = self.migration;
         writeln!(f, "chain        {}", self.chain_id)?;
         writeln!(f, "height       {}", self.height)?;
+        writeln!(f, "block hash   {}", self.block_hash)?;
         writeln!(f, "state root   {}", self.state_root)?;
         writeln!(f, "ledger root  {}", self.ledger_root)?;
         writeln!(f, "code         {} (layout {})", self.code_hash, self.layout)?;

@@ -63,7 +63,7 @@ fn follow_the_page(adapt: impl FnOnce(String) -> String) -> Network {
     assert!([2, 3].iter().all(|node| signal(network.pid(*node), "KILL")));
     eventually("the end of the chain", || {
         let word = network.ask(0, async |client| client.testimony().await).ok()?;
-        (word.is_stopped && !word.may_know_more && word.known_height == word.last.height).then_some(())
+        (word.is_stopped && !word.may_know_more && word.known_height == word.height()).then_some(())
     });
     shell(network.path(), &(CLEANUP.to_owned() + &adapt(recovery.concat())));
     let log = fs::read_to_string(network.path().join("shell.log")).unwrap();

@@ -1,0 +1,65 @@
+//! Getting the state before a migration into the archive, even if the node's own copy is damaged.
+//!
+//! Copying and checking that state can take hours, while peers keep a state for two blocks unless it is leased. So the
+//! node leases it first.
+
+use super::{Peers, Request, offers::Lease};
+use crate::{Data, Error, Result, snapshot::Folder};
+use futures::future::join_all;
+use std::{convert::Infallible, path::Path, time::Duration};
+use stepwise_types::Header;
+
+/// How often the lease is used while the node copies. That keeps it from giving way to another.
+const RENEWAL: Duration = Duration::from_secs(2);
+
+/// How often the download is tried. Each attempt goes on from the one before.
+const ATTEMPTS: u32 = 10;
+
+impl Peers {
+    /// Archives the node's state, if it keeps archives and `next` opens a migration. If that state is damaged, it
+    /// archives the peers' instead, and then fails with [`Error::Damaged`].
+    pub async fn archive_before(&self, data: &Data, next: &Header) -> Result<()> {
+        let Some(dir) = data.missing_archive(next) else { return Ok(()) };
+        let (lease, own) = (self.lease_exactly(next.height - 1).await, data.clone());
+        let copied = tokio::select! {
+            biased;
+            copied = self.blocking(move |_| own.archive_state()) => copied,
+            never = self.renew(lease.as_ref()) => match never {},
+        };
+        if let Err(Error::Damaged(_)) = copied {
+            match self.archive_from(lease.as_ref(), &dir, data).await {
+                Ok(()) => {
+                    tracing::warn!("the state before the migration is damaged, so the peers' was archived")
+                }
+                Err(error) => {
+                    tracing::error!("there is no archive, so an audit needs an earlier snapshot: {error}")
+                }
+            }
+        }
+        copied
+    }
+
+    async fn renew(&self, lease: Option<&Lease>) -> Infallible {
+        let Some(Lease { offer, holders, .. }) = lease else { return std::future::pending().await };
+        loop {
+            self.host().sleep(RENEWAL).await;
+            join_all(holders.iter().map(|&peer| self.ask(peer, Request::Lease(Some(offer.height()))))).await;
+        }
+    }
+
+    async fn archive_from(&self, lease: Option<&Lease>, dir: &Path, data: &Data) -> Result<()> {
+        let lease = lease.ok_or_else(|| Error::Refused("no peer still offered that state".to_owned()))?;
+        let attempt = || async {
+            let claimed = dir.to_owned();
+            let folder = self.blocking(move |_| Folder::claim(&claimed)).await?;
+            self.save_leased(lease, folder, data.runtimes(), &|_| ()).await
+        };
+        for _ in 1..ATTEMPTS {
+            match attempt().await {
+                Err(Error::Retry(_)) => self.host().sleep(RENEWAL).await,
+                saved => return saved,
+            }
+        }
+        attempt().await
+    }
+}

@@ -1,0 +1,161 @@
+//! Operators vouch for backups, so the chain forks. A follower or a client holds a block that was lost.
+
+use stepwise_chain::{Request, Response, Sealed};
+use stepwise_consensus::Provenance;
+use stepwise_node::recorded_halt;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, keys, simulate};
+use stepwise_trust::{Committee, Relation};
+use stepwise_types::{Header, Height};
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+async fn tip(cluster: &Cluster, index: usize) -> Sealed {
+    let Response::Tip(Some(tip)) = cluster.node(index).answer(Request::Tip).await else { panic!("no tip") };
+    *tip
+}
+
+async fn show(cluster: &Cluster, index: usize, sealed: &Sealed) -> Relation {
+    let answer = cluster.node(index).answer(Request::Show(sealed.clone().into())).await;
+    let Response::Shown(relation) = answer else { panic!("the seal was not weighed") };
+    relation
+}
+
+/// Every validator loses this many blocks, and is left stopped. It gives the last of them, which `holders` have too.
+async fn lose(cluster: &mut Cluster, blocks: Height, holders: &[usize], provenance: Provenance) -> Sealed {
+    cluster.reach(3, ALL).await;
+    cluster.crash_all(ALL).await;
+    let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+    cluster.start_all(&[ALL, holders].concat()).await;
+    cluster.all_vote(ALL).await;
+    cluster.reach(cluster.held(0) + blocks, ALL).await;
+    let lost = tip(cluster, 0).await;
+    cluster.reach(lost.header.height, holders).await;
+    cluster.crash_all(ALL).await;
+    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index], provenance));
+    cluster.has_twins = true;
+    lost
+}
+
+async fn all_halt(cluster: &Cluster) {
+    let has_halted =
+        |&index: &usize| recorded_halt(&cluster.sites[index].folders.home).is_some_and(|it| it.is_fork());
+    cluster.until("every validator halted", || ALL.iter().all(has_halted)).await;
+}
+
+async fn none_serves(cluster: &Cluster) {
+    for _ in 0..40 {
+        assert!(ALL.iter().all(|&index| cluster.height(index).is_none()));
+        cluster.pass(BLOCK_TIME).await;
+    }
+}
+
+fn follower_of_one(cluster: &mut Cluster) -> usize {
+    let follower = cluster.add(Folders::default());
+    cluster.sites[follower].settings.upstream = vec![0];
+    follower
+}
+
+#[test]
+fn no_validator_serves_a_fork_that_is_below_a_clients_block_and_all_halt_once_it_gets_there() {
+    simulate(1, async |cluster| {
+        let lost = lose(cluster, 30, &[], Provenance::Original).await;
+        cluster.start_all(ALL).await;
+        cluster.all_vote(ALL).await;
+        assert_eq!(show(cluster, 0, &lost).await, Relation::Behind);
+        assert_eq!(cluster.height(0), None);
+        cluster.pass(3 * BLOCK_TIME).await;
+        none_serves(cluster).await;
+        all_halt(cluster).await;
+    });
+}
+
+#[test]
+fn one_conflicting_seal_halts_every_validator() {
+    simulate(2, async |cluster| {
+        let lost = lose(cluster, 3, &[], Provenance::Original).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(lost.header.height + 5, ALL).await;
+        assert_eq!(show(cluster, 0, &lost).await, Relation::Forked);
+        assert_eq!(cluster.height(0), None);
+        all_halt(cluster).await;
+    });
+}
+
+#[test]
+fn a_follower_with_lost_blocks_stops_the_fork_whether_it_is_ahead_or_comes_back_later() {
+    for is_away in [false, true] {
+        simulate(3, async |cluster| {
+            let follower = follower_of_one(cluster);
+            let lost = lose(cluster, 30, &[follower], Provenance::Original).await;
+            if is_away {
+                cluster.crash(follower).await;
+            }
+            cluster.start_all(ALL).await;
+            if is_away {
+                cluster.reach(lost.header.height + 5, ALL).await;
+                cluster.start(follower).await;
+            }
+            cluster.pass(5 * BLOCK_TIME).await;
+            none_serves(cluster).await;
+            if is_away {
+                all_halt(cluster).await;
+            }
+        });
+    }
+}
+
+async fn ignores(cluster: &mut Cluster, seals: &[Sealed]) {
+    for &index in ALL {
+        for sealed in seals {
+            assert_eq!(show(cluster, index, sealed).await, Relation::Unknown);
+        }
+        assert!(cluster.height(index).is_some());
+    }
+    cluster.traffic(5, ALL).await;
+    cluster.settle(ALL).await;
+}
+
+#[test]
+fn a_seal_of_an_abandoned_branch_stops_nobody() {
+    simulate(4, async |cluster| {
+        let follower = follower_of_one(cluster);
+        let lost = lose(cluster, 10, &[follower], Provenance::Copy).await;
+        cluster.start_all(ALL).await;
+        let file = cluster.draft(ALL).await;
+        assert!(file.loss().unwrap().is_certain(), "the follower was not named, but has shown its block");
+        for &index in ALL {
+            cluster.node(index).recover(file.clone()).await.unwrap();
+        }
+        for height in [0, lost.header.height + 2] {
+            cluster.reach(height, ALL).await;
+            ignores(cluster, std::slice::from_ref(&lost)).await;
+        }
+    });
+}
+
+#[test]
+fn a_former_quorums_seal_stops_nobody_not_even_a_node_that_has_yet_to_learn_that_they_left() {
+    simulate(5, async |cluster| {
+        let follower = follower_of_one(cluster);
+        cluster.start(follower).await;
+        cluster.reach(3, &[follower]).await;
+        let (real, founders) =
+            (tip(cluster, follower).await.header, Committee::new(&cluster.genesis).unwrap());
+        let forged = [real.height, 1000].map(|height| {
+            let header = Header { height, weight: 77, ..real.clone() };
+            Sealed { seal: founders.seal(&keys(), &header).unwrap(), header }
+        });
+        cluster.crash(follower).await;
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+        ignores(cluster, &forged).await;
+
+        cluster.kill(0).await;
+        cluster.start(follower).await;
+        cluster.pass(BLOCK_TIME).await;
+        assert_eq!(show(cluster, follower, &forged[0]).await, Relation::Forked);
+        cluster.pass(10 * BLOCK_TIME).await;
+        cluster.start(0).await;
+        cluster.reach(cluster.held(1) + 3, &[0, follower]).await;
+    });
+}

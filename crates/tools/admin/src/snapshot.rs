@@ -1,0 +1,89 @@
+//! Starts a snapshot or a new home on the right history, and restores a snapshot into a home.
+
+use anyhow::{Context, Result, bail, ensure};
+use std::{fs, io, path::Path, sync::Arc};
+use stepwise_chain::{Data, Error, Peers, Snapshot, Source};
+use stepwise_client::Client;
+use stepwise_engine::Runtimes;
+use stepwise_home::Home;
+use stepwise_host::Host;
+use stepwise_offline::Meter;
+use stepwise_state::{Disk, OsDisk};
+use stepwise_types::Genesis;
+
+/// The named nodes as peers that know every change of validators which any of them shows. It fails if they show
+/// different histories, since nothing in the genesis document says which is the chain's.
+pub async fn agreeing_peers(genesis: &Genesis, nodes: &[Client]) -> Result<Peers> {
+    let sources = nodes.iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>);
+    let peers = Peers::new(Host::current(), genesis, sources.collect())?;
+    match peers.agree_on_terms().await {
+        Err(Error::Refused(reason)) => bail!(crate::Exit::CheckFailed(reason)),
+        agreed => Ok(agreed.map(|()| peers)?),
+    }
+}
+
+/// Has a home made if these nodes are on one history, and gives it their handovers. No peer can then lead it onto the
+/// history of a former quorum, or onto an abandoned branch.
+pub async fn home_on_history_of(
+    genesis: &Genesis,
+    nodes: &[Client],
+    create: impl FnOnce() -> Result<Home>,
+) -> Result<Home> {
+    let epochs = agreeing_peers(genesis, nodes).await?.epochs();
+    let home = create()?;
+    if epochs.handovers().next().is_some() {
+        home.storage()?.disks.start_with(&epochs)?;
+    }
+    Ok(home)
+}
+
+/// Replaces the data of a locked home with a checked snapshot. Unless `discard_newer`, it gives up no final block.
+pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<()> {
+    snapshot.check_restores(home.genesis())?;
+
+    let storage = home.storage()?;
+    let has_met_fork = stepwise_node::recorded_halt(&*storage.home).is_some_and(|halt| halt.is_fork());
+    ensure!(
+        discard_newer || !has_met_fork,
+        "nothing was restored: the node has halted on two histories, and may hold the only copy of final \
+             payments. Follow docs/disaster-recovery.md (--discard-newer gives them up)"
+    );
+    let open =
+        || Data::open(storage.disks.clone(), home.genesis(), Runtimes::default(), storage.options.clone());
+    let data = match open() {
+        Err(Error::Damaged(_)) if discard_newer => Data::reset(&storage.disks).and_then(|()| open()),
+        Err(Error::Damaged(reason)) => {
+            bail!("the node's data is damaged ({reason}): --discard-newer replaces it")
+        }
+        opened => opened,
+    }?;
+    let hint = "nothing was restored (--discard-newer lets a node give up final blocks)";
+    if !discard_newer && !data.is_continued_by(snapshot).context(hint)? {
+        let held = data.history().last().unwrap_or(0);
+        let history = home.dir().join("history");
+        let aside = history.join(format!("until-{held}"));
+        link_files(&history, &aside).with_context(|| format!("cannot make {}", aside.display()))?;
+        eprintln!(
+            "The snapshot is too far ahead to show that its chain has the node's block {held}. So the node's \
+                 blocks stay in {}. Remove that unless the chain has forked.",
+            aside.display()
+        );
+    }
+    let meter = Meter::copying(snapshot.store().disk_bytes(), vec![home.dir().join("state")]);
+    data.restore(snapshot, discard_newer)?;
+    drop(meter);
+    // Otherwise the next start would stay halted, or drop the state.
+    stepwise_node::remove_record(&*home.storage()?.home)?;
+    Ok(())
+}
+
+/// Gives each file of a folder a second name in another, durably. It takes no room, and can be repeated.
+fn link_files(from: &Path, to: &Path) -> io::Result<()> {
+    let (source, target) = (OsDisk::new(from), OsDisk::create_folder(to)?);
+    let linked = target.list()?;
+    for name in source.list()?.iter().filter(|name| !linked.contains(name)) {
+        fs::hard_link(from.join(name), to.join(name))?;
+    }
+    target.sync()?;
+    source.sync()
+}
