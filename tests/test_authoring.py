@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, attempt, stepwise
+from harness import HANG_SECONDS, PROGRAM, ROOT, RUNTIMES, attempt, released, stepwise
 
 
 @pytest.fixture(scope="module")
@@ -211,11 +211,11 @@ def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
 ):
     stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v3", "--convert=accounts")
     replace(tmp_path / "src/layout.rs", right, wrong)
-    command = ["cargo", "test", "--release"]
-    tested = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True, check=False)
-    # A hold that outlives its release also fails the check of totals, in the second test that releases one.
-    results = "1 passed; 2 failed" if wrong.startswith("remove_entry") else "2 passed; 1 failed"
-    assert results in tested.stdout, tested
+    tested = cargo_test(tmp_path, env)
+    # A hold that outlives its release also fails the check of totals, in each test that releases one.
+    # Only one test exports.
+    failed = 3 if wrong.startswith("remove_entry") else 1 if wrong.startswith("HoldId") else 2
+    assert f"{4 - failed} passed; {failed} failed" in tested.stdout, tested
     stepwise("runtime", "build", tmp_path, env=env)
     ended = attempt("rehearse", "--snapshot", rekeyed, "--code", tmp_path / "dist/slip.wasm", "--rate=100")
     assert (ended.returncode, bool(re.search(finding, ended.stdout))) == (3, True), ended
@@ -231,8 +231,7 @@ def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
 )
 def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed, file, right, wrong):
     stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v2", "--convert=accounts")
-    counter = (ROOT / "docs/authoring.md").read_text().split("## 6. Restructure accounts")[1]
-    for diff in re.findall(r"```diff\n(.*?)```", counter, re.DOTALL):
+    for diff in diffs(6):
         apply(tmp_path, diff)
     replace(tmp_path / f"src/{file}.rs", right, wrong)
     stepwise("runtime", "build", tmp_path, env=env)
@@ -243,20 +242,164 @@ def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed
     )
 
 
-def test_the_guides_next_upgrade_works_every_time(tmp_path, env):
-    stepwise("runtime", "new", tmp_path, "--name=next", "--from=marrow-v1", "--convert=records")
-    (commands,) = re.findall(r"```bash\n(.*?)```", (ROOT / "docs/authoring.md").read_text(), re.DOTALL)
-    for layout in [3, 4, 5]:
-        subprocess.run(["bash", "-euo", "pipefail", "-c", commands], cwd=tmp_path, env=env, check=True)
-        replace(tmp_path / "src/layout.rs", f"VERSION: u16 = {layout - 1};", f"VERSION: u16 = {layout};")
-        if layout == 3:
-            old_types = "use marrow_v1::{self as previous, LayoutV1 as Previous};"
-            new_types = "use ::previous::layout::{self as previous, Records as Previous};"
-            replace(tmp_path / "src/convert.rs", old_types, new_types)
-            replace(tmp_path / "tests/upgrade.rs", "marrow_v1::MarrowV1", "previous::Rules")
+def diffs(*chapters):
+    """The diffs of these chapters of the guide."""
+    parts = (ROOT / "docs/authoring.md").read_text().split("\n## ")
+    text = "".join(part for part in parts if part.startswith(tuple(f"{number}. " for number in chapters)))
+    return re.findall(r"```diff\n(.*?)```", text, re.DOTALL)
+
+
+def cargo_test(folder, env):
+    # The shared build folder knows sources by their age, so these must look new to be compiled again.
+    for source in [*folder.glob("src/*.rs"), *folder.glob("enacted-*/src/*.rs")]:
+        source.touch()
+    return subprocess.run(["cargo", "test"], cwd=folder, env=env, capture_output=True, text=True, check=False)
+
+
+def problems(folder, env, edits, against):
+    """The kinds of problem that `runtime check` finds in a project after some edits."""
+    for file, right, wrong in edits:
+        replace(folder / file, right, wrong)
+    stepwise("runtime", "build", folder, "--out", folder / "new.wasm", env=env)
+    ended = attempt("--json", "runtime", "check", folder / "new.wasm", "--against", against)
+    report = json.loads(ended.stdout)
+    kinds = {problem["kind"] for name in ["failed", "undeclared", "unstated"] for problem in report[name]}
+    assert ended.returncode == (3 if kinds else 0), ended
+    return kinds
+
+
+@pytest.fixture(scope="module")
+def second_upgrade(tmp_path_factory, env):
+    """The guide's project at its second upgrade, with the first one's module in `dist`."""
+    folder = tmp_path_factory.mktemp("second") / "freezer"
+    stepwise("runtime", "new", folder)
+    for diff in diffs(3, 4):
+        apply(folder, diff)
+    stepwise("runtime", "build", folder, env=env)
+    stepwise("runtime", "next", folder)
+    for diff in diffs(8):
+        apply(folder, diff)
+    return folder
+
+
+THAW = """Call::Thaw { account: id } => {
+    let account = ledger.header(&id)?.ok_or("the account does not exist")?;
+    ledger.set_header(&id, &Account { frozen: false, ..account })
+}"""
+THAW_EXAMPLE = """[examples.thaw]
+steps = [
+  { signer = "operators", call = '{"freeze": {"account": "bob"}}' },
+  { signer = "operators", call = '{"thaw": {"account": "bob"}}', writes."header[bob].frozen" = "false" },
+]
+"""
+
+
+@pytest.mark.parametrize(
+    ("edits", "kind"),
+    [
+        ([("src/convert.rs", "old.frozen", "false")], "header.frozen"),
+        ([("src/lib.rs", "require(!is_frozen,", "require(true,")], "example.freeze"),
+        ([("src/lib.rs", "frozen: true,", "frozen: !account.frozen,")], "call.freeze.writes.header.frozen"),
+        (
+            [("src/lib.rs", "frozen: true,", "frozen: true, payments: 0,")],
+            "call.freeze.writes.header.payments-unstated",
+        ),
+        (
+            [
+                ("src/lib.rs", "    Open(Open),", "Open(Open), Thaw { account: marrow_common::AccountId },"),
+                (
+                    "src/lib.rs",
+                    "Call::Freeze { account } ",
+                    "Call::Freeze { account } | Call::Thaw { account } ",
+                ),
+                ("src/lib.rs", "Call::Freeze { account: id }", THAW + "Call::Freeze { account: id }"),
+                ("upgrade.toml", "[invariants]", THAW_EXAMPLE + "[invariants]"),
+            ],
+            "call.thaw.signer-unstated",
+        ),
+    ],
+    ids=["erased-field", "dropped-rule", "changed-write", "clobbered-field", "unguarded-call"],
+)
+def test_a_mistake_in_a_second_upgrade_is_named(tmp_path, env, second_upgrade, edits, kind):
+    folder = shutil.copytree(second_upgrade, tmp_path / "freezer")
+    assert kind in problems(folder, env, edits, folder / "dist/freezer.wasm")
+
+
+def test_a_field_that_no_row_shows_cannot_be_erased(tmp_path, env, rekeyed):
+    """The second upgrade keeps the first one's declaration, which would allow its value."""
+    folder, state = tmp_path / "tiers", tmp_path / "state"
+    stepwise("runtime", "new", folder)
+    replace(folder / "src/layout.rs", "pub held: Integer,", "pub held: Integer, pub tier: u8,")
+    replace(folder / "src/layout.rs", "held: Integer(0)", "held: Integer(0), tier: 0")
+    replace(folder / "src/convert.rs", "held: old.held", "held: old.held, tier: 7")
+    code = stepwise("runtime", "build", folder, env=env)["file"]
+    stepwise("migrate", "--snapshot", rekeyed.parent / "v1", "--code", code, "--out", state)
+    stepwise("runtime", "next", folder)
+    replace(folder / "src/convert.rs", "tier: old.tier", "tier: 0")
+    replace(folder / "upgrade.toml", "from_layout = 2", "from_layout = 1")
+    replace(folder / "upgrade.toml", "[conversion.values]", '[conversion.values]\n"header.tier" = "0"')
+    assert re.search(r"`header.tier` was \d+ and is 0", cargo_test(folder, env).stdout)
+    code = stepwise("runtime", "build", folder, env=env)["file"]
+    ended = attempt("rehearse", "--snapshot", state, "--code", code, "--rate=20")
+    assert (ended.returncode, "`header.tier` was 7 and is 0" in ended.stdout) == (3, True), ended
+
+
+def test_a_rule_for_transfers_needs_an_example_with_a_batch(tmp_path, env):
+    stepwise("runtime", "new", tmp_path, "--name=capped", "--from=marrow-v2.1", "--convert=nothing")
+    old = "Call::Transfer(call) => call.execute(ledger, signer),"
+    example = """[[examples.cap.steps]]
+signer = "ann"
+call = '{"transfer": {"from": "ann", "to": "bob", "amount": "77"}}'
+error = "unlucky"
+"""
+    edits = [
+        ("src/lib.rs", old, 'Call::Transfer(call) if call.amount.0 == 77 => Err("unlucky".into()),' + old),
+        ("upgrade.toml", "[invariants]", example + "[invariants]"),
+    ]
+    assert problems(tmp_path, env, edits, RUNTIMES / "marrow-v2.1.wasm") == {"error.unlucky-unstated"}
+
+
+TYPES = """
+#[derive(Default, BorshSerialize, BorshDeserialize, Stored)]
+pub struct Extra { pub marks: Vec<(u8, Option<Mark>)>, pub pair: [Secret; 2], pub r#type: u8 }
+#[derive(BorshSerialize, BorshDeserialize, Stored)]
+pub enum Mark { Plain, Noted(Text), Closed { at: u64, why: Secret } }
+#[derive(Default, BorshSerialize, BorshDeserialize, Stored)]
+pub struct Secret(u16);
+"""
+
+
+def test_next_carries_every_field_over_every_time(tmp_path, env):
+    stepwise("runtime", "new", tmp_path, "--name=next")
+    replace(
+        tmp_path / "src/layout.rs", "pub held: Integer,\n}", "pub held: Integer, pub extra: Extra }" + TYPES
+    )
+    replace(tmp_path / "src/layout.rs", "held: Integer(0)", "held: Integer(0), extra: Default::default()")
+    replace(tmp_path / "src/convert.rs", "held: old.held", "held: old.held, extra: Default::default()")
+    old = stepwise("runtime", "build", tmp_path, env=env)
+    for convert, layout in [("accounts", 3), ("nothing", 3), ("records", 4)]:
+        stepwise("runtime", "next", tmp_path, f"--convert={convert}")
         built = stepwise("runtime", "build", tmp_path, env=env)
-        assert (built["converts_from"], built["layout"]) == (layout - 1, layout)
-    subprocess.run(["cargo", "test", "--release"], cwd=tmp_path, env=env, check=True)
+        old = stepwise("runtime", "check", built["file"], "--against", old["file"])
+        assert (old["layout"], old["folds"], old["differences"]) == (layout, convert == "accounts", [])
+    tested = cargo_test(tmp_path, env)
+    assert tested.returncode == 0, tested
+
+
+def test_a_project_of_the_previous_release_builds_and_can_get_a_schema(tmp_path, env):
+    old, new = tmp_path / "old", tmp_path / "new"
+    subprocess.run([released(), "runtime", "new", old], check=True)
+    assert not stepwise("runtime", "build", old, env=env)["has_schema"]
+    stepwise("runtime", "new", new, "--name=old")
+    shutil.copytree(new / "vendor", old / "vendor", dirs_exist_ok=True)
+    for file in ["Cargo.toml", "Cargo.lock", "upgrade.toml"]:
+        shutil.copy(new / file, old)
+    layout = old / "src/layout.rs"
+    layout.write_text(
+        layout.read_text().replace("BorshDeserialize)]", "BorshDeserialize, stepwise_sdk::Stored)]")
+    )
+    stepwise("runtime", "next", old)
+    assert stepwise("runtime", "build", old, env=env)["has_schema"]
 
 
 @pytest.fixture(scope="module")

@@ -286,3 +286,19 @@ fn an_account_full_of_currencies_still_receives_the_original_and_can_make_room()
     send(ledger, BOB, in_currency(transfer("bob", "ann", 1), "COIN0005")).unwrap();
     send(ledger, ANN, one_more).unwrap();
 }
+
+#[test]
+fn the_whole_supply_can_be_held_and_moved_and_more_is_insufficient_funds() {
+    let ledger = &mut Both::small().1;
+    send(ledger, Signer::Operators, add("USD")).unwrap();
+    send(ledger, BOB, issue("USD", "ann", u128::MAX)).unwrap();
+    let mut dollars = |call| send(ledger, ANN, in_currency(call, "USD"));
+    dollars(place("ann", 1, 1, "")).unwrap();
+    assert_fails(dollars(place("ann", 2, u128::MAX, "")), "insufficient funds");
+    assert_fails(dollars(transfer("ann", "bob", u128::MAX)), "insufficient funds");
+    dollars(place("ann", 2, u128::MAX - 1, "")).unwrap();
+    [release("ann", 1), release("ann", 2), transfer("ann", "bob", u128::MAX)]
+        .into_iter()
+        .try_for_each(dollars)
+        .unwrap();
+}

@@ -53,7 +53,6 @@ pub(crate) struct Shown<'a> {
     pub steps: Vec<(Records, Block, &'a Step)>,
     /// The paths in requests that succeeded, as in `call.transfer.amount`. A call counts only with its `writes`.
     pub requests: BTreeSet<String>,
-    pub errors: BTreeSet<String>,
     /// The paths in the answers that were given, and in those that were expected.
     pub answers: [BTreeSet<String>; 2],
 }
@@ -130,10 +129,7 @@ impl Step {
         let before = records.clone();
         let answer = match (self.make(subject.module, records, block), &self.error) {
             (Ok(answer), None) => answer,
-            (Err(error), Some(expected)) if error == *expected => {
-                shown.errors.insert(error);
-                return Ok(());
-            }
+            (Err(error), Some(expected)) if error == *expected => return Ok(()),
             (Err(error), Some(expected)) => {
                 return Err(format!("the error is {error:?}, and should be {expected:?}"));
             }
@@ -158,6 +154,13 @@ impl Step {
         }
         Ok(())
     }
+}
+
+/// The paths of the fields that a call has given other values, in records that remain.
+pub(crate) fn written_fields(subject: Subject, sides: [&Records; 2]) -> Vec<String> {
+    let changes =
+        paired(sides).into_iter().flat_map(|(id, [was, is])| subject.description.changes(id, [&was, &is]));
+    changes.filter(|it| it.values[1].is_some()).map(|it| format!("{}{}", it.root.name(), it.field)).collect()
 }
 
 /// The word for a record that a call removes.

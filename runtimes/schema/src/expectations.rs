@@ -115,9 +115,9 @@ impl Expectations {
         Ok(files.into_iter().rfold(Self::default(), |earlier, file| file.inheriting(earlier)))
     }
 
-    /// Reads the text of a file that follows `earlier`.
-    pub fn parse(text: &str, earlier: Self) -> Result<Self, String> {
-        Ok(toml::from_str::<Self>(text).map_err(|error| error.to_string())?.inheriting(earlier))
+    /// Reads the text of a file that inherits nothing.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        Ok(toml::from_str::<Self>(text).map_err(|error| error.to_string())?.inheriting(Self::default()))
     }
 
     /// The file that this one inherits.

@@ -5,6 +5,7 @@
 //! that can be checked without a ledger. The tools and an author's native tests both use this crate, and no node does.
 
 mod compare;
+mod coverage;
 mod description;
 mod example;
 mod expectations;

@@ -2,8 +2,7 @@
 
 use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
-use crate::vary::variations;
-use crate::{Problem, Records, Subject, Upgrade};
+use crate::{Problem, Records, Subject, Upgrade, is_within};
 use stepwise_abi::Block;
 
 pub(crate) struct Replay<'a> {
@@ -28,8 +27,7 @@ impl Replay<'_> {
         }
         for state in &shown.states {
             let steps = Vec::from_iter(shown.steps.iter().filter(|(before, ..)| before == state));
-            let varied = variations(&self.old.description.schema, state).into_iter();
-            let varied = varied.filter(|it| self.old.keeps_invariants(&it.records).is_ok());
+            let varied = self.old.sound_variations(state);
             let varied =
                 varied.map(|it| (format!(" with another `{}` in {:?}", it.path, it.account), it.records));
             for (how, records) in Vec::from_iter([(String::new(), state.clone())].into_iter().chain(varied)) {
@@ -62,6 +60,11 @@ impl Replay<'_> {
         let new = if is_same_layout { old.clone() } else { self.new.module.convert(old)? };
         for (account, [was, is]) in paired([old, &new]) {
             self.upgrade.compare(account, &was, &is, &mut |problem| found.push(problem));
+            // Any other invariant may rightly rule out a made-up value.
+            let defines = |field: &str| self.upgrade.by_invariant.iter().any(|added| is_within(added, field));
+            for invariant in self.new.description.invariants.iter().filter(|it| defines(&it.field)) {
+                self.new.description.check(invariant, account, &is, &mut |problem| found.push(problem));
+            }
         }
         Ok(new)
     }
@@ -76,7 +79,7 @@ impl Replay<'_> {
             _ if !self.new.description.schema.has_request(&kind) => Vec::new(),
             [Ok(was), Ok(is)] if includes(is, was) => {
                 let other = |field| {
-                    (format!("{kind} writes {field}"), format!("leaves another `{field}` than it did"))
+                    (format!("{kind}.writes.{field}"), format!("leaves another `{field}` than it did"))
                 };
                 self.unlike(&old, &new).into_iter().map(other).collect()
             }
@@ -100,10 +103,6 @@ impl Replay<'_> {
         let differing =
             |(account, [was, is]): (_, [Vec<_>; 2])| self.new.description.differing(account, &was, &is);
         let fields = paired([&expected, new]).into_iter().flat_map(differing).map(|problem| problem.kind);
-        fields
-            .filter(|field| {
-                self.upgrade.plans.iter().any(|plan| plan.carries_over(field, &self.new.description.schema))
-            })
-            .collect()
+        fields.filter(|field| self.upgrade.carries_over(field)).collect()
     }
 }

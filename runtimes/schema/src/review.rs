@@ -1,11 +1,12 @@
 //! All that can be checked of a module, or of an upgrade, without a ledger.
 
+use crate::coverage::lacking;
 use crate::example::{Shown, TRAPPED, accounts};
 use crate::replay::Replay;
 use crate::vary::{Variation, extremes, variations};
-use crate::{CORRECT, Description, Module, Problem, Records, Upgrade, is_within};
+use crate::{Description, Module, Problem, Records, Upgrade, is_within};
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// A runtime's description and code.
 #[derive(Clone, Copy)]
@@ -17,6 +18,12 @@ pub struct Subject<'a> {
 }
 
 impl Subject<'_> {
+    /// The variations of a ledger that keep the invariants.
+    pub(crate) fn sound_variations(self, records: &Records) -> impl Iterator<Item = Variation> {
+        let varied = variations(&self.description.schema, records).into_iter();
+        varied.filter(move |it| self.keeps_invariants(&it.records).is_ok())
+    }
+
     pub(crate) fn keeps_invariants(&self, records: &Records) -> Result<(), String> {
         let mut first = None;
         for (account, items) in accounts(records) {
@@ -59,7 +66,7 @@ impl Review {
         // An example that has failed shows less than it would.
         if review.failed.is_empty() {
             review.test_invariants(new, &shown, upgrade.as_ref().map_or(&[], |it| &it.by_invariant));
-            old.inspect(|old| review.demand_examples(old.description, new.description, &shown));
+            review.unstated.extend(upgrade.iter().flat_map(|upgrade| lacking(upgrade, new, &shown)));
         }
         if let Some((old, upgrade)) = old.zip(upgrade) {
             review.undeclared.clone_from(&upgrade.undeclared);
@@ -123,45 +130,4 @@ impl Review {
             self.unstated.push(Problem::new(format!("invariant.{field}-weak"), reason));
         }
     }
-
-    fn demand_examples(&mut self, old: &Description, new: &Description, shown: &Shown) {
-        let mut lacking = BTreeMap::<String, String>::new();
-        let mut lacks = |path: String, reason: String| {
-            if !is_within(&path, CORRECT) && !lacking.keys().any(|outer| is_within(&path, outer)) {
-                lacking.insert(path, reason);
-            }
-        };
-        for ((sort, was), (_, is)) in old.schema.requests().into_iter().zip(new.schema.requests()) {
-            let outcome =
-                if sort == "call" { "succeeds, with its `writes`" } else { "has an answer other than null" };
-            for path in is.keys().filter(|path| !was.contains_key(*path)) {
-                if !shown.requests.contains(&format!("{sort}.{path}")) {
-                    lacks(
-                        format!("{sort}.{path}"),
-                        format!("`{path}` is added, and needs an example in which the {sort} {outcome}"),
-                    );
-                }
-            }
-        }
-        for path in shown.answers[0].difference(&shown.answers[1]) {
-            let path = path.replacen("query", "answer", 1);
-            lacks(path.clone(), format!("an answer has the field `{path}`, and no example states it"));
-        }
-        for error in new.schema.errors.difference(&old.schema.errors) {
-            let is_shown = shown.errors.iter().any(|text| fits(text, error));
-            if !is_shown && !new.expectations.untested_errors.contains_key(error) {
-                let reason = format!(
-                    "the error {error:?} is added, and needs an example, or a reason in `[untested_errors]`"
-                );
-                lacks(format!("error.{error}"), reason);
-            }
-        }
-        self.unstated
-            .extend(lacking.into_iter().map(|(path, reason)| Problem::new(path + "-unstated", reason)));
-    }
-}
-
-/// Whether an error's text has the fixed parts of `template`, in order.
-fn fits(text: &str, template: &str) -> bool {
-    template.split("{}").try_fold(text, |rest, part| Some(rest.split_once(part)?.1)).is_some()
 }

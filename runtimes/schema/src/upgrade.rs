@@ -86,6 +86,11 @@ impl Upgrade {
         &self.accepted
     }
 
+    /// Whether a stored field is one that the old module has too, perhaps in another place.
+    pub(crate) fn carries_over(&self, field: &str) -> bool {
+        self.plans.iter().any(|plan| plan.carries_over(field, &self.new.schema))
+    }
+
     fn demand_same_types(&mut self) {
         let (old, new) = (&self.old.schema, &self.new.schema);
         for root in Root::ALL.into_iter().filter(|root| old.shape(*root) != new.shape(*root)) {

@@ -108,12 +108,23 @@ fn the_encodings_are_pinned() {
     }
 }
 
-/// Genesis folders embed the first, and a motion may name the second.
+/// Genesis folders embed the first, and a motion may name the others.
 #[test]
 fn the_released_modules_keep_their_bytes() {
     for (name, hash) in [
         ("marrow-v1", "a23698512b031569953ea8f3e0947d5a38d73b86d38ab71ca834ec7398734446"),
         ("../released/marrow-v2", "82da742939b1d3cabef0eab9a1611c190cb195b17d27ca3304173464063b66c7"),
+        ("../released/0.6.0/marrow-v2", "da78ac995bff0fd03873b3a5bc7bf260d18b1a3fe39d7a52da4ff7f765dc41fd"),
+        ("../released/0.6.0/marrow-v2.1", "b26f74ea40a792ed7c873c4357b78f2f835258de50fb19831a7bc0fc270032cf"),
+        ("../released/0.6.0/marrow-v3", "11c6322c3beec37b01adedb04ce24db8266999d4a6752a4f08bc3fdce8960f68"),
+        (
+            "../released/0.6.0/marrow-v2-correction",
+            "2b7c0199671466a15b86e15400cdc488211a53031e852e011f4c59fd82be693b",
+        ),
+        (
+            "../released/0.6.0/marrow-v3-correction",
+            "5c17e5c82cb954a6668ae7d864bef673daa66b7ebfc910915007a682fc559d93",
+        ),
     ] {
         assert_eq!(stepwise_types::Hash::of(&common::shipped(name)).to_string(), hash);
     }

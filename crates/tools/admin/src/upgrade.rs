@@ -2,10 +2,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use stepwise_author::Chain;
-use stepwise_client::governance::{Target, Wish};
+use stepwise_client::{
+    Nodes,
+    governance::{Target, Wish},
+};
 use stepwise_types::{
     Hash, Protocol,
-    api::Governance,
+    api::{Cause, Governance, Status},
     governance::{Action, Motion, ProtocolChange},
 };
 use stepwise_vm::Manifest;
@@ -18,6 +21,18 @@ pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
         .effect(manifest)
         .map(drop)
         .map_err(anyhow::Error::msg)
+}
+
+/// A node's status, and the module that its chain runs. A node of 0.6.0 does not serve the module.
+pub async fn running_module(nodes: &Nodes) -> Result<(Status, Option<Vec<u8>>)> {
+    let asked = nodes.retry(|client| async move {
+        let status = client.status().await?;
+        match client.code(status.code_hash).await {
+            Err(error) if error.is(Cause::NotFound) => Ok((status, None)),
+            code => code.map(|code| (status, Some(code))),
+        }
+    });
+    Ok(asked.await?)
 }
 
 /// Fails unless the motion is for exactly this module.

@@ -133,7 +133,7 @@ impl Report {
     fn write_review(&self, review: &Review, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\ntested  by its {} examples", review.examples)?;
         match &self.replaces {
-            None => write!(f, "\nchanges NOT COMPARED, since the module that it replaces is not at hand")?,
+            None => write!(f, "\nchanges NOT COMPARED: give --against the module that it replaces")?,
             Some(old) if !old.has_schema => {
                 write!(f, "\nchanges NOT COMPARED, since {} has no schema", old.name)?
             }

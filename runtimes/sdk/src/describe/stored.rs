@@ -15,7 +15,7 @@ pub trait Stored {
 }
 
 /// The JSON of a `stepwise_schema::Shape`.
-pub struct Shape(pub(super) String);
+pub struct Shape(pub String);
 
 impl Shape {
     /// A struct.

@@ -5,23 +5,22 @@ use crate::{
     files::{read_code, read_json, write_json},
     output::{Output, note, text},
 };
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::check_is_proposed;
+use stepwise_admin::upgrade::{check_is_proposed, running_module};
+use stepwise_author::Report;
 use stepwise_client::{
     governance::{self, Plan, Proposal, Tally, Wish},
     keys,
 };
 use stepwise_types::{
-    Hash,
     api::Governance,
     governance::{Action, Approval},
 };
-use stepwise_vm::Manifest;
 
 pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
     read_json(path, "a proposal")
@@ -107,6 +106,8 @@ pub struct Approve {
     /// Sign only if the proposal names exactly this module, such as your own build of its source
     #[arg(long, value_name = "FILE")]
     code: Option<PathBuf>,
+    #[command(flatten)]
+    replaced: Replaced,
     /// Write the approval to this new file instead of submitting it. No node is contacted
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -121,8 +122,11 @@ impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let proposal = read_proposal(&self.proposal)?;
         if let Some(path) = &self.code {
-            let (hash, manifest) = inspect_module(path)?;
-            check_is_proposed(&proposal.motion, hash, &manifest)?;
+            let mut module = read_module(path)?;
+            check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;
+            self.replaced.compare(&mut module, self.out.is_none().then_some(&self.connection)).await?;
+        } else if matches!(proposal.motion.action, Action::Upgrade(_)) {
+            note("give --code to see what this upgrade changes");
         }
         let approvals = sign(&proposal, &self.key, self.yes)?;
         let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
@@ -134,12 +138,31 @@ impl Approve {
     }
 }
 
-/// The hash and manifest of a module that nodes can run.
-pub fn inspect_module(path: &Path) -> anyhow::Result<(Hash, Manifest)> {
-    let code = read_code(path)?;
-    let manifest =
-        stepwise_vm::check(&code).with_context(|| format!("{} is not a runtime", path.display()))?;
-    Ok((Hash::of(&code), manifest))
+/// A module that nodes can run.
+pub fn read_module(path: &Path) -> anyhow::Result<Report> {
+    Report::of(read_code(path)?, path).map_err(|why| anyhow!("{} is not a runtime: {why}", path.display()))
+}
+
+/// The module that an upgrade replaces.
+#[derive(clap::Args)]
+pub struct Replaced {
+    /// Show how the module differs from this one [default: the one that the node runs]
+    #[arg(long, value_name = "FILE", requires = "code")]
+    against: Option<PathBuf>,
+}
+
+impl Replaced {
+    /// Runs the examples of the new module, and shows how it differs.
+    pub async fn compare(&self, new: &mut Report, connection: Option<&Connection>) -> anyhow::Result<()> {
+        let old = match (&self.against, connection) {
+            (Some(path), _) => Some(read_code(path)?),
+            (None, Some(connection)) => running_module(&connection.for_reading()?).await?.1,
+            (None, None) => None,
+        };
+        new.review(old.as_deref())?;
+        note(new);
+        Ok(())
+    }
 }
 
 /// Shows what is being signed and, at a terminal, asks first.

@@ -203,6 +203,8 @@ pub struct Propose {
     /// The module. Its hash and layout go into the motion
     #[arg(long, value_name = "FILE")]
     code: PathBuf,
+    #[command(flatten)]
+    replaced: motion::Replaced,
     /// The first block that runs it: a height, or +N for N blocks from now
     #[arg(long)]
     height: Target,
@@ -217,7 +219,10 @@ pub struct Propose {
 
 impl Propose {
     async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (code_hash, manifest) = motion::inspect_module(&self.code)?;
+        let mut module = motion::read_module(&self.code)?;
+        self.replaced.compare(&mut module, Some(&self.draft.connection)).await?;
+        module.examples_hold()?;
+        let (code_hash, manifest) = (module.code_hash, module.manifest);
         let choose = |chain: &Governance| {
             check_follows(chain, &manifest)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
