@@ -2,7 +2,7 @@
 
 use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
-use crate::{Problem, Records, Subject, Upgrade, is_within};
+use crate::{CORRECT, Problem, Records, Subject, Upgrade, is_within};
 use stepwise_abi::Block;
 
 pub(crate) struct Replay<'a> {
@@ -17,7 +17,8 @@ impl Replay<'_> {
         let mut shown = Shown::default();
         for (name, example) in &self.old.description.expectations.examples {
             // The old module's own failures are not the new one's.
-            if example.run(self.old, &mut shown).is_ok()
+            if example.steps.iter().all(|step| step.kind() != CORRECT)
+                && example.run(self.old, &mut shown).is_ok()
                 && let Err(why) = example.as_clients_see_it().run(self.new, &mut Shown::default())
             {
                 let reason =
@@ -99,7 +100,10 @@ impl Replay<'_> {
 
     /// The fields that the conversion carries over, and in which `new` differs from the converted `old`.
     fn unlike(&self, old: &Records, new: &Records) -> Vec<String> {
-        let Ok(expected) = self.converted(old, &mut Vec::new()) else { return Vec::new() };
+        // A wrong conversion is reported by itself, and is not the call's fault.
+        let mut wrong = Vec::new();
+        let expected = self.converted(old, &mut wrong).ok();
+        let Some(expected) = expected.filter(|_| wrong.is_empty()) else { return Vec::new() };
         let differing =
             |(account, [was, is]): (_, [Vec<_>; 2])| self.new.description.differing(account, &was, &is);
         let fields = paired([&expected, new]).into_iter().flat_map(differing).map(|problem| problem.kind);
