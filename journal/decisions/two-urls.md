@@ -1,0 +1,21 @@
+# With two URLs both nodes decide, and the feed needs witnesses
+
+More than a third of two is one. A mock node that said `failed` beside an honest one made both clients report a failure, after which a bank signs afresh and pays twice. With any number of URLs, one node could also forge a page of the feed.
+
+| Option | Why not, or why |
+|---|---|
+| Check seals in the client | It is the only way to be both safe and available with two nodes. But the Python client would need BLS12-381, the consensus library's certificate format, handovers and recoveries, all written a second time |
+| Always require both | It is the simplest. But the manual recommends two URLs for failover, and then no payment would finish while one restarts |
+| Let either decide while the other is down | A liar need only wait for the other's restart to have a bank pay twice |
+| **Require both, but take a success or a page from one while the other is down or stuck** | Chosen. No single node can cause a second payment, and payments that succeed still fail over |
+
+A node is stuck once its height has stood still for 5 block times and 5 seconds. "Below the claimed height" was the first idea, and lost because a liar can claim any height.
+
+**What remains.** One node that lies while the other is down, or while the whole chain is stopped, can fake a success or a page. Three URLs close that. A plain read still believes one node, and `stepwise proof` is for that.
+
+**The feed.** Honest nodes at different heights give different pages. Taking their common prefix lost, since a liar's empty page is a prefix of every page, and would stall the reader. Clients ask again until enough nodes have given an equal page, and remember
+eight pages for each node, so that a slower one can match an earlier answer. A page is now downloaded once for each witness.
+
+**A wrong guess.** At first the Python client asked a frozen node again for every page, at two timeouts each. A node that is found out of service is now left alone for four times as long as finding that took, and 20 s at most.
+
+**Tests.** `test_one_liar_of_two_...`, `test_only_a_success_counts_...` and `test_one_node_cannot_fake_the_feed`, in both `tests/test_paying.py` and `clients/python/tests/test_client.py`.
