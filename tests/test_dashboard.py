@@ -21,6 +21,7 @@ from harness import (
     PROGRAM,
     ROOT,
     RUNTIMES,
+    attempt,
     eventually,
     fetch,
     follower,
@@ -113,6 +114,10 @@ def notice(page, kind):
     return page.locator(f"#notices [data-state={kind}]")
 
 
+def metric(devnet, name):
+    return float(re.search(f"\nstepwise_{re.escape(name)} (.*)", fetch(f"{devnet.apis[0]}/metrics"))[1])
+
+
 def enact(devnet, module, *options):
     code = RUNTIMES / module
     devnet.run("upgrade", "propose", "--code", code, "--height=+40", *options, OPERATORS)
@@ -191,11 +196,45 @@ def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page)
     looks.append(look(page, "No answer"))
     node = [PROGRAM, "node", "--home", devnet.homes[0]]
     with running(node, devnet.folder / "log"):
-        look(page, "Syncing", "It has block")
+        look(page, "No quorum", re.compile("Not voting: .*node1, node2"))
+        expect(notice(page, "syncing")).to_contain_text("It has block")
+        assert "No quorum" in attempt("status", "--node", devnet.apis[0]).stderr
+        assert metric(devnet, 'notice{kind="no-quorum"}') == 1
     plant_disagreement(devnet.homes[0], MARKUP)
     with running(node, devnet.folder / "log"):
         looks.append(look(page, "Halted", MARKUP))
     assert len(set(looks)) == len(looks)
+
+
+def test_the_page_the_commands_and_the_metrics_give_one_answer(devnet, page):
+    def said(*command):
+        ended = attempt(*command, env=os.environ | {"STEPWISE_NODE": devnet.apis[0]})
+        return ended.returncode, ended.stdout
+
+    code = RUNTIMES / "marrow-v2.wasm"
+    devnet.run("upgrade", "propose", "--code", code, "--height=100000", "--unsafe-skip-trial", "--out=motion")
+    devnet.run("upgrade", "add-members", devnet.run("keys", "new", "--out=new")["public"][0], OPERATORS)
+    devnet.run("upgrade", "approve", "motion", OPERATORS)
+    expect(fact(page, "upgrade", "Approved")).to_contain_text("by 3 operators in decision 1")
+    warning = "EVEN IF IT FAILS THE VALIDATORS' TRIAL"
+    look(page, "Trial skipped", warning)
+    expect(fact(page, "upgrade", "Terms")).to_contain_text(warning)
+    assert warning in said("upgrade", "status")[1] and metric(devnet, 'notice{kind="trial-skipped"}') == 1
+    devnet.run("upgrade", "upload", "--code", code)
+    eventually("all to be ready", lambda: said("upgrade", "ready", "--at-least=4")[0] == 0)
+
+    may_stop = fact(page, "voters", "May this one stop?")
+    expect(may_stop).to_have_text(re.compile("^Yes"))
+    eventually("leave to stop", lambda: said("node", "may-stop", "--home", devnet.homes[3])[0] == 0)
+    expect(may_stop).to_have_text(re.compile("^No: .*node3"))
+    assert said("node", "may-stop", "--home", devnet.homes[0])[0] == 3
+    assert "may stop     NO" in said("status")[1] and metric(devnet, "may_stop") == 0
+
+    os.kill(devnet.pids[3], signal.SIGKILL)
+    expect(page.locator("#validators .blocked")).to_have_text("node3 down")
+    expect(fact(page, "upgrade", "Ready")).to_contain_text("3 of 4 validators")
+    code, text = said("upgrade", "ready", "--at-least=4")
+    assert code == 3 and "(node3) DOWN" in text and metric(devnet, "upgrade_ready_validators") <= 3
 
 
 def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
@@ -392,7 +431,7 @@ def test_users_text_stays_text(devnet, page):
     sent = [
         {"open": {"account": MARKUP}},
         {"transfer": {"from": ACCOUNT, "to": MARKUP, "amount": "424242"}},
-        {"place_hold": {"account": MARKUP, "hold": "1", "amount": "424242"}},
+        {"place_hold": {"account": MARKUP, "hold": "4096", "amount": "424242"}},
     ]
     for call, key in zip(sent, ["genesis/keys/0.key", "genesis/keys", "genesis/keys"]):
         devnet.run("tx", "send", json.dumps(call), "--key", key)
@@ -402,11 +441,15 @@ def test_users_text_stays_text(devnet, page):
     )
 
     def obstruct(chain):
-        (chain["pending"] or chain["ended"]["upgrade"])["validators"][2].update(ready=False, obstacle=MARKUP)
+        (chain["pending"] or chain["ended"]["upgrade"])["validators"][2].update(
+            state="blocked", obstacle=MARKUP
+        )
 
     alter(page, "v1/upgrade", obstruct)
     expect(page.locator("#validators .blocked")).to_contain_text(MARKUP)
     expect(page.locator("#parked-rows td").first).to_have_text(MARKUP)
+    expect(page.locator("#parked-rows td").nth(1)).to_have_text("hold 4096")
+    assert ", hold 4096: " in attempt("upgrade", "parked", "--node", devnet.apis[0]).stdout
     expect(page.locator("#motion-list")).to_contain_text(MARKUP)
     expect(notice(page, "motion-open")).to_contain_text(MARKUP)
     look(page, "Needs repair", "stepwise upgrade parked")

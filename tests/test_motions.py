@@ -7,6 +7,7 @@ import os
 import pty
 import subprocess
 import threading
+import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -20,8 +21,11 @@ from harness import (
     attempt,
     eventually,
     fetch,
+    follower,
+    frozen,
     own_ports,
     released,
+    running,
     stepwise,
 )
 
@@ -103,7 +107,7 @@ def scripted(answer):
 
 
 def get(net, path):
-    return json.loads(fetch(net.apis[0] + path) or "null")
+    return json.loads(fetch(net.apis[0] + path, b"" if path == "/v1/tip" else None) or "null")
 
 
 def moment(net):
@@ -121,13 +125,15 @@ def cut_off(net):
     return replaying([moment(net)])
 
 
-def lying(net, change=lambda view: None, refusal=None):
+def lying(net, change=lambda view: None, refusal=None, tip=None):
     """A node that keeps up, but has `change` forge its view, and drops or refuses every message."""
 
     def answer(path):
         if path == "/v1/governance":
             problem = {"type": f"urn:stepwise:{refusal}", "title": "No", "status": 400, "detail": "a lie"}
             return (400, problem) if refusal else (202, {"id": "00" * 32})
+        if path == "/v1/tip" and tip is not None:
+            return 200, {"height": tip}
         body = get(net, path)
         if body and path in ("/v1/upgrade", "/v1/parked"):
             change(body)
@@ -259,17 +265,58 @@ def test_a_node_that_is_catching_up_gives_no_verdict(net):
         assert ended.returncode == 4, ended.stdout + ended.stderr
 
 
-def test_a_cancellation_waits_for_the_present_unless_it_names_its_change_or_would_be_too_late(net):
+def test_a_cancellation_waits_for_the_present_unless_it_names_its_change(net):
     net.run("upgrade", "propose", V2, "--height=9000", ALL)
     now = moment(net)
     late = now | {"/v1/upgrade": now["/v1/upgrade"] | {"height": net.chain()["pending"]["lock_height"] - 1}}
     for number, (shown, options, code) in enumerate(
-        [(now, ["--timeout=3s"], 4), (now, ["--change=upgrade"], 0), (late, [], 0)]
+        [(now, ["--timeout=3s"], 4), (now, ["--change=upgrade"], 0), (late, ["--timeout=3s"], 4)]
     ):
         with replaying([shown]) as node:
             ended = net.upgrade("cancel", *options, f"--out=cancel{number}.json", nodes=node)
         assert ended.returncode == code, ended.stderr
     net.run("upgrade", "cancel", ALL)
+
+
+def test_a_node_whose_old_block_is_new_by_this_clock_gives_no_verdict(net):
+    net.run("upgrade", "hold", ALL)
+    old = moment(net)
+    net.run("upgrade", "lift", ALL)
+
+    def answer(path):
+        """As a node of 0.6.0 that is behind looks to an operator whose clock is slow."""
+        if path not in old:
+            return 404, {"type": "urn:stepwise:not-found", "title": "", "status": 404, "detail": ""}
+        return 200, old[path] | {"time_ms": int(time.time() * 1000)}
+
+    with scripted(answer) as behind:
+        assert net.upgrade("hold", ALL, "--timeout=2s", nodes=behind).returncode == 4
+
+
+def test_a_liar_cannot_lower_a_relative_height(net):
+    net.reach(50)
+    change = ["roster", "--add-operator", net.new_key(), "--height=+5000", "--out=lowered.json"]
+    with lying(net, lambda view: view.update(height=view["height"] - 40), tip=0) as liar:
+        ended = net.upgrade(
+            *change, "--timeout=2s", nodes=f"{liar},{net.apis[0]},127.0.0.1:{own_ports(1)[0]}"
+        )
+        assert ended.returncode == 4, ended.stdout
+        least = net.chain()["height"] + 5000
+        motion = net.run("upgrade", *change, "--node", ",".join([liar, *net.apis[:2]]))
+    assert motion["action"]["roster"]["height"] >= least
+
+
+def test_neither_a_validator_nor_its_follower_gives_a_verdict_without_a_quorum(devnet):
+    api, home = f"http://{follower(devnet, devnet.folder / 'follower')}", devnet.folder / "follower"
+
+    def hold(node, *options):
+        return attempt("upgrade", "hold", ALL, "--node", node, *options, cwd=devnet.folder).returncode
+
+    with running([PROGRAM, "node", "--home", home], devnet.folder / "log"):
+        eventually("the follower", lambda: fetch(f"{api}/readyz"))
+        assert hold(api) == 0
+        with frozen(devnet.pids[2]), frozen(devnet.pids[3]):
+            assert [hold(node, "--timeout=2s") for node in (api, devnet.apis[0])] == [4, 4]
 
 
 def test_a_chain_whose_stamps_differ_from_this_clock_still_gives_a_verdict(net):

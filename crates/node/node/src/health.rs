@@ -60,8 +60,8 @@ pub enum Refused {
     /// The transaction may have had an outcome in blocks that the operators gave up.
     #[error(
         "it may have been signed for blocks that the operators gave up, so it can never run; a copy may have run \
-         before those. A new transaction that expires by block {} needs a nonce that ends in {}",
-        .0.through, .0.nonce_tag
+         before those. A new transaction needs a nonce that ends in {}",
+        .0.nonce_tag
     )]
     Void(Void),
     /// The governance message can never apply.
@@ -150,6 +150,8 @@ pub struct Health {
     pub peers: usize,
     /// The validators, itself included, that have said that they have a remote witness.
     pub remotely_witnessed: usize,
+    /// The validators that it has a link to, even before it takes part in consensus.
+    pub connected: BTreeSet<PublicKey>,
     /// The other validators that it sees vote and keep up.
     pub voters: BTreeSet<PublicKey>,
     /// Transactions waiting.

@@ -61,9 +61,9 @@ impl Node {
     }
 
     /// Asks enough peers how far the chain is. Every block that was final before this call is at or below the answer, as
-    /// far as they know. There is none if too few answer.
-    pub fn ask_tip(&self) -> BoxFuture<'_, Option<Height>> {
-        self.0.tips.ask_now().boxed()
+    /// far as they know. There is none if too few answer. A follower passes the question on, through at most `hops` nodes.
+    pub fn ask_tip(&self, hops: u8) -> BoxFuture<'_, Option<Height>> {
+        self.0.tips.ask_now(hops).boxed()
     }
 
     /// The node's condition.
@@ -81,6 +81,7 @@ impl Node {
             epoch: state.map_or_else(|| Epoch::first(&env.genesis).into(), |state| state.epoch().clone()),
             peers: voting.peers(),
             remotely_witnessed: voting.remotely_witnessed(),
+            connected: self.0.leave.links(),
             voters: laggards.voters(),
             pool_transactions: pool.transactions,
             pool_bytes: pool.bytes,
@@ -183,7 +184,12 @@ impl Node {
         self.0.leave.lacks_seat()
     }
 
-    /// Asks the other validators whether they stay.
+    /// Whether the chain can spare this validator, by what the others said last.
+    pub fn standing(&self) -> Staying {
+        self.0.leave.standing()
+    }
+
+    /// The same, after asking them whether they stay and seeing them apply a block.
     pub fn staying(&self) -> BoxFuture<'_, Staying> {
         self.0.leave.staying().boxed()
     }

@@ -7,11 +7,11 @@ use axum::{
     response::{AppendHeaders, IntoResponse, Response},
 };
 use std::sync::Arc;
-use stepwise_chain::{Error, History};
+use stepwise_chain::{self as chain, Error, History, Sealed};
 use stepwise_engine::State;
 use stepwise_types::{
     Hash, Height,
-    api::{Cause, Checkpoint, Problem, SEEN_HEADER},
+    api::{Cause, Checkpoint, Problem, SEEN_HEADER, SealedHeader, Shown},
 };
 
 /// Checks the request's checkpoint, if it has one, and gives it the next.
@@ -55,16 +55,26 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
     let differs =
         own.map_err(|fault| app.node.fault(fault))?.zip(seen.hash).is_some_and(|(own, its)| own != its);
     // Nodes apply a block at different moments, so the very next one is no news.
-    if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1)
-        && is_void(app, sealed).await?
-    {
-        return Ok(Standing::Void);
+    if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1) {
+        if is_void(app, sealed.clone()).await? {
+            return Ok(Standing::Void);
+        }
+        show(app, sealed).await?;
     }
     crate::refusal::unless_reached(reached, height)?;
     if differs { Err(other_history(height).into()) } else { Ok(Standing::Held) }
 }
 
-async fn is_void(app: &App, sealed: stepwise_types::api::SealedHeader) -> Result<bool, Refusal> {
+/// Shows the node a seal. If its history lacks that block, it stops serving.
+pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Result<Shown, Refusal> {
+    let (node, request) = (app.node.clone(), chain::Request::Show(Sealed { header, seal }.into()));
+    match app.proofs.run(async move { node.answer(request).await }).await? {
+        chain::Response::Shown(relation) => Ok(Shown { relation: relation.name().to_owned() }),
+        _ => Err(Problem::new(Cause::Syncing, "it has no history to compare the block with yet").into()),
+    }
+}
+
+async fn is_void(app: &App, sealed: SealedHeader) -> Result<bool, Refusal> {
     let epochs = app.node.epochs()?;
     app.proofs.read(&app.node, move || Ok::<_, Error>(!epochs.verify(&sealed.header, &sealed.seal))).await
 }

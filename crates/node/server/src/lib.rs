@@ -10,6 +10,7 @@ mod connections;
 mod extract;
 mod hosts;
 mod lanes;
+mod limiter;
 mod metrics;
 mod notices;
 mod openapi;
@@ -21,6 +22,7 @@ mod refusal;
 mod routes;
 mod turns;
 mod views;
+mod voters;
 mod witness;
 
 pub use witness::{Desk, serve_witness};
@@ -61,6 +63,8 @@ pub async fn serve(
         names,
         recent: Recent::default(),
         testimony: Default::default(),
+        tip: Default::default(),
+        limiter: Default::default(),
         payments: Payments::default(),
         metrics: Metrics::new(),
         // A query may wait for the disk, so more of them run than there are cores.
@@ -86,6 +90,8 @@ struct App {
     names: Names,
     recent: Recent,
     testimony: routes::LastTestimony,
+    tip: routes::LastRound,
+    limiter: limiter::Limiter,
     payments: Payments,
     metrics: Metrics,
     queries: Turns,

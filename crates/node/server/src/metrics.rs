@@ -95,6 +95,7 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("stale", "Whether it has seen no block for too long", flag(node.condition == Condition::Stale)),
         ("validator", "Whether it is a validator, not a follower", flag(node.identity.is_some())),
         ("voting", "Whether it signs votes", flag(node.voting)),
+        ("may_stop", "Whether the chain can spare it", flag(node.verdict().may_stop)),
         ("finalized_height", "The last block on its disk", count(node.applied_height)),
         ("lag_blocks", "Finalized blocks that it has not applied", count(node.lag_blocks)),
         ("last_block_age_seconds", "Time since it applied a block", node.since_last_block_ms.map(seconds)),
@@ -118,7 +119,6 @@ fn register_voters(registry: &mut Registry, node: &NodeStatus) {
     let gauges = [
         ("voting_validators", "Validators that it sees vote, itself included", Some(voters.voting as f64)),
         ("spare_validators", "How many more may fail", Some(voters.spare as f64)),
-        ("may_stop", "Whether a quorum votes without it", Some(u8::from(voters.may_stop).into())),
     ];
     register_gauges(registry, &gauges);
     let absent = voters.not_voting.iter().map(|it| (it.key, &it.name, 1));
@@ -152,7 +152,11 @@ fn register_chain(registry: &mut Registry, status: &Status) {
         ("block_budget_ratio", "The share of the budget that the last block took", ratio),
         ("upgrade_height", "The pending upgrade's first block", upgrade.map(|it| it.terms.height as f64)),
         ("upgrade_ready", "Whether this validator is ready for it", own.map(|it| u8::from(it.ready).into())),
-        ("upgrade_ready_validators", "Validators that are ready for it", upgrade.map(|it| it.ready as f64)),
+        (
+            "upgrade_ready_validators",
+            "Validators that are ready for it",
+            upgrade.map(|it| it.ready_now() as f64),
+        ),
         ("upgrade_needed_validators", "Validators that must be", upgrade.map(|it| it.needed as f64)),
         (
             "migration_left_seconds",
@@ -202,7 +206,7 @@ fn register_governance(registry: &mut Registry, status: &Status) {
         .flat_map(|it| &it.validators)
         .chain(change.iter().flat_map(|it| &it.not_ready))
         .chain(status.roster_change.iter().filter(|it| it.ending.is_none()).flat_map(|it| &it.not_ready));
-    let not_ready = reports.filter(|it| !it.ready).map(|it| (it.identity, &it.name, 1));
+    let not_ready = reports.filter(|it| !it.is_ready_now()).map(|it| (it.identity, &it.name, 1));
     registry.register(
         "validator_not_ready",
         "1 for each that is not ready for a pending change",

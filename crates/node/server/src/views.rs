@@ -1,14 +1,14 @@
 //! The node's and the engine's values as the API's bodies.
 
-use crate::App;
+use crate::{App, voters::Absent};
 use std::time::Duration;
 use stepwise_engine::{Cursor, Ended, Ending, Pause, Pending, Reports, Scheduled, State};
-use stepwise_node::{Staging, TransactionStatus, Work};
+use stepwise_node::{TransactionStatus, Work};
 use stepwise_types::{
     Hash, Height, Outcome, Phase, Protocol, PublicKey, RosterChange, Validator,
-    api::{self, Fate, PausedBy, Stage},
+    api::{self, Fate, PausedBy, ReadyState, Stage},
     correction::Correcting,
-    governance::Decision,
+    governance::Action,
     limits::MAX_PARKED,
     quorum,
     reason::in_words,
@@ -17,9 +17,15 @@ use stepwise_types::{
 /// Every client polls the status, so its size must not grow with the network.
 pub const LISTED_IN_STATUS: usize = 100;
 
+pub fn named(app: &App, keys: impl Iterator<Item = PublicKey>) -> Vec<api::Named> {
+    keys.take(LISTED_IN_STATUS).map(|key| api::Named { key, name: app.names.of(&key) }).collect()
+}
+
 pub fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api::PendingUpgrade {
     if upgrade.validators.len() > LISTED_IN_STATUS {
-        upgrade.validators.sort_by_key(|it| (Some(it.identity) != own, it.ready, it.obstacle.is_none()));
+        upgrade
+            .validators
+            .sort_by_key(|it| (Some(it.identity) != own, it.is_ready_now(), it.obstacle.is_none()));
         upgrade.unlisted = upgrade.validators.drain(LISTED_IN_STATUS..).len();
     }
     upgrade
@@ -29,14 +35,14 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
     let projection = app.recent.projection().filter(|_| progress.phase == Phase::Migrating);
-    let Staging { held_by, mut staged } =
-        if migration.is_open() { app.node.staging() } else { Staging::default() };
-    let held_by = held_by.filter(|_| progress.phase == Phase::Migrating);
+    let mut staged = if migration.is_open() { app.node.staging().staged } else { Vec::new() };
+    let held_by = app.limiter.lasting().filter(|_| progress.phase == Phase::Migrating);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
     let named =
         |(identity, steps)| api::Staged { identity, name: app.names.of(&identity), steps: u64::from(steps) };
     api::Migration {
         progress,
+        permille_done: api::Migration::permille(&progress),
         enactment_height: Some(migration.enacted_at),
         finish_height: migration.finished_at,
         cursor: match &migration.cursor {
@@ -63,9 +69,10 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     }
 }
 
-pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Governance {
+/// All but the decisions, which take the disk.
+pub fn governance(app: &App, state: &State) -> api::Governance {
     let (height, system, genesis) = (state.height(), state.system(), app.node.genesis());
-    let epoch = state.epoch();
+    let (epoch, absent) = (state.epoch(), &Absent::of(app, &app.node.health()));
     let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
         hash: open.motion.hash(),
         motion: open.motion.clone(),
@@ -87,23 +94,23 @@ pub fn governance(app: &App, state: &State, decisions: Vec<Decision>) -> api::Go
         branch: app.node.present_branch(),
         correction: correction(state),
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
-        rules: rules(app, state),
+        rules: rules(app, state, absent),
         held_calls: held_calls(state),
         epoch: epoch.number,
         validators: epoch.validators.iter().map(|it| it.identity).collect(),
-        roster_change: roster_change(app, state),
+        roster_change: roster_change(app, state, absent),
         operators: epoch.operators.clone(),
         names: app.names.clone(),
         threshold: quorum(epoch.operators.len()),
         motions: motions.collect(),
-        pending: system.pending.as_ref().map(|it| pending(app, state, it, height)),
+        pending: system.pending.as_ref().map(|it| pending(app, state, it, height, absent)),
         ended: system.ended.as_ref().map(|it| ended(app, state, it)),
         migration: migration(app, state),
-        decisions,
+        decisions: Vec::new(),
     }
 }
 
-pub fn rules(app: &App, state: &State) -> api::ProtocolStatus {
+pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
     let (protocols, newest) = (&state.system().protocols, Protocol::newest());
     let lacking =
         app.node.lacking(state, newest).map(|keys| keys.into_iter().take(LISTED_IN_STATUS).collect());
@@ -111,12 +118,15 @@ pub fn rules(app: &App, state: &State) -> api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
-        protocol_change: protocols.change.as_ref().map(|it| scheduled(app, it, &state.epoch().validators)),
+        protocol_change: protocols
+            .change
+            .as_ref()
+            .map(|it| scheduled(app, it, &state.epoch().validators, absent)),
     }
 }
 
 /// Newcomers report on a pending change too.
-pub fn roster_change(app: &App, state: &State) -> Option<api::Scheduled<RosterChange>> {
+pub fn roster_change(app: &App, state: &State, absent: &Absent) -> Option<api::Scheduled<RosterChange>> {
     let (change, epoch) = (state.system().v2.roster_change.as_ref()?, state.epoch());
     let newcomers = change
         .to
@@ -124,7 +134,8 @@ pub fn roster_change(app: &App, state: &State) -> Option<api::Scheduled<RosterCh
         .iter()
         .map(|it| &it.validator)
         .filter(|it| !epoch.has_validator(&it.identity));
-    let mut view = scheduled(app, change, &Vec::from_iter(epoch.validators.iter().chain(newcomers).cloned()));
+    let mut view =
+        scheduled(app, change, &Vec::from_iter(epoch.validators.iter().chain(newcomers).cloned()), absent);
     // It takes a quorum of each epoch and every newcomer, so the number depends on who is ready.
     if let Some(next) = state.system().proposed_epoch() {
         let missing = |reports: &Reports| reports.missing_for(&state.system().epoch, &next);
@@ -136,7 +147,14 @@ pub fn roster_change(app: &App, state: &State) -> Option<api::Scheduled<RosterCh
     Some(view)
 }
 
-fn scheduled<T: Clone>(app: &App, change: &Scheduled<T>, validators: &[Validator]) -> api::Scheduled<T> {
+fn scheduled<T: Clone>(
+    app: &App,
+    change: &Scheduled<T>,
+    validators: &[Validator],
+    absent: &Absent,
+) -> api::Scheduled<T> {
+    let absent = if change.ending.is_none() { absent } else { &Absent::UNKNOWN };
+    let (reports, down) = readiness(app, &change.reports, validators, absent);
     let (ending, reason) = change.ending.as_ref().map(ending).unzip();
     api::Scheduled {
         sequence: change.sequence,
@@ -145,10 +163,8 @@ fn scheduled<T: Clone>(app: &App, change: &Scheduled<T>, validators: &[Validator
         lock_height: change.deadline,
         ready: change.reports.ready(),
         needed: quorum(validators.len()),
-        not_ready: readiness(app, &change.reports, validators)
-            .filter(|it| !it.ready)
-            .take(LISTED_IN_STATUS)
-            .collect(),
+        down,
+        not_ready: reports.into_iter().filter(|it| !it.is_ready_now()).take(LISTED_IN_STATUS).collect(),
         ending,
         reason: reason.flatten(),
     }
@@ -166,21 +182,23 @@ pub fn held_calls(state: &State) -> Option<api::HeldCalls> {
     Some(api::HeldCalls { all: holds.all, kinds: holds.kinds.iter().cloned().collect(), since: holds.since })
 }
 
+/// Each validator's report, and how many of the ready ones are down.
 fn readiness(
     app: &App,
     reports: &Reports,
     validators: &[Validator],
-) -> impl Iterator<Item = api::ValidatorReadiness> {
-    validators.iter().map(|it| it.identity).map(|identity| {
+    absent: &Absent,
+) -> (Vec<api::ValidatorReadiness>, Option<usize>) {
+    let all = Vec::from_iter(validators.iter().map(|it| it.identity).map(|identity| {
         let report = reports.get(&identity);
         let obstacle = report.cloned().flatten().filter(|_| !reports.is_unconfirmed(&identity));
-        api::ValidatorReadiness {
-            identity,
-            name: app.names.of(&identity),
-            ready: report == Some(&None),
-            obstacle,
-        }
-    })
+        let (name, ready) = (app.names.of(&identity), report == Some(&None));
+        let state = (ready && absent.has(&identity)).then_some(ReadyState::Down);
+        let validator = api::ValidatorReadiness { identity, name, ready, obstacle, state };
+        api::ValidatorReadiness { state: Some(validator.state()), ..validator }
+    }));
+    let down = all.iter().filter(|it| it.state() == ReadyState::Down).count();
+    (all, absent.is_known().then_some(down))
 }
 
 fn ending(ending: &Ending) -> (api::Ending, Option<String>) {
@@ -191,11 +209,21 @@ fn ending(ending: &Ending) -> (api::Ending, Option<String>) {
     }
 }
 
-pub fn pending(app: &App, state: &State, pending: &Pending, height: Height) -> api::PendingUpgrade {
+pub fn pending(
+    app: &App,
+    state: &State,
+    pending: &Pending,
+    height: Height,
+    absent: &Absent,
+) -> api::PendingUpgrade {
     let validators = &state.epoch().validators;
     let (ready, needed) = (pending.reports.ready(), quorum(validators.len()));
-    api::PendingUpgrade {
+    let (validators, down) = readiness(app, &pending.reports, validators, absent);
+    let upgrade = api::PendingUpgrade {
         sequence: pending.sequence,
+        approvals: None,
+        summary: Action::Upgrade(pending.upgrade).to_string(),
+        readiness: String::new(),
         terms: pending.upgrade,
         stage: match pending.code_stored {
             false => Stage::Authorized,
@@ -206,9 +234,11 @@ pub fn pending(app: &App, state: &State, pending: &Pending, height: Height) -> a
         lock_height: pending.deadline,
         ready,
         needed,
-        validators: readiness(app, &pending.reports, validators).collect(),
+        down,
+        validators,
         unlisted: 0,
-    }
+    };
+    api::PendingUpgrade { readiness: upgrade.readiness_in_words(), ..upgrade }
 }
 
 pub fn lapse(ended: &Ended) -> Option<api::Lapse> {
@@ -218,7 +248,7 @@ pub fn lapse(ended: &Ended) -> Option<api::Lapse> {
 
 fn ended(app: &App, state: &State, ended: &Ended) -> api::EndedUpgrade {
     let (ending, reason) = ending(&ended.ending);
-    let upgrade = pending(app, state, &ended.pending, ended.height.saturating_sub(1));
+    let upgrade = pending(app, state, &ended.pending, ended.height.saturating_sub(1), &Absent::UNKNOWN);
     api::EndedUpgrade { ending, height: ended.height, reason, upgrade }
 }
 
@@ -260,6 +290,7 @@ mod tests {
             let report = |index| api::ValidatorReadiness {
                 identity: identity(index),
                 name: String::new(),
+                state: None,
                 ready: !(700..900).contains(&index),
                 obstacle: (index == 899).then(|| "its disk is full".to_owned()),
             };
@@ -270,6 +301,10 @@ mod tests {
                 stage: Stage::Ready,
                 lock_height: 7,
                 ready: 800,
+                down: None,
+                approvals: None,
+                summary: String::new(),
+                readiness: String::new(),
                 needed: 667,
                 validators: (0..count).map(report).collect(),
                 unlisted: 0,

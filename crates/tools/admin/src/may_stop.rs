@@ -35,7 +35,7 @@ pub async fn decide(home: &Home, client: &Client, witness: Option<&Client>) -> R
 pub async fn ask(home: &Home, client: &Client, node: &NodeStatus, dry_run: bool) -> Result<Leave> {
     let Some(keys) = home.keys() else { return Ok(node.verdict()) };
     let block_time = home.genesis().params.block_time();
-    let patient = client.clone().with_timeout(2 * stale_after(block_time));
+    let patient = client.clone().with_timeout(3 * stale_after(block_time));
     let ask = async |dry_run| match patient
         .ask_leave(&LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run))
         .await
@@ -122,6 +122,7 @@ mod tests {
             height: 50,
             lock_height: 45,
             ready: 0,
+            down: None,
             needed: 3,
             not_ready: Vec::new(),
             ending,

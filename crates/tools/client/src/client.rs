@@ -9,9 +9,9 @@ use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, FeedPage, Governance,
-        LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem, ProvenAnswer,
-        SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
+        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
+        Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem,
+        ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -121,6 +121,13 @@ impl Client {
     /// Asks a validator for leave to stop it, which it has if the answer's `voters` say so.
     pub async fn ask_leave(&self, request: &LeaveRequest) -> Result<NodeStatus, Error> {
         self.json(self.post("/v1/node/leave", request)).await
+    }
+
+    /// The highest block that a quorum of validators shows the node now. Followers pass that question on up to `hops` times.
+    pub async fn ask_tip(&self, hops: u8) -> Result<Height, Error> {
+        let tip: ConfirmedTip =
+            self.json(self.post_text(&format!("/v1/tip?hops={hops}"), String::new())).await?;
+        Ok(tip.height)
     }
 
     /// The document that founded the chain.

@@ -7,7 +7,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicU64, AtomicUsize, Ordering},
     },
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 use stepwise_types::{
     Hash, Height,
@@ -35,7 +35,6 @@ pub struct Nodes {
     governed: Arc<AtomicU64>,
     /// The chain whose governance they have shown. No other is asked about governance.
     chain_id: Arc<OnceLock<Hash>>,
-    made: SystemTime,
     patience: Duration,
     deadline: Instant,
 }
@@ -60,7 +59,6 @@ impl Nodes {
             preferred: Arc::default(),
             governed: Arc::default(),
             chain_id: Arc::default(),
-            made: SystemTime::now(),
             patience: Duration::ZERO,
             deadline,
         }
@@ -68,7 +66,7 @@ impl Nodes {
 
     /// The same nodes as if they were made now, with all that is known of them.
     pub(crate) fn renewed(&self) -> Self {
-        Self { made: SystemTime::now(), deadline: Instant::now() + self.patience, ..self.clone() }
+        Self { deadline: Instant::now() + self.patience, ..self.clone() }
     }
 
     /// Each node by itself, with the same deadline.
@@ -135,11 +133,6 @@ impl Nodes {
             last = Some(error);
             sleep_until(free_at[index]).await;
         }
-    }
-
-    /// When they were made, by this machine's clock.
-    pub(crate) fn made(&self) -> SystemTime {
-        self.made
     }
 
     pub(crate) fn deadline(&self) -> Instant {

@@ -5,7 +5,7 @@ use stepwise_chain::{Request, Response, Source, SourceError};
 use stepwise_client::Client;
 use stepwise_node::{Reply, Upstream};
 use stepwise_types::{
-    Transaction,
+    Height, Transaction,
     api::{Cause, Problem},
     governance::Message,
 };
@@ -25,6 +25,10 @@ impl Source for Http {
 impl Upstream for Http {
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>> {
         async move { self.0.ready().await.map_err(|error| SourceError(error.to_string())) }.boxed()
+    }
+
+    fn ask_tip(&self, hops: u8) -> BoxFuture<'_, Option<Height>> {
+        self.0.ask_tip(hops).map(Result::ok).boxed()
     }
 
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {

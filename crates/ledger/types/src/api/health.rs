@@ -43,7 +43,7 @@ pub struct Voters {
     pub voting: usize,
     /// How many more may fail before the chain stops.
     pub spare: usize,
-    /// Whether a quorum votes without this validator.
+    /// The same as `leave.may_stop`.
     pub may_stop: bool,
     /// The validators that do not vote, up to 100.
     pub not_voting: Vec<Named>,

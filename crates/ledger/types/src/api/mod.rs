@@ -39,6 +39,9 @@ pub const MAX_RECOVERY_BYTES: usize = 4 * crate::limits::MAX_BLOCK_BYTES + (1 <<
 /// The longest that a node holds a request open for `?wait=`. A larger value is cut to this.
 pub const MAX_WAIT_SECONDS: u64 = 60;
 
+/// How many followers may pass `POST /v1/tip` on.
+pub const MAX_HOPS: u8 = 8;
+
 macro_rules! hex_schemas {
     ($($name:ident),*) => {$(
         impl PartialSchema for $name {

@@ -62,12 +62,22 @@ pub struct Status {
     pub node: NodeStatus,
 }
 
+/// The answer of `POST /v1/tip`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConfirmedTip {
+    /// The highest block that a quorum of validators showed after the request had come.
+    pub height: Height,
+}
+
 /// The progress of the latest migration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Migration {
     /// The phase and the counters.
     #[serde(flatten)]
     pub progress: Progress,
+    /// The thousandths of its items that are done. It is rounded down, so 1,000 always means all.
+    #[serde(default)]
+    pub permille_done: u64,
     /// The block that opened it.
     pub enactment_height: Option<Height>,
     /// The first block after which no old item was stored.
@@ -83,7 +93,7 @@ pub struct Migration {
     pub paused_because: Option<String>,
     /// Who paused it.
     pub paused_by: Option<PausedBy>,
-    /// The validator that limits the pace. Null if none does.
+    /// The validator that has limited the pace of most recent blocks. Null if none has.
     pub held_by: Option<PublicKey>,
     /// That validator's name.
     pub held_by_name: Option<String>,
@@ -94,6 +104,13 @@ pub struct Migration {
     pub items_per_block: Option<u64>,
     /// A projection from that pace. Null if the sweep is not advancing.
     pub seconds_left: Option<u64>,
+}
+
+impl Migration {
+    /// The value of [`Self::permille_done`].
+    pub fn permille(progress: &Progress) -> u64 {
+        (u128::from(progress.done()) * 1000).checked_div(progress.total.into()).unwrap_or(1000) as u64
+    }
 }
 
 /// Who paused a sweep.
@@ -140,7 +157,7 @@ pub struct NodeStatus {
     pub voting: bool,
     /// Who votes. Null on a follower, and on a validator that has halted or is still starting.
     pub voters: Option<Voters>,
-    /// Only `POST /v1/node/leave` gives it, where the answer does not follow from `voters`.
+    /// Whether it may stop. Only `POST /v1/node/leave` reserves a yes.
     pub leave: Option<Leave>,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,

@@ -110,16 +110,25 @@ pub struct Scheduled<T> {
     pub height: Height,
     /// The block at which it is locked in, or lapses.
     pub lock_height: Height,
-    /// The validators that are ready.
+    /// The validators that have reported ready. The chain counts these.
     pub ready: usize,
+    /// Those of them that are down now. Null if the node cannot tell, as a follower cannot.
+    pub down: Option<usize>,
     /// The validators that must be.
     pub needed: usize,
-    /// The validators that are not ready, 100 at most.
+    /// The validators that are not ready or are down, 100 at most.
     pub not_ready: Vec<ValidatorReadiness>,
     /// How it ended. Null while it is pending.
     pub ending: Option<Ending>,
     /// Why it lapsed.
     pub reason: Option<String>,
+}
+
+impl<T> Scheduled<T> {
+    /// The validators that have reported ready, and are not known to be down.
+    pub fn ready_now(&self) -> usize {
+        self.ready.saturating_sub(self.down.unwrap_or(0))
+    }
 }
 
 /// The calls that the operators keep out of blocks.
@@ -164,16 +173,26 @@ pub enum Stage {
 /// An authorized upgrade that is not enacted yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PendingUpgrade {
-    /// The sequence number of the motion that authorized it.
+    /// The number of the decision that authorized it.
     pub sequence: u64,
+    /// The approvals of that decision. Only `GET /v1/upgrade` gives them.
+    pub approvals: Option<usize>,
+    /// Its terms in words, with a warning if they skip the validators' trial.
+    #[serde(default)]
+    pub summary: String,
+    /// How many validators are ready now, in words.
+    #[serde(default)]
+    pub readiness: String,
     /// What the operators approved.
     pub terms: Upgrade,
     /// How far it has come.
     pub stage: Stage,
     /// The block at which it is locked in, or lapses.
     pub lock_height: Height,
-    /// The validators that are ready.
+    /// The validators that have reported ready. The chain counts these.
     pub ready: usize,
+    /// Those of them that are down now. Null if the node cannot tell, as a follower cannot.
+    pub down: Option<usize>,
     /// The validators that must be.
     pub needed: usize,
     /// Every validator's report. `/v1/status` lists 100 at most: this node's, then those that are not ready.
@@ -181,6 +200,28 @@ pub struct PendingUpgrade {
     /// The validators that the list leaves out.
     #[serde(default)]
     pub unlisted: usize,
+}
+
+impl PendingUpgrade {
+    /// The validators that have reported ready, and are not known to be down.
+    pub fn ready_now(&self) -> usize {
+        self.ready.saturating_sub(self.down.unwrap_or(0))
+    }
+
+    /// The value of [`Self::readiness`].
+    pub fn readiness_in_words(&self) -> String {
+        let all = self.validators.len().saturating_add(self.unlisted);
+        let down = self
+            .down
+            .filter(|down| *down > 0)
+            .map(|down| format!("; {down} more reported ready, and went down"));
+        format!(
+            "{} of {all} validators; {} needed{}",
+            self.ready_now(),
+            self.needed,
+            down.unwrap_or_default()
+        )
+    }
 }
 
 /// How an authorization ended.
@@ -232,6 +273,38 @@ pub struct ValidatorReadiness {
     pub ready: bool,
     /// Why it is not ready. Null if it is, or if it has not reported.
     pub obstacle: Option<String>,
+    /// What that comes to, as this node sees it.
+    pub state: Option<ReadyState>,
+}
+
+/// Whether a change can count on a validator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ReadyState {
+    /// It has reported ready.
+    Ready,
+    /// It has reported ready, but does not vote now.
+    Down,
+    /// It has reported an obstacle.
+    Blocked,
+    /// It has not reported.
+    Silent,
+}
+
+impl ValidatorReadiness {
+    /// Its state, or else what its report alone comes to.
+    pub fn state(&self) -> ReadyState {
+        self.state.unwrap_or(match (self.ready, &self.obstacle) {
+            (true, _) => ReadyState::Ready,
+            (false, Some(_)) => ReadyState::Blocked,
+            (false, None) => ReadyState::Silent,
+        })
+    }
+
+    /// Whether it has reported ready, and is not known to be down.
+    pub fn is_ready_now(&self) -> bool {
+        self.state() == ReadyState::Ready
+    }
 }
 
 /// The answer of `GET /v1/parked`.
@@ -250,6 +323,20 @@ pub struct ParkedItem {
     pub account: String,
     /// The entry's sub-key in hex, or null for the account's header.
     pub entry: Option<String>,
+    /// Which item of the account it is, in words, such as `hold 7`.
+    #[serde(default)]
+    pub item: String,
     /// Why its conversion failed.
     pub reason: String,
+}
+
+impl ParkedItem {
+    /// Its name, or else its place in the account.
+    pub fn in_words(&self) -> String {
+        match &self.entry {
+            _ if !self.item.is_empty() => self.item.clone(),
+            Some(key) => format!("the entry with the key 0x{key}"),
+            None => "header".to_owned(),
+        }
+    }
 }

@@ -113,6 +113,8 @@ pub enum Request {
     Stays,
     /// How the peer's history is related to this block. It stops serving if it lacks it. A peer of 0.6.0 refuses it.
     Show(Box<Sealed>),
+    /// The asker has just got leave to stop. It wants no answer, and every peer refuses it.
+    Leaving,
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.

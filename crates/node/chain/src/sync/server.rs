@@ -36,7 +36,9 @@ impl Server {
         match *request {
             Request::Genesis | Request::Handovers { .. } => unreachable!("these need no state"),
             // A node answers these by itself.
-            Request::Proposal(..) | Request::Stays | Request::Show(_) => Ok(Response::Unavailable),
+            Request::Proposal(..) | Request::Stays | Request::Leaving | Request::Show(_) => {
+                Ok(Response::Unavailable)
+            }
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),

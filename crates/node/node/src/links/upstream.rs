@@ -31,6 +31,11 @@ pub trait Upstream: Source {
     /// Fails unless the node answers clients, and so is up to date.
     fn ready(&self) -> BoxFuture<'_, Result<(), SourceError>>;
 
+    /// Has it ask a quorum of validators how far the chain is, through at most `hops` further nodes.
+    fn ask_tip(&self, _hops: u8) -> BoxFuture<'_, Option<stepwise_types::Height>> {
+        futures::future::ready(None).boxed()
+    }
+
     /// Hands over transactions in one request, and gives a reply for each.
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>>;
 

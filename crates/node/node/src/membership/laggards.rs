@@ -12,11 +12,8 @@ use std::{
 use stepwise_chain::{Request, Response};
 use stepwise_types::{
     Height, PublicKey,
-    lag::{STALE_BLOCKS, tip_period},
+    lag::{STALE_BLOCKS, peer_period},
 };
-
-/// All ask all, so the time between two questions to one peer grows with their number.
-const PERIOD_PER_VALIDATOR: Duration = Duration::from_millis(20);
 
 /// Watches how far the other validators are.
 pub struct Laggards {
@@ -41,8 +38,7 @@ impl Laggards {
     pub async fn watch(&self, exchange: &Arc<Exchange>) -> Infallible {
         let (mut due, mut asking) = (BTreeMap::new(), FuturesUnordered::new());
         loop {
-            let period =
-                tip_period(self.env.block_time()).max(PERIOD_PER_VALIDATOR * self.life.validators() as u32);
+            let period = peer_period(self.env.block_time(), self.life.validators());
             let connected = self.voting.connected();
             self.keeping_up.lock().retain(|peer| connected.contains(peer));
             due.retain(|peer, at| connected.contains(peer) || *at == Duration::MAX);
@@ -68,11 +64,29 @@ impl Laggards {
         }
     }
 
-    /// Its word is taken unchecked: a liar could as well vote now, and stop later.
-    pub async fn keeps_up(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> bool {
-        let (ours, source) = (self.life.height(), exchange.source(peer));
-        let answer = self.env.host.timeout(patience, source.ask(Request::Tip)).await;
-        let Some(Ok(Response::Tip(tip))) = answer else { return false };
-        tip.map_or(0, |tip| tip.header.height) >= ours.saturating_sub(Height::from(STALE_BLOCKS))
+    async fn keeps_up(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> bool {
+        let least = self.life.height().saturating_sub(Height::from(STALE_BLOCKS));
+        self.env.host.timeout(patience, height_of(exchange, peer)).await.flatten() >= Some(least)
     }
+
+    /// Whether a peer applies, within `patience`, a block that neither it nor this node has now.
+    pub async fn advances(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> bool {
+        let ours = self.life.height();
+        let wait = async {
+            let start = height_of(exchange, peer).await?.max(ours);
+            loop {
+                self.env.host.sleep(self.env.block_time() / 4).await;
+                if height_of(exchange, peer).await? > start {
+                    return Some(());
+                }
+            }
+        };
+        self.env.host.timeout(patience, wait).await.flatten().is_some()
+    }
+}
+
+/// A peer's word is taken unchecked: a Byzantine validator could as well vote now, and stop later.
+async fn height_of(exchange: &Arc<Exchange>, peer: PublicKey) -> Option<Height> {
+    let Response::Tip(tip) = exchange.source(peer).ask(Request::Tip).await.ok()? else { return None };
+    Some(tip.map_or(0, |tip| tip.header.height))
 }

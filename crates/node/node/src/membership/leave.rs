@@ -3,6 +3,8 @@
 //! A validator first says of itself that it is leaving, and only then asks the others whether they stay. So of those
 //! that get leave, the last to ask has counted a quorum that holds none of them. Two that ask at once may both be refused.
 //!
+//! One function, `judge`, gives every verdict: on the peers' latest answers for display, and on new ones for a leave.
+//!
 //! The same goes for the roster and the protocol that a pending change would bring. A change that is authorized only after
 //! the leave cannot count on the validator either, since one that has leave reports ready for neither.
 
@@ -20,16 +22,24 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 use stepwise_chain::{Request, Response};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::{Epoch, PublicKey, api::LEAVE_SECONDS, quorum};
+use stepwise_types::{Epoch, PublicKey, api::LEAVE_SECONDS, lag::peer_period, quorum};
+use tokio::sync::Notify;
 
-/// The time that a peer has for each of two questions.
+/// The time that a peer has for a question.
 const PATIENCE: Duration = Duration::from_secs(4);
+
+/// The block times that it has beside that to apply a block. A view whose leader is away yields none.
+const PROGRESS_BLOCKS: u32 = 5;
+
+/// How long a leave lasts. The operator hears of it a little after it is given.
+const LASTS: Duration = Duration::from_secs(LEAVE_SECONDS + 8);
 
 /// Whether the chain can spare a node.
 #[derive(Debug, Default)]
@@ -43,7 +53,7 @@ pub struct Staying {
 }
 
 /// The peers that stay, each with the validators that it has a link to.
-type Answers = BTreeMap<PublicKey, BTreeSet<PublicKey>>;
+type Answers = BTreeMap<PublicKey, Arc<BTreeSet<PublicKey>>>;
 
 /// This validator's leave to stop.
 pub struct Leave {
@@ -59,6 +69,10 @@ pub struct Leave {
     asking: tokio::sync::Mutex<()>,
     /// Until when this validator counts as gone, by the steady clock.
     until: Mutex<Duration>,
+    /// What each peer said when it last answered.
+    latest: Mutex<Answers>,
+    /// Tells that a peer has got leave.
+    news: Notify,
 }
 
 impl Leave {
@@ -80,6 +94,8 @@ impl Leave {
             exchange: OnceLock::new(),
             asking: tokio::sync::Mutex::default(),
             until: Mutex::default(),
+            latest: Mutex::default(),
+            news: Notify::new(),
         }
     }
 
@@ -92,11 +108,17 @@ impl Leave {
     /// counts on it.
     pub async fn ask(&self) -> Staying {
         let _asking = self.asking.lock().await;
-        let until = self.env.host.elapsed() + 2 * PATIENCE + Duration::from_secs(LEAVE_SECONDS);
+        let until = self.env.host.elapsed() + 3 * PATIENCE + PROGRESS_BLOCKS * self.env.block_time() + LASTS;
         let earlier = std::mem::replace(&mut *self.until.lock(), until);
         let staying = self.staying().await;
-        if !staying.may_stop {
-            *self.until.lock() = earlier;
+        *self.until.lock() = if staying.may_stop { self.env.host.elapsed() + LASTS } else { earlier };
+        if let Some(exchange) = self.exchange.get().filter(|_| staying.may_stop) {
+            // The others' pages and metrics would otherwise count on this one until they ask again.
+            let tell = async |peer| exchange.source(peer).ask(Request::Leaving).await;
+            self.env
+                .host
+                .timeout(self.life.retry_pause(), join_all(exchange.peers().into_iter().map(tell)))
+                .await;
         }
         staying
     }
@@ -112,35 +134,88 @@ impl Leave {
         *self.until.lock() = self.env.host.elapsed().saturating_add(left);
     }
 
-    /// Asks the other validators whether they stay.
+    /// Asks the other validators whether they stay, and counts only those that then apply another block.
     pub async fn staying(&self) -> Staying {
+        let mut answers = self.answers(&self.candidates()).await;
+        if let Some(exchange) = self.exchange.get().filter(|_| self.judge(&answers).may_stop) {
+            let patience = PATIENCE + PROGRESS_BLOCKS * self.env.block_time();
+            let progress = answers.keys().map(|peer| self.laggards.advances(exchange, *peer, patience));
+            let mut advanced = join_all(progress).await.into_iter();
+            answers.retain(|_, _| advanced.next() == Some(true));
+        }
+        self.judge(&answers)
+    }
+
+    /// The verdict on what the peers said last. It asks nobody.
+    pub fn standing(&self) -> Staying {
+        let (candidates, mut answers) = (self.candidates(), self.latest.lock().clone());
+        answers.retain(|peer, _| candidates.contains(peer));
+        self.judge(&answers)
+    }
+
+    /// Keeps [`Self::standing`] up to date.
+    pub async fn watch(&self) -> Infallible {
+        loop {
+            self.answers(&self.candidates()).await;
+            let period = peer_period(self.env.block_time(), self.life.validators());
+            self.env.host.sleep(period / 50).await;
+            let rest = if self.standing().may_stop { period } else { period / 5 };
+            self.env.host.timeout(rest, self.news.notified()).await;
+        }
+    }
+
+    /// Has [`Self::watch`] ask again at once, if a peer says that it has got leave.
+    pub fn overhear(&self, request: &Request) {
+        if let Request::Leaving = request {
+            self.news.notify_one();
+        }
+    }
+
+    /// The validators that this one has a link to, in any phase.
+    pub fn links(&self) -> BTreeSet<PublicKey> {
+        self.exchange.get().into_iter().flat_map(|exchange| exchange.peers()).collect()
+    }
+
+    /// The peers that could stand in for this validator: all of each roster that has it, but for those that it does not
+    /// see vote beside it.
+    fn candidates(&self) -> BTreeSet<PublicKey> {
+        let (Some(state), Some(own), false) = (self.life.state(), self.env.identity, self.is_halted()) else {
+            return BTreeSet::new();
+        };
+        let (present, heard) = (state.epoch(), self.laggards.voters());
+        let needing = Vec::from_iter(rosters(&state).filter(|epoch| epoch.has_validator(&own)));
+        let is_silent = |peer: &PublicKey| {
+            present.has_validator(&own) && present.has_validator(peer) && !heard.contains(peer)
+        };
+        let peers = needing.iter().flat_map(|it| &it.validators).map(|it| it.identity);
+        peers.filter(|peer| *peer != own && !is_silent(peer)).collect()
+    }
+
+    fn is_halted(&self) -> bool {
+        matches!(self.life.serving(), Err(Unavailable::Halted(_)))
+    }
+
+    /// Whether the chain can spare this validator, if exactly these peers stay.
+    fn judge(&self, answers: &Answers) -> Staying {
         // It needs the leave all the same, since most halts end by themselves.
-        if matches!(self.life.serving(), Err(Unavailable::Halted(_))) {
+        if self.is_halted() {
             let reason = Some("it has halted, and does not vote".to_owned());
             return Staying { voters: BTreeSet::new(), may_stop: true, reason };
         }
-        let (Some(exchange), Some(own)) = (self.exchange.get(), self.env.identity) else {
+        let Some(own) = self.env.identity.filter(|_| self.exchange.get().is_some()) else {
             return Staying::default();
         };
         let state = self.life.state();
         let Some(state) = state.filter(|state| rosters(state).any(|epoch| epoch.has_validator(&own))) else {
             return self.staying_without_seat();
         };
-        let (present, heard) = (state.epoch(), self.laggards.voters());
-        let has_seat = present.has_validator(&own);
-        let needing = Vec::from_iter(rosters(&state).filter(|epoch| epoch.has_validator(&own)));
-        let mut peers =
-            BTreeSet::from_iter(needing.iter().flat_map(|it| &it.validators).map(|it| it.identity));
-        peers.retain(|peer| {
-            *peer != own && (!has_seat || !present.has_validator(peer) || heard.contains(peer))
-        });
-        let answers = self.answers(exchange, &peers).await;
-
-        let voters = linked(&answers, present);
+        let present = state.epoch();
+        let (has_seat, voters) = (present.has_validator(&own), linked(answers, present));
         if has_seat && voters.len() < quorum(present.validators.len()) {
             return Staying { voters, may_stop: false, reason: None };
         }
-        let lack = needing.iter().find_map(|epoch| self.coming_lack(&state, epoch, &answers));
+        let mut needing = rosters(&state).filter(|epoch| epoch.has_validator(&own));
+        let lack = needing.find_map(|epoch| self.coming_lack(&state, &epoch, answers));
         let spare = || "it has no seat yet, and a quorum of the next roster stays without it".to_owned();
         Staying { voters, may_stop: lack.is_none(), reason: lack.or_else(|| (!has_seat).then(spare)) }
     }
@@ -148,12 +223,22 @@ impl Leave {
     /// How many of these validators stay. This one is not asked, and counts.
     pub async fn count_staying(&self, mut among: BTreeSet<PublicKey>) -> usize {
         let own = usize::from(self.env.identity.is_some_and(|own| among.remove(&own)));
-        let Some(exchange) = self.exchange.get() else { return own };
-        own + self.answers(exchange, &among).await.len()
+        own + self.answers(&among).await.len()
     }
 
-    async fn answers(&self, exchange: &Arc<Exchange>, peers: &BTreeSet<PublicKey>) -> Answers {
-        let ask = async |&peer| Some((peer, self.links_of(exchange, peer, peers).await?));
+    /// Asks these peers whether they stay.
+    async fn answers(&self, peers: &BTreeSet<PublicKey>) -> Answers {
+        let ask = async |&peer: &PublicKey| {
+            let source = self.exchange.get()?.source(peer);
+            match self.env.host.timeout(PATIENCE, source.ask(Request::Stays)).await?.ok()? {
+                Response::Stays(links) if !links.is_empty() => {
+                    let links = Arc::new(BTreeSet::from_iter(links));
+                    self.latest.lock().insert(peer, links.clone());
+                    Some((peer, links))
+                }
+                _ => self.latest.lock().remove(&peer).and(None),
+            }
+        };
         join_all(peers.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
@@ -204,23 +289,6 @@ impl Leave {
         (self.env.host.elapsed() < *self.until.lock()).then(|| "it has leave to stop".to_owned())
     }
 
-    /// The validators that a peer has a link to, if it stays.
-    async fn links_of(
-        &self,
-        exchange: &Arc<Exchange>,
-        peer: PublicKey,
-        asked: &BTreeSet<PublicKey>,
-    ) -> Option<BTreeSet<PublicKey>> {
-        match self.env.host.timeout(PATIENCE, exchange.source(peer).ask(Request::Stays)).await?.ok()? {
-            Response::Stays(links) if !links.is_empty() => Some(BTreeSet::from_iter(links)),
-            // A release that does not know the question gives no leave either.
-            Response::Unavailable => {
-                self.laggards.keeps_up(exchange, peer, PATIENCE).await.then(|| asked.clone())
-            }
-            _ => None,
-        }
-    }
-
     /// The answer to [`Request::Stays`]. One that has no seat stays if it keeps up.
     pub fn stays(&self) -> Vec<PublicKey> {
         let (voting, unavailable) = (self.voting.is_voting(), self.life.serving().err());
@@ -232,8 +300,7 @@ impl Leave {
         }
         // Consensus knows only of the links within its epoch.
         let mut links = self.voting.connected();
-        let all = self.exchange.get().into_iter().flat_map(|exchange| exchange.peers());
-        links.extend(all.filter(|peer| stands_by || !epoch.has_validator(peer)));
+        links.extend(self.links().into_iter().filter(|peer| stands_by || !epoch.has_validator(peer)));
         Vec::from_iter(links)
     }
 }

@@ -4,8 +4,10 @@ use crate::{
     chain::{Chain, handed_over},
     env::Env,
     life::{Event, Life},
+    links::Upstream,
     recovery::Losses,
 };
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
@@ -27,17 +29,31 @@ pub struct Tips {
     losses: Arc<Losses>,
     /// The peers, for as long as it watches them. A run that has ended must not keep its upstream nodes.
     peers: Mutex<Weak<Peers>>,
+    /// A follower's upstream nodes.
+    upstream: Mutex<Vec<Weak<dyn Upstream>>>,
 }
 
 impl Tips {
     pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, losses: Arc<Losses>) -> Self {
-        Self { env, chain, life, losses, peers: Mutex::default() }
+        Self { env, chain, life, losses, peers: Mutex::default(), upstream: Mutex::default() }
+    }
+
+    /// Takes a follower's upstream nodes.
+    pub fn ask_through(&self, upstream: &[Arc<dyn Upstream>]) {
+        *self.upstream.lock() = upstream.iter().map(Arc::downgrade).collect();
     }
 
     /// One round with the peers that it watches, if it does and enough answer.
-    pub async fn ask_now(self: &Arc<Self>) -> Option<Height> {
-        let peers = self.peers.lock().upgrade()?;
-        self.ask(&peers).await.ok()
+    pub async fn ask_now(self: &Arc<Self>, hops: u8) -> Option<Height> {
+        if self.env.identity.is_some() {
+            let peers = self.peers.lock().upgrade()?;
+            return self.ask(&peers).await.ok();
+        }
+        // An upstream node that is cut off still serves for a while, so its own tip will not do.
+        let (hops, upstream) =
+            (hops.checked_sub(1)?, Vec::from_iter(self.upstream.lock().iter().filter_map(Weak::upgrade)));
+        let answers = FuturesUnordered::from_iter(upstream.iter().map(|node| node.ask_tip(hops)));
+        answers.filter_map(ready).next().await
     }
 
     /// The highest sealed height that enough peers show now, and the time at which they were asked. It starts no

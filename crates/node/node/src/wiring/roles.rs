@@ -53,6 +53,7 @@ pub async fn run(parts: &Parts, role: Role) -> Halt {
 async fn run_follower(parts: &Parts, upstream: &[Arc<dyn Upstream>]) -> Halt {
     let env = &parts.env;
     let sources = upstream.iter().map(|node| Arc::new(Vouching(node.clone())) as Arc<dyn Source>).collect();
+    parts.tips.ask_through(upstream);
     // New transactions stay with a node that takes them, while the relay goes round them all.
     let [for_new, for_relay] = [(); 2].map(|()| Turns::new(&env.host, upstream));
     let work = async |data: Data, peers: Peers| {
@@ -85,7 +86,10 @@ async fn run_validator(parts: &Parts, validator: &Validator) -> Halt {
         parts.runner.live(Ok(peers.clone()), seek, work),
         parts.roster.keep_moves(network),
         parts.keeper.keep(None),
-        exchange.serve(|request| parts.answerer.answer(request)),
+        exchange.serve(|request| {
+            parts.leave.overhear(&request);
+            parts.answerer.answer(request)
+        }),
     )
 }
 
@@ -133,6 +137,7 @@ async fn validate(
         parts.tips.watch(contacts.peers),
         parts.seals.watch(contacts.peers),
         parts.laggards.watch(contacts.exchange),
+        parts.leave.watch(),
         parts.reports.send(&links.pace),
         parts.sweeper.sweep_ahead(),
         parts.clock.show(&links.pace, &**clock_memory),

@@ -1,3 +1,4 @@
+// The node gives every verdict, and this only lays them out.
 // Text from the chain reaches the page only as text nodes, never as markup.
 
 const REFRESH_MS = 1000;
@@ -7,6 +8,8 @@ const PARTS = ["sweep", "signatures", "execution", "commit"];
 const UNREACHED = { kind: "no-answer", headline: "No answer", detail: "This page cannot reach its node." };
 const BUSY = { kind: "busy", headline: "Busy", detail: "The node has too many requests, and refuses this page's. What it shows may be old." };
 const STAGES = { authorized: "Authorized", "code-stored": "Code stored", ready: "Ready", "locked-in": "Locked in", enacted: "Enacted" };
+// Each state of readiness, in the order in which they are listed, with its look and its label.
+const READINESS = { blocked: ["blocked", "not ready"], down: ["blocked", "down"], silent: ["", "no report"], ready: ["ready", "ready"] };
 
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en");
@@ -74,8 +77,7 @@ function showNotices([first, ...others]) {
 function showMigration(migration) {
   const { total, swept, on_access, deleted, parked, remaining, seconds_left, finish_height, ceiling } = migration;
   const done = swept + on_access + deleted;
-  // Rounded down, so that 100% always means done.
-  const percent = total ? Math.floor((1000 * done) / total) / 10 : 100;
+  const percent = migration.permille_done / 10;
   byId("percent").textContent = `${percent.toFixed(1)}%`;
   byId("done").textContent = `${count(done)} of ${count(total)} items`;
   byId("left").textContent = finish_height !== null ? `finished at height ${count(finish_height)}`
@@ -119,11 +121,11 @@ function showPayments({ now, before }) {
     element("tr", "", element("th", "", name), ...flows.map((flow) => element("td", "", flow[field] === null ? "–" : words(flow[field]))))));
 }
 
-function showVoters({ validators, quorum, voting, spare, may_stop, not_voting }) {
+function showVoters({ validators, quorum, voting, spare, not_voting }, { may_stop, reason }) {
   facts("voter-facts", [
     ["Voting", `${count(voting)} of ${count(validators)}; ${count(quorum)} needed`],
     ["May still fail", count(spare)],
-    ["May this one stop?", may_stop ? "Yes: a quorum votes without it" : "No: the chain needs it"],
+    ["May this one stop?", `${may_stop ? "Yes, once stepwise node may-stop has reserved it" : "No"}: ${reason}`],
   ]);
   fill("absent", not_voting.map(({ name }) => element("li", "blocked", element("bdi", "", name), " is not voting")));
 }
@@ -195,29 +197,30 @@ function showNode(node) {
   ]);
 }
 
-function showUpgrade({ height, pending, ended, threshold, decisions }, status) {
+function showUpgrade({ height, pending, ended, threshold }, status) {
   const upgrade = pending ?? ended?.upgrade;
   const reached = Object.keys(STAGES).indexOf(!pending && ended?.ending === "enacted" ? "enacted" : upgrade?.stage);
   const stages = Object.values(STAGES).map((name, index) => element("li", index <= reached ? "reached" : "", name));
   fill("stages", upgrade ? stages : []);
-  const approvals = decisions.find(({ motion }) => motion.sequence === upgrade?.sequence)?.approvals;
   const wait = pending && duration(((pending.terms.height - height) * status.block_time_ms) / 1000);
   facts("upgrade-facts", [
     ["Code", hash(upgrade?.terms.code_hash)],
+    ["Terms", upgrade?.summary],
     ["Height", pending && `${count(pending.terms.height)}, in about ${wait}; locks in or lapses at ${count(pending.lock_height)}`],
-    ["Approved", approvals && `by ${approvals.length} operators in motion ${upgrade.sequence}; ${threshold} needed`],
+    ["Approved", upgrade?.approvals && `by ${upgrade.approvals} operators in decision ${upgrade.sequence}; ${threshold} needed`],
     ["Outcome", !pending && ended ? `${ended.ending} at height ${count(ended.height)}${ended.reason ? `: ${ended.reason}` : ""}` : null],
-    ["Ready", upgrade && `${upgrade.ready} of ${upgrade.validators.length} validators; ${upgrade.needed} needed`],
+    ["Ready", upgrade?.readiness],
   ]);
   showValidators(upgrade?.validators ?? [], status.node.identity);
 }
 
 /** This node comes first, and then those that are not ready. */
 function showValidators(validators, own) {
-  const rank = ({ identity, ready, obstacle }) => (identity === own ? 0 : ready ? 3 : obstacle === null ? 2 : 1);
+  const rank = ({ identity, state }) => (identity === own ? -1 : Object.keys(READINESS).indexOf(state));
   const shown = validators.toSorted((one, other) => rank(one) - rank(other)).slice(0, SHOWN_VALIDATORS);
-  const items = shown.map(({ identity, name, ready, obstacle }) => {
-    const [look, words] = ready ? ["ready", "ready"] : obstacle === null ? ["", "no report"] : ["blocked", `not ready: ${obstacle}`];
+  const items = shown.map(({ identity, name, state, obstacle }) => {
+    const [look, label] = READINESS[state];
+    const words = obstacle === null ? label : `${label}: ${obstacle}`;
     return element("li", look, element("bdi", "", name), identity === own ? " (this node) " : " ", element("bdi", "", words));
   });
   const hidden = validators.length - shown.length;
@@ -226,8 +229,8 @@ function showValidators(validators, own) {
 
 function showParked(items, total) {
   byId("parked-title").textContent = `Parked items: ${count(total)}${total > SHOWN_PARKED ? `, of which the first ${SHOWN_PARKED}` : ""}`;
-  fill("parked-rows", items.slice(0, SHOWN_PARKED).map(({ account, entry, reason }) =>
-    element("tr", "", ...[account, entry === null ? "header" : `entry ${entry}`, reason].map((text) => element("td", "", text)))));
+  fill("parked-rows", items.slice(0, SHOWN_PARKED).map(({ account, item, reason }) =>
+    element("tr", "", ...[account, item, reason].map((text) => element("td", "", text)))));
 }
 
 /** Gives the body of an answer or of a refusal, and which it is. */
@@ -258,7 +261,7 @@ async function refresh() {
   showNotices(node?.notices ?? [UNREACHED]);
   section("migration", status && status.migration.phase !== "none", () => showMigration(status.migration));
   section("payments", status, () => showPayments(status.payments));
-  section("voters", node?.voters, () => showVoters(node.voters));
+  section("voters", node?.voters, () => showVoters(node.voters, node.leave));
   section("chain", status, () => showChain(status));
   section("node", node, () => showNode(node));
   await Promise.all([

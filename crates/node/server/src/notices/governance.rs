@@ -23,7 +23,18 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         let kinds = [Kind::RosterPending, Kind::RosterFailing, Kind::RosterLapsed];
         scheduled(status, it, "A change of validators or operators".to_owned(), kinds)
     });
-    [pending, lapsed, protocol, roster].into_iter().flatten().chain(status.motions.iter().map(motion))
+    let untried = status.upgrade.as_ref().filter(|it| it.terms.skip_trial).map(|it| {
+        Kind::TrialSkipped
+            .because(format!(
+                "The operators have decided to {}. So a ready validator has not shown that it works.",
+                it.summary
+            ))
+            .then("Unless that is meant, `stepwise upgrade cancel` withdraws it until its lock height.")
+    });
+    [pending, untried, lapsed, protocol, roster]
+        .into_iter()
+        .flatten()
+        .chain(status.motions.iter().map(motion))
 }
 
 fn code(hash: &Hash) -> String {
@@ -31,13 +42,14 @@ fn code(hash: &Hash) -> String {
 }
 
 fn upgrade(status: &Status, pending: &PendingUpgrade) -> Finding {
-    let PendingUpgrade { terms, lock_height, ready, needed, validators, unlisted, .. } = pending;
+    let PendingUpgrade { terms, lock_height, needed, validators, unlisted, .. } = pending;
     let (what, validators) = (code(&terms.code_hash), (&validators[..], validators.len() + unlisted));
     let change = Change {
         what,
         height: terms.height,
         lock_height: *lock_height,
-        ready: *ready,
+        ready: pending.ready_now(),
+        reported: pending.ready,
         needed: *needed,
         validators,
     };
@@ -57,11 +69,13 @@ fn scheduled<T>(
     what: String,
     [pending, failing, lapsed]: [Kind; 3],
 ) -> Option<Finding> {
-    let Scheduled { height, lock_height, ready, needed, .. } = *change;
+    let Scheduled { height, lock_height, ready: reported, needed, .. } = *change;
+    let ready = change.ready_now();
     let validators = (&change.not_ready[..], ready + change.not_ready.len());
     match change.ending {
         None => Some(
-            Change { what, height, lock_height, ready, needed, validators }.judge(status, pending, failing),
+            Change { what, height, lock_height, ready, reported, needed, validators }
+                .judge(status, pending, failing),
         ),
         Some(Ending::Lapsed) => lapse(status, lapsed, &what, lock_height, change.reason.as_ref()?),
         Some(Ending::Enacted | Ending::Cancelled) => None,
@@ -73,7 +87,9 @@ struct Change<'a> {
     what: String,
     height: Height,
     lock_height: Height,
+    /// Those that are ready now, and those that have reported so.
     ready: usize,
+    reported: usize,
     needed: usize,
     /// Reports that include those who are not ready, and the count of all validators.
     validators: (&'a [ValidatorReadiness], usize),
@@ -92,11 +108,13 @@ impl Change<'_> {
             (self, self.due(status));
         let mut count = format!("{ready} of {all} validators are ready, and {needed} must be.");
         if ready < all {
-            let absent = reports.iter().filter(|it| !it.ready).map(|it| &it.name);
+            let absent = reports.iter().filter(|it| !it.is_ready_now());
+            let absent =
+                absent.map(|it| if it.ready { format!("{} (down)", it.name) } else { it.name.clone() });
             count += &format!(" Not ready: {}.", words::names(absent, all - ready));
         }
         match reports.iter().find_map(|it| Some((&it.name, it.obstacle.as_ref()?))) {
-            Some((name, obstacle)) if ready < needed => failing
+            Some((name, obstacle)) if self.reported < *needed => failing
                 .because(format!(
                     "{due}, but lapses at {lock_height} as things stand. {count} {name} reports: {obstacle}"
                 ))

@@ -52,6 +52,7 @@ kinds! {
     RosterFailing, "roster-failing", Warning, "Roster change failing";
     NoMargin, "no-margin", Warning, "No margin";
     NotVoting, "not-voting", Warning, "Not voting";
+    TrialSkipped, "trial-skipped", Warning, "Trial skipped";
     Clocks, "clocks", Warning, "Wrong clocks";
     PaymentsSlowed, "payments-slowed", Warning, "Payments slowed";
     UpgradeLapsed, "upgrade-lapsed", Warning, "Upgrade lapsed";

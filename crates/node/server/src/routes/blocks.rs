@@ -2,7 +2,7 @@
 
 use super::Shared;
 use crate::{
-    App,
+    App, checkpoints,
     extract::{self, Parameters, Segment, Wait, Waiting},
     refusal::Refusal,
     views,
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use stepwise_chain::{History, Request};
 use stepwise_types::{
     Height, Outcome, Receipt,
-    api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, TransactionStatus},
+    api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, SealedHeader, Shown, TransactionStatus},
     encode,
     limits::EXPIRY_WINDOW,
 };
@@ -86,6 +86,15 @@ pub async fn sync(State(app): Shared, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let node = app.node.clone();
     node.stored().await;
     app.copies.run(async move { encode(&node.answer(request).await) }).await
+}
+
+/// Show the node a sealed header, as a proof has it
+///
+/// A node whose history lacks that block stops serving. If it has another block at that height, it halts.
+#[utoipa::path(post, path = "/v1/seals", request_body = SealedHeader,
+    responses((status = 200, description = "How its history stands to the block", body = Shown)))]
+pub async fn seals(State(app): Shared, body: Bytes) -> Result<Json<Shown>, Refusal> {
+    checkpoints::show(&app, extract::json(&body)?).await.map(Json)
 }
 
 /// Waits until the node has applied `height`. A block that other nodes may have is never called absent.

@@ -13,6 +13,8 @@ use axum::{
     response::IntoResponse,
 };
 use bytes::Bytes;
+use serde_json::json;
+use stepwise_engine::Fault;
 use stepwise_types::{
     Hash,
     api::{Accepted, Cause, Governance, ParkedItem, ParkedItems, Problem},
@@ -41,11 +43,16 @@ pub async fn upgrade(
     Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Governance>, Refusal> {
     let state = app.state_from(wanted.min_height)?;
-    let (latest, source) = ((0..state.system().ballots.sequence).rev().take(LISTED_DECISIONS), state.clone());
-    let decisions = app.system.read(&app.node, move || {
-        latest.filter_map(|it| source.decision(it).transpose()).collect::<Result<_, _>>()
-    });
-    Ok(Json(views::governance(&app, &state, decisions.await?)))
+    let latest = (0..state.system().ballots.sequence).rev().take(LISTED_DECISIONS);
+    let mut chain = views::governance(&app, &state);
+    let add_decisions = move || {
+        chain.decisions = latest.filter_map(|it| state.decision(it).transpose()).collect::<Result<_, _>>()?;
+        for upgrade in chain.pending.iter_mut().chain(chain.ended.as_mut().map(|it| &mut it.upgrade)) {
+            upgrade.approvals = state.decision(upgrade.sequence)?.map(|it| it.approvals.len());
+        }
+        Ok::<_, Fault>(Json(chain))
+    };
+    app.system.read(&app.node, add_decisions).await
 }
 
 /// Get a decided motion with its approvals
@@ -81,15 +88,28 @@ pub async fn parked(
     Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<ParkedItems>, Refusal> {
     let state = app.state_from(wanted.min_height)?;
-    let height = state.height();
-    let parked = app
-        .system
-        .read(&app.node, move || state.parked().take(LISTED_PARKED).collect::<Result<Vec<_>, _>>())
-        .await?;
-    let items = parked.into_iter().map(|it| ParkedItem {
-        account: it.account,
-        entry: it.entry.map(hex::encode),
-        reason: it.reason,
-    });
-    Ok(Json(ParkedItems { height, items: items.collect() }))
+    app.system.read(&app.node, move || list_parked(&state).map(Json)).await
+}
+
+fn list_parked(state: &stepwise_engine::State) -> Result<ParkedItems, Fault> {
+    let (mut items, mut module) = (Vec::new(), state.runtime()?.instance()?);
+    for parked in state.parked().take(LISTED_PARKED) {
+        let parked = parked?;
+        let (account, key) = (parked.account, parked.entry.as_deref());
+        let mut item = String::new();
+        // Only the module knows what a key stands for, so it is asked where the hold with that number would be.
+        if let Some(id) = key.and_then(|key| key.last_chunk()).copied().map(u64::from_be_bytes) {
+            let call = json!({"release_hold": {"account": account, "hold": id.to_string()}}).to_string();
+            if module
+                .prepare(&call)?
+                .result
+                .is_ok_and(|places| places.names().any(|it| it == (account.as_bytes(), key)))
+            {
+                item = format!("hold {id}");
+            }
+        }
+        let listed = ParkedItem { account, entry: key.map(hex::encode), item, reason: parked.reason };
+        items.push(ParkedItem { item: listed.in_words(), ..listed });
+    }
+    Ok(ParkedItems { height: state.height(), items })
 }

@@ -6,8 +6,10 @@ mod governance;
 mod health;
 mod ledger;
 mod recovery;
+mod tip;
 
 pub use recovery::LastTestimony;
+pub use tip::LastRound;
 
 use crate::{
     App, checkpoints,
@@ -89,7 +91,7 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
         .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check)]))
-        .merge(lane(PROVING, vec![routes!(ledger::proof)]))
+        .merge(lane(PROVING, vec![routes!(ledger::proof), routes!(blocks::seals)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
@@ -97,6 +99,7 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(witness::LIMITS, vec![routes!(witness::witness)]))
         .merge(lane(WATCHING, watching))
+        .merge(lane(WATCHING, vec![routes!(tip::tip)]))
         // These take no memory and never wait, so nothing may refuse them.
         .routes(routes!(health::live))
         .routes(routes!(health::ready))

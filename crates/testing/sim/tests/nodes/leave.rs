@@ -61,6 +61,27 @@ fn a_validator_that_has_just_fallen_silent_with_its_links_up_is_not_counted_on()
 }
 
 #[test]
+fn a_validator_that_has_just_stopped_applying_blocks_is_not_counted_on() {
+    simulate(16, async |cluster| {
+        all_are_heard(cluster).await;
+        cluster.node(3).model_costs(|_| 100 * BLOCK_TIME);
+        cluster.pass(BLOCK_TIME).await;
+        assert!(cluster.node(0).standing().may_stop, "it still votes and answers");
+        assert!(!may_stop(cluster, 0).await);
+    });
+}
+
+#[test]
+fn the_others_show_a_no_as_soon_as_one_has_leave() {
+    simulate(17, async |cluster| {
+        cluster.until("a yes", || (0..4).all(|index| cluster.node(index).standing().may_stop)).await;
+        assert!(may_stop(cluster, 3).await);
+        cluster.pass(Duration::from_millis(500)).await;
+        assert!((0..3).all(|index| !cluster.node(index).standing().may_stop));
+    });
+}
+
+#[test]
 fn a_validator_that_stands_down_says_so_at_once_and_its_peers_stop_counting_it() {
     simulate(7, async |cluster| {
         all_are_heard(cluster).await;

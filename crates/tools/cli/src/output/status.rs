@@ -47,8 +47,13 @@ pub fn node(node: &NodeStatus) -> String {
     let place = format!("{condition}, {voting}, has block {applied_height}, {lag_blocks} behind");
     let load = format!("{peers} peers, {pool_transactions} pooled, {} on disk", HumanBytes(node.disk_bytes));
     let mut rows = vec![row("node", format!("{place}, {load}"))];
-    if let Some(seen) = &node.voters {
-        rows.extend([row("validators", seen), row("may stop", if seen.may_stop { "yes" } else { "NO" })]);
+    rows.extend(node.voters.as_ref().map(|seen| row("validators", seen)));
+    if node.identity.is_some() {
+        let leave = node.verdict();
+        rows.push(row(
+            "may stop",
+            if leave.may_stop { "yes".to_owned() } else { format!("NO: {}", leave.reason) },
+        ));
     }
     for Notice { level, headline, detail, next_step, .. } in &node.notices {
         let level = match level {

@@ -6,8 +6,8 @@ use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
     Names, Phase, PublicKey,
     api::{
-        Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, Scheduled, Stage,
-        ValidatorReadiness,
+        Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, ReadyState, Scheduled,
+        Stage, ValidatorReadiness,
     },
     governance::{Action, Motion},
 };
@@ -33,8 +33,7 @@ pub fn migration(migration: &Migration) -> Vec<String> {
     if progress.phase == Phase::None {
         return vec![row("migration", "none")];
     }
-    // Rounded down, so that 100% always means done.
-    let tenths = (u128::from(progress.done()) * 1000).checked_div(progress.total.into()).unwrap_or(1000);
+    let tenths = Migration::permille(progress);
     let (done, total) = (HumanCount(progress.done()), HumanCount(progress.total));
     let mut line = format!("{}: {done} of {total} items ({}.{}%)", progress.phase, tenths / 10, tenths % 10);
     line.extend(
@@ -79,7 +78,7 @@ pub fn action(action: &Action) -> String {
 }
 
 pub fn pending(pending: &PendingUpgrade) -> String {
-    let PendingUpgrade { lock_height, ready, needed, .. } = pending;
+    let lock_height = pending.lock_height;
     let stage = match pending.stage {
         Stage::Authorized => format!("waits for its code; lapses at height {lock_height} without it"),
         Stage::CodeStored => format!("waits for validators; lapses at height {lock_height} without a quorum"),
@@ -89,10 +88,7 @@ pub fn pending(pending: &PendingUpgrade) -> String {
     [
         row("upgrade", action(&Action::Upgrade(pending.terms))),
         row("stage", stage),
-        row(
-            "ready",
-            format!("{ready} of {} validators; {needed} needed", pending.validators.len() + pending.unlisted),
-        ),
+        row("ready", pending.readiness_in_words()),
     ]
     .join("\n")
 }
@@ -111,22 +107,23 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
 }
 
 fn scheduled<T>(change: &Scheduled<T>, what: &dyn std::fmt::Display) -> Vec<String> {
-    let Scheduled { height, lock_height, ready, needed, .. } = change;
+    let Scheduled { height, lock_height, needed, .. } = change;
     let stage = match change.ending {
         Some(Ending::Enacted) => return Vec::new(),
         Some(Ending::Cancelled) => "cancelled".to_owned(),
         Some(Ending::Lapsed) => format!("lapsed: {}", change.reason.as_deref().unwrap_or_default()),
-        None => format!("{ready} ready, {needed} needed by height {lock_height}"),
+        None => format!("{} ready, {needed} needed by height {lock_height}", change.ready_now()),
     };
     let head = row("change", format!("to {what} at height {height}; {stage}"));
     [head].into_iter().chain(change.not_ready.iter().map(readiness)).collect()
 }
 
 fn readiness(validator: &ValidatorReadiness) -> String {
-    let state = match &validator.obstacle {
-        _ if validator.ready => "ready".to_owned(),
-        Some(obstacle) => format!("NOT READY: {obstacle}"),
-        None => "has not reported".to_owned(),
+    let state = match validator.state() {
+        ReadyState::Ready => "ready".to_owned(),
+        ReadyState::Down => "DOWN, after it reported ready".to_owned(),
+        ReadyState::Blocked => format!("NOT READY: {}", validator.obstacle.as_deref().unwrap_or_default()),
+        ReadyState::Silent => "has not reported".to_owned(),
     };
     plain(&format!("  {} ({}) {state}", validator.identity, validator.name))
 }
@@ -143,7 +140,9 @@ pub fn governance(chain: &Governance) -> String {
         row("operators", format!("{} of {} decide a motion", chain.threshold, chain.operators.len())),
         chain.pending.as_ref().map_or_else(|| row("upgrade", nothing_pending(chain)), pending),
     ];
-    rows.extend(chain.pending.iter().flat_map(|it| &it.validators).filter(|it| !it.ready).map(readiness));
+    rows.extend(
+        chain.pending.iter().flat_map(|it| &it.validators).filter(|it| !it.is_ready_now()).map(readiness),
+    );
     rows.extend(protocol(&chain.rules));
     rows.extend(chain.roster_change.iter().flat_map(|change| scheduled(change, &"a new roster")));
     rows.extend(migration(&chain.migration));
@@ -158,7 +157,7 @@ pub fn governance(chain: &Governance) -> String {
     for decision in &chain.decisions {
         let mut line = format!("at height {}: {}", decision.height, action(&decision.motion.action));
         line.extend(decision.refusal.as_ref().map(|refusal| format!("; NOT CARRIED OUT: {refusal}")));
-        rows.push(row(&format!("decision {}", decision.number.max(decision.motion.sequence)), line));
+        rows.push(row(&format!("decision {}", decision.number), line));
         rows.push(operators("  signed by", decision.approvals.iter().map(|(key, _)| key), &chain.names));
     }
     rows.join("\n")
@@ -171,7 +170,7 @@ fn operators<'a>(label: &str, keys: impl IntoIterator<Item = &'a PublicKey>, nam
 pub fn parked(parked: &ParkedItems) -> String {
     let mut lines = vec![format!("{} parked at height {}", parked.items.len(), parked.height)];
     for item in &parked.items {
-        let place = item.entry.as_ref().map_or("header".to_owned(), |entry| format!("entry {entry}"));
+        let place = item.in_words();
         lines.push(plain(&format!(
             "{}, {place}: {}",
             stepwise_types::account_in_words(&item.account),

@@ -4,21 +4,16 @@ use crate::{
     Client, Error, Nodes,
     nodes::{POLL, not_yet},
 };
-use std::{
-    collections::BTreeMap,
-    sync::Mutex,
-    time::{Duration, SystemTime, UNIX_EPOCH},
-};
+use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 use stepwise_types::{
     Height,
-    api::{Governance, Migration, ParkedItems, PendingUpgrade, Scheduled, Status},
+    api::{
+        Cause, Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled, Status,
+    },
     governance::Decision,
     lag::tip_lifetime,
 };
 use tokio::time::Instant;
-
-/// How far a stamp may be ahead of this machine's clock, beyond a block time, while both count as right.
-const SKEW: Duration = Duration::from_secs(1);
 
 /// The furthest view that the witnesses share. It may be some seconds old.
 pub async fn view(nodes: &Nodes) -> Result<Governance, Error> {
@@ -27,7 +22,7 @@ pub async fn view(nodes: &Nodes) -> Result<Governance, Error> {
 
 /// The same, of this block or a later one.
 pub(super) async fn view_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
-    witnessed(nodes, async |client| own_view(nodes, &client, height).await).await
+    witnessed(nodes, async |client| own_view(nodes, &client, height).await, shared).await
 }
 
 async fn own_view(nodes: &Nodes, client: &Client, height: Height) -> Result<Governance, Error> {
@@ -39,7 +34,7 @@ async fn own_view(nodes: &Nodes, client: &Client, height: Height) -> Result<Gove
     (chain.height >= height).then_some(chain).ok_or_else(|| not_yet(format!("{} went back", client.url())))
 }
 
-/// A view with every block that was final when `nodes` were made. A node that is cut off or catching up still serves
+/// A view with every block that was final when this was called. A node that is cut off or catching up still serves
 /// for a while, so a verdict that a later block could overturn is given only on this one.
 pub async fn present(nodes: &Nodes) -> Result<Governance, Error> {
     present_from(nodes, 0).await
@@ -47,35 +42,50 @@ pub async fn present(nodes: &Nodes) -> Result<Governance, Error> {
 
 /// The same, of this block or a later one.
 pub(super) async fn present_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
-    let first_answers = Mutex::new(BTreeMap::new());
-    let ask = async |client: Client| {
-        let asked = Instant::now();
-        let status = nodes.on_chain(&client).status().await?;
-        let url = client.url().to_owned();
-        let first = *first_answers.lock().expect("it never panics").entry(url).or_insert_with(Instant::now);
-        if !is_present(&status, nodes.made(), asked.saturating_duration_since(first)) {
-            let (url, height) = (client.url(), status.height);
-            return Err(not_yet(format!("{url} may be behind: it shows no block after {height}")));
-        }
-        own_view(nodes, &client, height.max(status.height)).await
+    let first_served = &Mutex::new(BTreeMap::new());
+    let ask = async |nodes: Nodes| {
+        let ask = async |client: Client| {
+            let tip = confirmed_tip(&nodes.on_chain(&client), first_served).await?;
+            own_view(&nodes, &client, height.max(tip)).await
+        };
+        // The witnesses must show one height, or a liar among them could lower it.
+        witnessed(&nodes, ask, |view| (view.height, shared(view))).await
     };
-    witnessed(nodes, ask).await
+    nodes.seconded(None, ask, |_| true).await
 }
 
-/// The block must be stamped since the start. Clocks may be wrong, so it is also enough that the node has gone on
-/// serving for longer than it can without reaching the tip.
-fn is_present(status: &Status, start: SystemTime, served: Duration) -> bool {
-    let block_time = Duration::from_millis(status.block_time_ms.min(u32::MAX.into()));
-    let stamp = UNIX_EPOCH.checked_add(Duration::from_millis(status.time_ms));
-    stamp.is_some_and(|stamp| (start..SystemTime::now() + block_time + SKEW).contains(&stamp))
-        || served > tip_lifetime(block_time)
+/// A node of 0.6.0 cannot ask its peers for a client. But it stops serving once it has not reached their tip for a while.
+async fn confirmed_tip(
+    client: &Client,
+    first_served: &Mutex<BTreeMap<String, Instant>>,
+) -> Result<Height, Error> {
+    match client.ask_tip(MAX_HOPS).await {
+        Err(error) if error.is(Cause::NotFound) => {}
+        tip => return tip,
+    }
+    let (asked, url) = (Instant::now(), client.url());
+    let Status { height, block_time_ms, .. } = client.status().await?;
+    let first =
+        *first_served.lock().expect("it never panics").entry(url.to_owned()).or_insert_with(Instant::now);
+    let needed = tip_lifetime(Duration::from_millis(block_time_ms.min(u32::MAX.into())));
+    if asked.saturating_duration_since(first) <= needed {
+        return Err(not_yet(format!(
+            "{url} runs 0.6.0, and takes {} s to show that it is up to date",
+            needed.as_secs()
+        )));
+    }
+    Ok(height)
 }
 
-async fn witnessed<F>(nodes: &Nodes, ask: impl Fn(Client) -> F) -> Result<Governance, Error>
+async fn witnessed<F, K: PartialEq>(
+    nodes: &Nodes,
+    ask: impl Fn(Client) -> F,
+    key: impl Fn(&Governance) -> K,
+) -> Result<Governance, Error>
 where
     F: Future<Output = Result<Governance, Error>>,
 {
-    let groups = nodes.concur(ask, shared, !nodes.has_chain()).await?;
+    let groups = nodes.concur(ask, key, !nodes.has_chain()).await?;
     let views = Vec::from_iter(groups.into_iter().map(|group| merged(group, nodes.witnesses())));
     let furthest = views.iter().max_by_key(|view| view.height).expect("the nodes have concurred");
     if let Some(other) = views.iter().find(|view| view.chain_id != furthest.chain_id) {
@@ -88,10 +98,11 @@ where
 /// What honest nodes of any release show alike, for as long as governance stands still.
 fn shared(view: &Governance) -> Governance {
     fn nameless(upgrade: &mut PendingUpgrade) {
-        upgrade.validators.iter_mut().for_each(|it| it.name.clear());
+        upgrade.validators.iter_mut().for_each(|it| (it.name, it.state) = Default::default());
+        (upgrade.down, upgrade.approvals, upgrade.summary, upgrade.readiness) = Default::default();
     }
     fn uncounted<T>(change: &mut Scheduled<T>) {
-        (change.needed, change.not_ready) = Default::default();
+        (change.needed, change.down, change.not_ready) = Default::default();
     }
     let mut view = view.clone();
     (view.height, view.names) = Default::default();
@@ -108,8 +119,10 @@ fn shared(view: &Governance) -> Governance {
 /// One of views that are alike, with numbers that no liar among them can have raised.
 fn merged(mut group: Vec<Governance>, witnesses: usize) -> Governance {
     let newest_protocol = group.iter().map(|view| view.rules.newest_protocol).max().unwrap_or_default();
+    // Each node tells for itself who is down, and no liar may hide one.
+    let pending = group.iter().filter_map(|view| view.pending.as_ref()).max_by_key(|it| it.down).cloned();
     group.sort_by_key(|view| std::cmp::Reverse(view.height));
-    let mut view = group.swap_remove(witnesses - 1);
+    let mut view = Governance { pending, ..group.swap_remove(witnesses - 1) };
     // A node refuses a motion for a protocol that it lacks.
     view.rules.newest_protocol = newest_protocol;
     view
@@ -137,7 +150,11 @@ pub(super) async fn recall(nodes: &Nodes, chain: &mut Governance, from: u64) -> 
 pub async fn parked(nodes: &Nodes) -> Result<ParkedItems, Error> {
     view(nodes).await?;
     let ask = async |client| nodes.on_chain(&client).parked().await;
-    let groups = nodes.concur(ask, |list| list.items.clone(), true).await?;
+    // A node of 0.6.0 gives no names.
+    let unnamed = |list: &ParkedItems| {
+        Vec::from_iter(list.items.iter().map(|it| ParkedItem { item: String::new(), ..it.clone() }))
+    };
+    let groups = nodes.concur(ask, unnamed, true).await?;
     let earliest = groups.into_iter().filter_map(|group| group.into_iter().min_by_key(|list| list.height));
     Ok(earliest.max_by_key(|list| list.height).expect("the nodes have concurred"))
 }

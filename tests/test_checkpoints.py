@@ -1,0 +1,72 @@
+"""A client that has seen a block which the chain then loses."""
+
+import json
+import shutil
+import tempfile
+
+import pytest
+import urllib3
+from harness import HANG_SECONDS, attempt, eventually, fetch, own_ports
+from stepwise_client import Client, Key, Succeeded, Unavailable, calls
+
+ANN = json.dumps({"account": {"account": "ann"}})
+
+
+@pytest.fixture
+def empty_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield folder
+
+
+def read(api, seen):
+    return urllib3.request(
+        "POST",
+        f"{api}/v1/query",
+        body=ANN,
+        headers={"Stepwise-Seen": seen},
+        timeout=HANG_SECONDS,
+        retries=False,
+    )
+
+
+def test_a_client_that_holds_a_lost_block_stops_the_fork_from_being_served(empty_memory, devnet, monkeypatch):
+    folder, apis, chain_id = devnet.folder, devnet.apis, devnet.run("status")["chain_id"]
+    devnet.run("devnet", "down", "--dir=net")
+    shutil.copytree(folder / "net", folder / "backup")
+    devnet.run("devnet", "up", "--dir=net")
+    start = devnet.run("status")["height"]
+    devnet.status_when("blocks that no backup has voted for", lambda it: it["height"] > start + 3)
+    bank = Client(apis, chain_id, timeout=HANG_SECONDS)
+    opening = bank.sign(Key.load(folder / "net/keys/0.key"), calls.open_account("ann"))
+    assert isinstance(bank.settle(opening), Succeeded) and bank.account("ann").value
+    assert devnet.run("query", ANN, "--seen=seen", "--min-height", bank.height)["result"]
+    cursor, block = bank.feed(1).next, bank.seen.rsplit("-", 1)[0]
+
+    devnet.run("devnet", "down", "--dir=net")
+    shutil.rmtree(folder / "net")
+    (folder / "backup").rename(folder / "net")
+    # Backups that are vouched for after a reboot fork the chain.
+    monkeypatch.setenv("STEPWISE_MEMORY_DIR", empty_memory)
+    devnet.run("devnet", "up", "--dir=net", "--vouch")
+    devnet.status_when("the fork to grow", lambda it: it["height"] > bank.height + 20)
+
+    def ask(*command):
+        return json.loads(attempt("--json", *command, "--node", apis[0], cwd=folder).stdout)
+
+    assert ask("query", ANN, "--min-height", bank.height)["result"] is None, "a height alone shows nothing"
+    other = "urn:stepwise:other-history"
+    assert ask("feed", "--from", cursor)["type"] == read(apis[0], block).json()["type"] == other
+    forged = read(apis[0], bank.seen[:-2] + ("00" if bank.seen[-2:] != "00" else "01"))
+    assert forged.status == 200 and not forged.headers["Stepwise-Seen"].startswith(block)
+
+    assert ask("query", ANN, "--seen=seen")["type"] == other
+    with pytest.raises(Unavailable):
+        Client(apis[1:], chain_id, seen=bank.seen, timeout=2).account("ann")
+    for api in apis:
+        eventually("a halt", lambda api=api: json.loads(fetch(f"{api}/v1/node"))["condition"] == "halted")
+
+
+def test_a_file_that_holds_no_checkpoint_is_left_alone(tmp_path):
+    (key := tmp_path / "0.key").write_text("ab" * 32)
+    ended = attempt("query", ANN, "--seen", key, "--node", f"127.0.0.1:{own_ports(1)[0]}")
+    assert (ended.returncode, key.read_text()) == (2, "ab" * 32)
