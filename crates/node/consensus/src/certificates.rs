@@ -15,7 +15,7 @@ use stepwise_types::{Header, Height, Seal};
 const RECENT: usize = 32;
 
 /// The checkable part of an answer to a roll call.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     /// The highest notarization, nullification and finalization, and the highest certificate for a
     /// block that the caller signed.

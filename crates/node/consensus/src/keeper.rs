@@ -10,7 +10,7 @@ use tokio::sync::{Notify, watch};
 /// How often an idle witness is read. That finds one which has rebooted, and a mark that an operator has placed.
 const READ_PERIOD: Duration = Duration::from_secs(1);
 
-/// Between two tries of a witness that does not answer.
+/// Between two tries of a witness that does not answer, or that refuses a write.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// The process's signer, and the only task that talks to its witness.
@@ -83,7 +83,10 @@ impl Keeper {
     async fn write(&self, write: Write) {
         match self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await {
             Some(()) => self.signer.lock().written(write),
-            None => self.fetch().await,
+            None => {
+                self.host.sleep(RETRY_PAUSE).await;
+                self.fetch().await;
+            }
         }
     }
 

@@ -54,7 +54,11 @@ impl Screen {
             pass.send_replace(true);
         } else {
             let (height, steps) = (header.height, header.sweep_steps);
-            tracing::warn!(height, steps, "withheld a vote from a block that would pass the budget");
+            tracing::warn!(
+                height,
+                steps,
+                "withheld a vote from a block with a wrong timestamp, or that would pass the budget"
+            );
             drop(pass.subscribe().wait_for(|has_passed| *has_passed).await);
         }
     }

@@ -115,3 +115,50 @@ fn a_call_with_a_mark_and_its_reply_are_pinned() {
     let bytes = (9u8, nonce, [1u8, 3], [6u32, 5], [1u8, 0], 1u32, key.public(), 5u32, signature, [0u8; 7]);
     assert_eq!(encode(&Message::Reply(reply)), encode(&bytes));
 }
+
+/// Starts one of four validators with no mark, among peers that answer each call of 0.6.0 with `kind`.
+fn standing_among_0_6_0(kind: fn(OldReply) -> Message, has_record: bool, requires_marks: bool) -> Standing {
+    let (keys, genesis) = founded(4);
+    let first: Header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+    sim::run(1, |sim| async move {
+        let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
+        let places = keys.iter().zip(&machines);
+        let peers =
+            places.clone().map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
+        let mut networks = Vec::new();
+        for (keys, machine) in places {
+            networks.push(
+                Network::start(&machine.boot(), keys, &genesis, machine.address(), &peers).await.unwrap().0,
+            );
+        }
+        let seat = Seat::new(networks[0].committee().clone(), StartingPoint::Anchor(first));
+        let _voter = networks[0].vote(Arc::new(Idle), Seat { requires_marks, ..seat }).await.unwrap();
+        let mut standing = None;
+        for _ in 0..100 {
+            sim.host().sleep(Duration::from_millis(50)).await;
+            for link in networks[1..].iter().map(|network| &network.roll_call) {
+                while let Some((caller, message)) = link.try_recv() {
+                    match borsh::from_slice(&message).unwrap() {
+                        Message::OldCall { nonce } => {
+                            let reply =
+                                OldReply { nonce, has_record, is_stuck: false, evidence: Box::default() };
+                            link.send(caller, encode(&kind(reply)).into());
+                        }
+                        Message::Call(call) => standing = Some(call.standing),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        standing.unwrap()
+    })
+}
+
+#[test]
+fn only_checked_answers_of_0_6_0_allow_a_join_and_none_does_under_protocol_4() {
+    assert_eq!(standing_among_0_6_0(Message::Checked, true, false), Standing::Joining);
+    assert_eq!(standing_among_0_6_0(Message::Checked, true, true), Standing::Unmarked);
+    assert_eq!(standing_among_0_6_0(Message::Checked, false, false), Standing::Unmarked);
+    assert_eq!(standing_among_0_6_0(Message::Restarted, true, false), Standing::Unmarked);
+    assert_eq!(standing_among_0_6_0(Message::Doubtful, true, false), Standing::Unmarked);
+}

@@ -31,9 +31,6 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-/// The label under which simplex runs the actor that owns the view deadlines.
-const VOTER_LABEL: &str = "voter";
-
 /// One task's handle to its machine.
 pub struct Context {
     backend: Backend,
@@ -52,7 +49,8 @@ struct Settings {
     silence: Duration,
     max_strangers: usize,
     view_clock: Option<Arc<ViewClock>>,
-    in_voter: bool,
+    /// Below a view clock, whether this actor has opened storage. Only the one that owns the view deadlines does.
+    has_journal: Option<Arc<AtomicBool>>,
     barrier: Option<Barrier>,
     stopping: Arc<AtomicBool>,
     traffic: Arc<Traffic>,
@@ -93,7 +91,7 @@ impl Context {
             silence: Duration::from_secs(60),
             max_strangers: usize::MAX,
             view_clock: None,
-            in_voter: false,
+            has_journal: None,
             barrier: None,
             stopping: Arc::default(),
             traffic: Arc::default(),
@@ -113,7 +111,7 @@ impl Context {
         self
     }
 
-    /// Runs the view deadlines of a simplex engine below this context on `clock`.
+    /// Runs the view deadlines of a simplex engine below this context on `clock`. Its other actors keep the real time.
     pub fn with_view_clock(mut self, clock: Arc<ViewClock>) -> Self {
         self.settings.view_clock = Some(clock);
         self
@@ -170,7 +168,8 @@ impl Context {
     }
 
     fn view_clock(&self) -> Option<&Arc<ViewClock>> {
-        self.settings.view_clock.as_ref().filter(|_| self.settings.in_voter)
+        let has_journal = self.settings.has_journal.as_ref()?.load(Ordering::Relaxed);
+        self.settings.view_clock.as_ref().filter(|_| has_journal)
     }
 
     fn map(
@@ -197,7 +196,9 @@ impl Supervisor for Context {
             Backend::Simulated(context, boot) => Backend::Simulated(context.child(label), boot.clone()),
         };
         let mut settings = self.settings.clone();
-        settings.in_voter |= label == VOTER_LABEL && settings.view_clock.is_some();
+        if settings.view_clock.is_some() {
+            settings.has_journal.get_or_insert_default();
+        }
         Self { backend, settings }
     }
 

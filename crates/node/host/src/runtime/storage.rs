@@ -10,7 +10,12 @@ use commonware_runtime::{
 };
 use commonware_utils::NZUsize;
 use futures::future::BoxFuture;
-use std::{fs, io, num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
+use std::{
+    fs, io,
+    num::NonZeroUsize,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering},
+};
 
 /// The size of a journal's write and replay buffers.
 pub const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
@@ -84,6 +89,9 @@ impl Storage for Context {
     }
 
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        if let Some(has_journal) = &self.settings.has_journal {
+            has_journal.store(true, Ordering::Relaxed);
+        }
         match &self.backend {
             Backend::Real(context, _) => context.scan(partition).await,
             Backend::Simulated(_, boot) => boot.disk().scan(partition),

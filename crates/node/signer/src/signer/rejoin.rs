@@ -58,7 +58,7 @@ impl Signer {
             |least, number| sitting.answers.count(least, number, &self.joins) + usize::from(own >= least);
         let quorum = sitting.committee.quorum();
         let is_confirmed = count(Standing::Joining, self.number()) >= quorum;
-        self.is_current |= count(Standing::Informed, 0) >= quorum;
+        self.is_current |= count(Standing::Informed, 0) >= quorum && !self.is_ahead();
         let Some(place) = place.filter(|_| is_confirmed) else { return };
         let sitting = self.sitting_mut();
         sitting.has_testified = false;
@@ -74,6 +74,14 @@ impl Signer {
                 recorded.complete_from = Some(place.top().max(MARGIN) + 1);
             }
         }
+    }
+
+    /// Whether the mark is of a later epoch. The node then has an old disk, and needs that mark once it has caught up.
+    fn is_ahead(&self) -> bool {
+        let start = Place::start(&self.sitting().committee);
+        self.custody.wanted().is_some_and(|mark| {
+            matches!(mark.past, Past::In(place) if place.branch == start.branch && place.epoch > start.epoch)
+        })
     }
 
     /// Makes a mark from the vote record, if an operator has vouched for it.
@@ -120,14 +128,10 @@ impl Signer {
             let number = self.take_number(now_ms);
             return self.custody.want(Past::In(start), number);
         }
-        // A mark of a later epoch serves once the node has caught up.
-        let is_ahead = self.custody.wanted().is_some_and(|mark| {
-            matches!(mark.past, Past::In(place) if place.branch == start.branch && place.epoch > start.epoch)
-        });
         let has_quorum = |number| {
             sitting.answers.count(Standing::Informed, number, &self.joins) >= sitting.committee.quorum()
         };
-        if is_ahead || !has_quorum(0) {
+        if self.is_ahead() || !has_quorum(0) {
             return;
         }
         match sitting.joining.filter(|number| *number == self.joins.number(&self.identity)) {
