@@ -132,7 +132,7 @@ fn standing_among_0_6_0(kind: fn(OldReply) -> Message, has_record: bool, require
             );
         }
         let seat = Seat::new(networks[0].committee().clone(), StartingPoint::Anchor(first));
-        let _voter = networks[0].vote(Arc::new(Idle), Seat { requires_marks, ..seat }).await.unwrap();
+        networks[0].vote(Arc::new(Idle), Seat { requires_marks, ..seat }).await.unwrap().unwrap().caught_up();
         let mut standing = None;
         for _ in 0..100 {
             sim.host().sleep(Duration::from_millis(50)).await;

@@ -17,6 +17,7 @@ mod overload;
 mod power_cuts;
 mod races;
 mod recoveries;
+mod rejoining;
 mod relayed_loss;
 mod restores;
 mod rosters;
