@@ -254,6 +254,17 @@ impl Cluster {
             .unwrap()
     }
 
+    /// Checks every ledger against the blocks that any node has ever applied, and adds new ones to those.
+    pub fn check_final_blocks(&self, finals: &mut Vec<Hash>) {
+        for node in &self.nodes {
+            for (index, entry) in node.ledger.lock().iter().enumerate() {
+                let hash = entry.block.header.hash();
+                finals.extend((index == finals.len()).then_some(hash));
+                assert_eq!(finals[index], hash, "final block {} was replaced", index + 1);
+            }
+        }
+    }
+
     fn check(&self, seed: u64) {
         let excused =
             Vec::from_iter(self.excused.iter().map(|&index| self.nodes[index].keys.identity.public()));

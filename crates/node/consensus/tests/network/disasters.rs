@@ -54,13 +54,7 @@ impl Disasters<'_> {
     }
 
     fn check(&mut self) {
-        for node in &self.cluster.nodes {
-            for (index, entry) in node.ledger.lock().iter().enumerate() {
-                let hash = entry.block.header.hash();
-                self.finals.extend((index == self.finals.len()).then_some(hash));
-                assert_eq!(self.finals[index], hash, "final block {} was replaced", index + 1);
-            }
-        }
+        self.cluster.check_final_blocks(&mut self.finals);
     }
 
     /// Waits for a time that may end within a view's votes.

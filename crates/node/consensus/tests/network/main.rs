@@ -8,6 +8,7 @@ mod formats;
 mod links;
 mod marks;
 mod random_faults;
+mod random_marks;
 mod reboots;
 mod restores;
 mod steady;

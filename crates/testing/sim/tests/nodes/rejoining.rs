@@ -1,7 +1,7 @@
 //! What gives a validator a new mark, and what does not: newcomers, the end of an epoch, images and updates.
 
 use stepwise_chain::{Data, Storage};
-use stepwise_signer::{Mark, MemoryWitness, Past};
+use stepwise_signer::{Mark, Past};
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, genesis_folder, simulate, simulate_with};
 
 const FOUNDERS: &[usize] = &[0, 1, 2, 3];
