@@ -58,7 +58,7 @@ without it. A liar then had an invalid block notarized, and went on to the next 
 three honest validators, and the late one may not sign in a view from before its record began.
 
 A validator that has never voted cannot be told from one whose disk was emptied, which
-[counts as one of the f](../../crates/node/consensus/src/comeback/argument.md#liveness). With the liar that makes f + 1. So the demand for progress was wrong
+[counts as one of the f](../../crates/node/signer/src/argument.md). With the liar that makes f + 1. So the demand for progress was wrong
 here. Such a stall is now excused and counted, and every other checker still applies. For operators it means that a new
 chain is sure to outlast f faults only once every validator has voted.
 

@@ -23,7 +23,7 @@ still restart with no person.
 The fourth was the starting design. The fifth costs 0.3 s after a power loss in simulation, and leaves only one kind
 of conflict possible: a lost vote to finalize against a new vote to nullify.
 
-[The rules and their argument](../../crates/node/consensus/src/comeback/argument.md) are beside the code.
+[The rules and their argument](../../crates/node/signer/src/argument.md) are beside the code.
 
 ## Later findings
 

@@ -92,5 +92,5 @@ All come from reading.
 
 | Weakness | Bound |
 |---|---|
-| A journal ends at its first bad page, with no error (storage, `journal/segmented/variable.rs`) | That is an [old disk](../../crates/node/consensus/src/comeback/argument.md#what-remains) |
+| A journal ends at its first bad page, with no error (storage, `journal/segmented/variable.rs`) | That is an [old disk](../../crates/node/signer/src/argument.md) |
 | The links share one queue to each peer (p2p, `authenticated/relay.rs`), so a slow peer can lose any link's messages | Votes have a queue of their own, and the rest is sent again |

@@ -21,7 +21,7 @@ proposes a block twice.
 
 A term first looked like a founding, with its roll call and its 2 s for the absent. That has two faults. Blocks are late whenever one validator is down. And a validator that was
 down at the change has no record in the new term, so with one other dead the chain would stop for good. Both go away because the record's mark names its term:
-[the argument](../../crates/node/consensus/src/comeback/argument.md#terms) has the details.
+[the argument](../../crates/node/signer/src/argument.md) has the details.
 
 The founding's short wait for silent validators first applied to every term that showed no certificate yet. In seeds 35 and 49 of the simulation, disk images of a quorum were taken as a
 term began and put back later. They found the term new, waited 2 s, and forked. Only a validator with no record, in the first term, now has the short wait.

@@ -1,7 +1,7 @@
 # Who may clear a muster
 
 Nine ways to revert a final payment had two causes. "Everyone answered" counted as proof, although nobody might remember anything. And doubt about a home
-was erased with no evidence. [The argument](../../crates/node/consensus/src/comeback/argument.md) has the rules that replace both.
+was erased with no evidence. [The argument](../../crates/node/signer/src/argument.md) has the rules that replace both.
 
 ## Decisions
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 use stepwise_consensus::{Committee, Keys, Status, Voter, Wait};
 use stepwise_host::sim::{self, DiskImage, Machine, SignedVote, Sim};
 use stepwise_signer::MemoryWitness;
-use stepwise_types::{Genesis, Height, PublicKey};
+use stepwise_types::{Genesis, Hash, Height, PublicKey};
 
 pub const BLOCK_TIME: Duration = Duration::from_secs(6);
 pub const HOUR: Duration = Duration::from_secs(3600);

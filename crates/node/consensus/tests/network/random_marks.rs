@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 use stepwise_signer::Mark;
-use stepwise_types::{Hash, quorum};
+use stepwise_types::quorum;
 
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -209,7 +209,6 @@ fn a_newcomer_whose_vote_record_is_of_a_later_term_is_not_ready() {
         let host = cluster.sites[new[0]].machine.boot();
         let (network, links) = cluster.connect(&host, new[0]).await;
         let later = network.committee().of_epoch(2, 100, &cluster.genesis.validators).unwrap();
-        let network = network.with_witness(std::sync::Arc::new(MemoryWitness::with_first_mark()));
         cluster.pass(BLOCK_TIME / 10).await;
         network.stand_by(&mut network.inquire(&later), 200).await.unwrap();
         drop((network, links));
