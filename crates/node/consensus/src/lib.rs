@@ -32,7 +32,6 @@ mod pacer;
 mod progress;
 mod protocol;
 mod record;
-mod retired;
 mod roll_call;
 mod validator;
 mod voter;
@@ -45,7 +44,6 @@ pub use protocol::{
     RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
 pub use record::{Discard, check_word};
-pub use retired::{Birthmarks, Provenance};
 pub use roll_call::Inquiry;
 pub use validator::{Network, Seat, StartingPoint};
 pub use voter::{Status, Voter, Votes};

@@ -53,7 +53,7 @@ pub struct Record {
     pub early_votes: Vec<(usize, Height)>,
     /// Pairs of conflicting votes.
     pub double_votes: Vec<(SignedVote, SignedVote)>,
-    /// The validators that may vote twice: liars, and those given an old or damaged vote record.
+    /// The Byzantine validators, which alone may vote twice.
     pub excused: Vec<PublicKey>,
     /// What the healed cluster failed to do in time.
     pub stall: Option<String>,

@@ -1,9 +1,8 @@
 //! What can go wrong with a machine, its disks and its links.
 
-use super::{BLOCK_TIME, Backup, Cluster, Folders, Marks};
+use super::{BLOCK_TIME, Backup, Cluster, Folders};
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_chain::Error;
-use stepwise_consensus::Provenance;
 use stepwise_host::sim::{Choice, SignedVote};
 
 impl Cluster {
@@ -80,30 +79,25 @@ impl Cluster {
         self.sites[index].backup()
     }
 
-    /// Puts a home in place of a stopped validator's.
-    pub fn put_back(&mut self, index: usize, backup: &Backup, provenance: Provenance) {
-        let site = &mut self.sites[index];
-        site.restore(backup);
-        site.marks = Some(Marks::new(provenance, backup.last_vote));
-        // It may repeat a vote that nobody saw.
+    /// Restores a stopped validator's disks, and loses its mark.
+    pub fn put_back(&mut self, index: usize, backup: &Backup) {
+        self.sites[index].restore(backup);
+        self.lose_mark(index);
+    }
+
+    /// Restores its disks and its mark, as if it went back to a machine that it had left at that time.
+    pub fn return_to(&mut self, index: usize, backup: &Backup) {
+        self.sites[index].restore(backup);
+        self.sites[index].witness().set(backup.mark.clone());
         self.has_twins = true;
     }
 
-    /// Gives birthmarks to nodes that have none yet.
-    pub async fn mark(&mut self, nodes: &[usize]) {
-        self.crash_all(nodes).await;
-        for &index in nodes {
-            self.sites[index].marks = Some(Marks::new(Provenance::Original, 0));
-        }
-        self.start_all(nodes).await;
-    }
-
-    /// Makes a stopped validator's home again from its keys, with birthmarks, and tells it where `peers` are.
+    /// Makes a stopped validator's home again from its keys, with no mark, and tells it where `peers` are.
     pub fn remake(&mut self, index: usize, peers: &[usize]) {
         self.wipe(index);
         let peers = self.addresses(peers.iter().copied());
         self.sites[index].settings.peers.extend(peers);
-        self.sites[index].marks = Some(Marks::new(Provenance::Replacement, 0));
+        self.lose_mark(index);
     }
 
     /// Moves a validator's home to a new machine, which is still off.

@@ -36,12 +36,7 @@ impl Cluster {
 
     /// The same with no ceiling on the sweep.
     pub async fn upgrade_at_full_pace(&self) -> Height {
-        self.upgrade_under(Ceiling::default()).await
-    }
-
-    /// The same with any ceiling.
-    pub async fn upgrade_under(&self, ceiling: Ceiling) -> Height {
-        self.authorize_with(V2.sound, false, ceiling).await
+        self.authorize_with(V2.sound, false, Ceiling::default()).await
     }
 
     /// Authorizes and uploads code that sweeps fifty items a block, and gives the enactment height.

@@ -17,7 +17,7 @@ mod witness;
 pub use founding::*;
 pub use payments::transfer;
 pub use process::Endpoint;
-pub use site::{Backup, Folders, Marks, Settings, Site};
+pub use site::{Backup, Folders, Settings, Site};
 pub use witness::RemoteWitness;
 
 use parking_lot::Mutex;
@@ -45,7 +45,7 @@ pub struct Cluster {
     pub is_unready: Arc<Mutex<bool>>,
     /// A transaction that is lost whenever it is forwarded.
     pub lost: Arc<Mutex<Option<Transaction>>>,
-    /// Whether copies of validators' old homes have been started, which vote again in old views.
+    /// Whether old homes have been started with their old marks, and so may vote again in old views.
     pub has_twins: bool,
     nonce: u128,
 }

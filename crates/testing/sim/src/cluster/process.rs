@@ -84,11 +84,7 @@ impl Cluster {
 
     async fn validator(&self, host: &Host, node: &Node, index: usize) -> Role {
         let site = &self.sites[index];
-        let (network, mut links) = self.connect(host, index).await;
-        let mut network = match &site.marks {
-            Some(marks) => network.with_provenance(marks.provenance()).with_birthmarks(marks.clone()),
-            None => network.with_provenance(site.provenance),
-        };
+        let (mut network, mut links) = self.connect(host, index).await;
         if let Some((wrap, node)) = site.wrap.clone().zip(Some(node.clone())) {
             hooks::wrap_app(&mut network, move |app| wrap(node.clone(), app));
         }

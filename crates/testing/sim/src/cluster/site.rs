@@ -2,13 +2,12 @@
 
 use super::{Endpoint, RemoteWitness};
 use crate::modules::runtimes;
-use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_chain::{Disks, Options};
-use stepwise_consensus::{App, Birthmarks, Keys, Links, Network, Provenance};
+use stepwise_consensus::{App, Keys, Links, Network};
 use stepwise_host::sim::{DiskImage, Machine};
 use stepwise_node::{Node, Storage};
-use stepwise_signer::MemoryWitness;
+use stepwise_signer::{Mark, MemoryWitness};
 use stepwise_state::MemDisk;
 use stepwise_types::PublicKey;
 
@@ -57,7 +56,8 @@ pub struct Backup {
     pub folders: Folders,
     /// The storage of consensus.
     pub image: DiskImage,
-    pub(super) last_vote: u64,
+    /// The mark at that time, which no disk holds.
+    pub(super) mark: Option<Mark>,
 }
 
 impl Backup {
@@ -84,49 +84,8 @@ pub struct Settings {
     pub options: Options,
     /// Whether it advertises the protocols of the release before this one.
     pub seems_older: bool,
-    /// Whether its inquiries go unanswered, as among validators that run 0.5.0.
+    /// Whether the inquiries that it makes as a newcomer are lost.
     pub hears_no_assurance: bool,
-}
-
-/// Birthmarks that make a home an original once consensus renews them, as real ones do.
-pub struct Marks {
-    /// With the last vote.
-    found: Mutex<(Provenance, u64)>,
-    /// Since when it has had only the marks of 0.5.0.
-    pub inherited_since: Mutex<Option<u64>>,
-}
-
-impl Marks {
-    /// Marks that name this vote.
-    pub fn new(provenance: Provenance, last_vote: u64) -> Arc<Self> {
-        Arc::new(Self { found: Mutex::new((provenance, last_vote)), inherited_since: Mutex::default() })
-    }
-
-    /// What they show the home to be.
-    pub fn provenance(&self) -> Provenance {
-        self.found.lock().0
-    }
-}
-
-impl Birthmarks for Marks {
-    fn last_vote(&self) -> u64 {
-        self.found.lock().1
-    }
-
-    fn renew(&self, last_vote: u64) -> Result<(), String> {
-        *self.found.lock() = (Provenance::Original, last_vote);
-        self.inherited_since.lock().take();
-        Ok(())
-    }
-
-    fn disown(&self, last_vote: u64) -> Result<(), String> {
-        *self.found.lock() = (Provenance::Copy, last_vote);
-        Ok(())
-    }
-
-    fn inherited_since(&self) -> Option<u64> {
-        *self.inherited_since.lock()
-    }
 }
 
 /// One machine. Changes to it apply to the next process that starts.
@@ -143,10 +102,6 @@ pub struct Site {
     pub remote_witness: Option<RemoteWitness>,
     /// How many processes in a row a panic has ended.
     pub failed_runs: u32,
-    /// What its home knows about itself.
-    pub provenance: Provenance,
-    /// Birthmarks, which take the place of `provenance`.
-    pub marks: Option<Arc<Marks>>,
     /// Its configuration.
     pub settings: Settings,
     /// What stands between its node and consensus.
@@ -173,8 +128,6 @@ impl Site {
             memory: MemoryWitness::default(),
             remote_witness: Some(RemoteWitness::with_first_mark()),
             failed_runs: 0,
-            provenance: Provenance::Original,
-            marks: None,
             settings: Settings::default(),
             wrap: None,
             tamper: None,
@@ -185,8 +138,7 @@ impl Site {
 
     /// An image of its disks.
     pub fn backup(&self) -> Backup {
-        let last_vote = self.marks.as_ref().map_or(0, |marks| marks.last_vote());
-        Backup { folders: self.folders.copy(), image: self.machine.disk_image(), last_vote }
+        Backup { folders: self.folders.copy(), image: self.machine.disk_image(), mark: self.witness().get() }
     }
 
     /// Replaces its disks, while no process runs.

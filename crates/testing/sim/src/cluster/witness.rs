@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 use stepwise_host::Host;
-use stepwise_signer::{Mark, MemoryWitness, Witness, WitnessError};
+use stepwise_signer::{Mark, MemoryWitness, Past, Witness, WitnessError};
 
 /// The time to a remote witness, and the time back. A crash can fall on either side of a write.
 const DISTANCE: Duration = Duration::from_millis(1);
@@ -41,7 +41,12 @@ impl Site {
         self.remote_witness.as_ref().map_or(&self.memory, |remote| &remote.memory)
     }
 
-    /// The same, as a process on `host` reaches it.
+    /// Whether that says anything of its votes.
+    pub fn has_mark(&self) -> bool {
+        self.witness().get().is_some_and(|mark| mark.past != Past::Unknown)
+    }
+
+    /// Its witness, as a process on `host` reaches it.
     pub(super) fn reach_witness(&self, host: &Host) -> Arc<dyn Witness> {
         match self.remote_witness.clone() {
             Some(remote) => Arc::new(Connection { host: host.clone(), remote }),
@@ -60,6 +65,11 @@ impl Cluster {
             site.remote_witness = None;
         }
         self.start_all(nodes).await;
+    }
+
+    /// Empties a validator's witness, as a reboot of that machine does.
+    pub fn lose_mark(&self, index: usize) {
+        self.sites[index].witness().set(None);
     }
 
     /// Does what `node vouch` does, whether or not the validator is running.

@@ -19,10 +19,6 @@ use effects::Effect;
 use std::time::Duration;
 use stepwise_node::Unavailable;
 
-/// Faults stop after this many block times, and the blocks before an upgrade, even if they have
-/// kept a workload from ending.
-const MAX_BLOCK_TIMES: u32 = 300;
-
 /// Faults go on for this many blocks after the workloads.
 const AFTERMATH_BLOCKS: u64 = 2;
 
@@ -37,11 +33,9 @@ const NOW: Duration = Duration::ZERO;
 /// Runs the cluster under faults. The error is a demand of one of those that it failed.
 pub async fn storm(run: &mut Run) -> Result<(), String> {
     let world = run.world.clone();
-    let end =
-        world.block_time() * (MAX_BLOCK_TIMES + world.scenario.upgrade().map_or(0, |it| it.from as u32));
     let mut blocks = world.latest.subscribe();
     let (mut next, mut last_busy) = (world.up_to(world.scenario.longest_calm), 0);
-    while world.now() < end {
+    while world.now() < world.scenario.longest_storm {
         run.tend().await;
         run.cut_doomed().await;
         let height = world.latest.borrow().height();

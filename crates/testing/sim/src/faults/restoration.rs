@@ -8,7 +8,6 @@ use crate::{
 };
 use std::time::Duration;
 use stepwise_chain::Data;
-use stepwise_consensus::Provenance;
 use stepwise_state::Disk;
 use stepwise_types::quorum;
 
@@ -38,15 +37,12 @@ impl Run {
             let height = self.watches[site].height;
             true_homes.push((site, self.present_home(site), height));
             self.restore(site, image);
-            self.cluster.sites[site].provenance =
-                if are_new { Provenance::Replacement } else { Provenance::Copy };
             self.watches[site].height = height;
         }
         self.pass(time).await;
         for (site, home, height) in true_homes {
             self.cut_power(site).await;
             self.return_to(site, home);
-            self.cluster.sites[site].provenance = Provenance::Original;
             self.watches[site].height = height;
         }
     }

@@ -71,7 +71,6 @@ impl Run {
             Fault::Rollback => {
                 self.switch_off(site, time).await;
                 self.roll_back(site, false);
-                world.record.lock().excused.push(world.identity(site));
             }
             Fault::Wipe => {
                 self.switch_off(site, time).await;
@@ -200,7 +199,6 @@ impl Run {
         site.machine.restore_disk(&image);
         watch.had_damaged_votes = true;
         watch.lose_votes();
-        self.world.record.lock().excused.push(site.identity());
     }
 
     /// The twin starts while the original is cut off, as it must hear a quorum. Then they share the peers.

@@ -7,7 +7,7 @@ use crate::{
 };
 use std::sync::Arc;
 use stepwise_node::{Halt, Health, Node, Unavailable, Work};
-use stepwise_signer::{Mark, Past};
+use stepwise_signer::Mark;
 use stepwise_state::Disk;
 use stepwise_types::Height;
 
@@ -263,7 +263,7 @@ impl Watch {
 
     /// A process that has voted refills a witness that has come back empty. Any other has lost its mark then.
     fn check_mark(&mut self, site: &Site) {
-        if self.voting_from.is_none() && site.witness().get().is_none_or(|mark| mark.past == Past::Unknown) {
+        if self.voting_from.is_none() && !site.has_mark() {
             self.impair();
         }
     }

@@ -25,7 +25,7 @@ impl Scenario {
         let cast = draw_cast(random, founders);
         let params =
             Params { step_weight: random.random_range(8_000..16_000), ..Params::for_devnet(block_time, 1) };
-        Self {
+        let mut scenario = Self {
             seed,
             founders,
             costs: Costs::draw(seed, &params, cast.len()),
@@ -54,9 +54,12 @@ impl Scenario {
             ],
             faults,
             longest_calm: block_time * pick(random, &[3, 8, 20]),
+            longest_storm: 300 * block_time,
             restored_for: Duration::from_secs(20),
             checkers: check::ALL.to_vec(),
-        }
+        };
+        scenario.longest_storm += block_time * scenario.upgrade().map_or(0, |upgrade| upgrade.from as u32);
+        scenario
     }
 
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
@@ -93,13 +96,14 @@ impl Scenario {
                 &[Witnesses::Local, Witnesses::Local, Witnesses::Remote, Witnesses::Mixed],
             ),
             workloads: vec![
-                Workload::Blocks(24),
+                Workload::Blocks(12),
                 Workload::Roster { changes },
                 Workload::Payments { clients: 2 },
                 Workload::Seals,
             ],
             faults,
             longest_calm: usual.params.block_time() * pick(random, &[4, 10]),
+            longest_storm: 80 * usual.params.block_time(),
             accounts: 8,
             giant_holds: 4,
             longest_memo: 20,

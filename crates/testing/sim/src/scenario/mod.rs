@@ -55,6 +55,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// The longest time between two faults, while the chain moves.
     pub longest_calm: Duration,
+    /// Faults stop after this time, even if they have kept a workload from ending.
+    pub longest_storm: Duration,
     /// How long [`Fault::Restoration`] leaves a quorum on its old disks.
     pub restored_for: Duration,
     /// What judges the run.

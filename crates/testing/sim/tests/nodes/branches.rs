@@ -1,9 +1,9 @@
 //! Operators accept a loss, and a home of the branch that they gave up is started later.
 
 use stepwise_chain::{Request, Response};
-use stepwise_consensus::{Birthmarks, Provenance, Recovery};
+use stepwise_consensus::Recovery;
 use stepwise_node::recorded_halt;
-use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, Marks, operators, simulate_on};
+use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, operators, simulate_on};
 use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
 
 pub const FOUNDERS: &[usize] = &[0, 1, 2, 3];
@@ -16,7 +16,6 @@ fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
             if length > EXPIRY_WINDOW {
                 cluster.keep_little_history().await;
             }
-            cluster.mark(FOUNDERS).await;
             cluster.all_vote(FOUNDERS).await;
             cluster.crash_all(FOUNDERS).await;
             let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
@@ -38,12 +37,7 @@ pub async fn go_back(cluster: &mut Cluster, running: &[usize], backups: &[Backup
 async fn lose(cluster: &mut Cluster, running: &[usize], backups: &[Backup]) {
     cluster.crash_all(running).await;
     for &index in running {
-        let last_vote = cluster.sites[index].marks.as_ref().unwrap().last_vote();
-        match backups.get(index) {
-            Some(backup) => cluster.put_back(index, backup, Provenance::Copy),
-            None => cluster.wipe(index),
-        }
-        cluster.sites[index].marks = Some(Marks::new(Provenance::Copy, last_vote));
+        cluster.sites[index].restore(backups.get(index).unwrap_or(&Backup::default()));
     }
     cluster.accepted.clear();
 }
@@ -64,7 +58,7 @@ async fn outlive(cluster: &mut Cluster, (index, old): (usize, &Backup), others: 
     cluster.traffic(2, others).await;
     cluster.settle(others).await;
     cluster.crash(index).await;
-    cluster.put_back(index, old, Provenance::Original);
+    cluster.return_to(index, old);
     let held = cluster.open(index).sealed().unwrap();
     assert!(held.header.height > cluster.held(0));
     cluster.start(index).await;
@@ -95,7 +89,6 @@ async fn see_it_halt(cluster: &mut Cluster, index: usize) {
 fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
-        cluster.mark(&new).await;
         cluster.change(all, &new, &[]).await;
         cluster.grow(length).await;
         cluster.crash(4).await;
@@ -104,7 +97,7 @@ fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
         lose(cluster, all, backups).await;
         cluster.start_all(FOUNDERS).await;
         recover(cluster, FOUNDERS, &amend).await;
-        cluster.sites[4].marks = Some(Marks::new(Provenance::Replacement, 0));
+        cluster.lose_mark(4);
         cluster.start(4).await;
         cluster.change(all, &new, &[]).await;
         outlive(cluster, (4, &old), FOUNDERS).await;
@@ -151,7 +144,7 @@ fn an_old_home_that_the_chain_has_passed_misleads_nobody_after_a_loss_that_0_5_0
         // The second way, the live nodes have pruned the old home's next block.
         cluster.grow(length.max(20) * 3 / 2).await;
         cluster.crash(3).await;
-        cluster.put_back(3, &old[3], Provenance::Original);
+        cluster.return_to(3, &old[3]);
         cluster.start(3).await;
         cluster.until("it halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
         cluster.pass(5 * BLOCK_TIME).await;
@@ -170,7 +163,7 @@ fn a_home_of_the_first_of_two_equal_recoveries_of_0_5_0_is_not_heard() {
         see_it_halt(cluster, 3).await;
 
         let follower = cluster.add(Folders::default());
-        cluster.put_back(follower, &old[2], Provenance::Original);
+        cluster.return_to(follower, &old[2]);
         cluster.start(follower).await;
         for _ in 0..20 {
             cluster.pass(BLOCK_TIME / 4).await;
@@ -186,7 +179,6 @@ fn no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0() {
         cluster.start_all(FOUNDERS).await;
         recover(cluster, FOUNDERS, of_0_5_0).await;
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
-        cluster.mark(&new).await;
         cluster.change(all, &new, &[]).await;
         cluster.crash(3).await;
         let old = cluster.back_up(3);
@@ -197,7 +189,7 @@ fn no_term_is_learnt_from_the_first_of_two_equal_recoveries_of_0_5_0() {
         // The old handover lies above the live chain's tip, or at a height that it has pruned.
         cluster.grow(if length > EXPIRY_WINDOW { length } else { 1 }).await;
         cluster.crash_all(&[2, 3]).await;
-        cluster.put_back(3, &old, Provenance::Original);
+        cluster.return_to(3, &old);
         cluster.start(3).await;
         cluster.pass(10 * BLOCK_TIME).await;
         assert_eq!([0, 1].map(|index| cluster.node(index).epochs().unwrap().term().epoch), [0, 0]);
@@ -213,7 +205,7 @@ fn after_a_loss_of_0_5_0_no_state_is_taken_that_cannot_be_linked_even_from_a_quo
         cluster.traffic(2, FOUNDERS).await;
         cluster.crash_all(FOUNDERS).await;
         let held = cluster.open(0).state().unwrap().header().clone();
-        (1..4).for_each(|index| cluster.put_back(index, &old[index], Provenance::Original));
+        (1..4).for_each(|index| cluster.return_to(index, &old[index]));
         cluster.start_all(&[1, 2, 3]).await;
         cluster.reach(held.height + length + 10, &[1, 2, 3]).await;
         cluster.start(0).await;
@@ -266,7 +258,6 @@ fn the_same_backups_recovered_twice_give_two_branches() {
 fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
     each_way(async |cluster, backups, _| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
-        cluster.mark(&new).await;
         cluster.change(all, &new, &[]).await;
         cluster.crash(4).await;
         let given_up = Vec::from_iter(cluster.open(4).epochs().handovers().cloned());
@@ -288,7 +279,6 @@ fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
 fn newcomers_whose_machines_remember_a_given_up_epoch_vote_in_the_new_one() {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(3, FOUNDERS).await, &[0, 1, 2, 3, 4, 5, 6]);
-        cluster.mark(&new).await;
         cluster.change(all, &new, &[]).await;
         cluster.grow(length.min(60)).await;
         go_back(cluster, all, backups).await;

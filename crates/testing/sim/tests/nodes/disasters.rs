@@ -5,7 +5,7 @@
 //! `STEPWISE_DISASTERS=FIRST..END` runs other seeds.
 
 use std::{collections::BTreeMap, ops::Range};
-use stepwise_consensus::{Provenance, RecoveryFile};
+use stepwise_consensus::RecoveryFile;
 use stepwise_node::{Halt, recorded_halt};
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, seeds, simulate};
 use stepwise_types::{Hash, Height, faults};
@@ -64,7 +64,6 @@ impl Story<'_> {
         let staying = cluster.pick(old.len().min(size - cluster.below(3)), &old);
         let leaving = Vec::from_iter(old.iter().copied().filter(|index| !staying.contains(index)));
         let new = cluster.newcomers((size - staying.len()).max(usize::from(leaving.is_empty())), &old).await;
-        self.cluster.mark(&new).await;
         self.present.extend(&new);
         self.rosters.push([staying, new.clone()].concat());
         let last = self.cluster.schedule(old[0], &new, &leaving).await;
@@ -99,7 +98,7 @@ impl Story<'_> {
             self.cluster.remake(index, &self.present);
         }
         for index in restored {
-            self.cluster.put_back(index, &self.backups[&index], Provenance::Copy);
+            self.cluster.put_back(index, &self.backups[&index]);
         }
         self.cluster.start_all(&self.present).await;
         let count = |roster: &[usize]| roster.iter().filter(|index| lost.contains(index)).count();
@@ -120,8 +119,6 @@ impl Story<'_> {
         println!("recovery {}.{} ends at {}, with {loss:?}", recovery.epoch, recovery.number, recovery.end());
         if loss.is_some() {
             self.books.split_off(&(recovery.end() + 1));
-            // A lost epoch is held again, with the same views.
-            self.cluster.has_twins = true;
         }
         self.files.push(file.clone());
         Some(file)
@@ -215,7 +212,7 @@ impl Story<'_> {
         self.rosters.truncate(1);
         self.present = self.rosters[0].clone();
         for &index in &self.present {
-            self.cluster.put_back(index, &self.backups[&index], Provenance::Copy);
+            self.cluster.put_back(index, &self.backups[&index]);
         }
         println!("the founders go back");
         self.cluster.start_all(&self.present).await;
@@ -240,7 +237,7 @@ impl Story<'_> {
         let others = Vec::from_iter(self.present.iter().copied().filter(|other| *other != index));
         self.cluster.crash(index).await;
         let own = self.cluster.back_up(index);
-        self.cluster.put_back(index, old, Provenance::Original);
+        self.cluster.return_to(index, old);
         self.cluster.start(index).await;
         let paused = self.cluster.pick(1, &others);
         self.cluster.pass(self.cluster.below(6) as u32 * BLOCK_TIME).await;
@@ -251,7 +248,7 @@ impl Story<'_> {
         self.check_books(&others);
         assert_eq!(self.cluster.height(index), None, "the old home serves");
         self.cluster.crash(index).await;
-        self.cluster.put_back(index, &own, Provenance::Original);
+        self.cluster.return_to(index, &own);
         self.cluster.start(index).await;
         self.cluster.all_vote(&self.present).await;
         self.check_books(&self.present.clone());
@@ -264,7 +261,6 @@ fn tell(seeds: Range<u64>, plot: impl AsyncFn(&mut Story)) {
         simulate(seed, async |cluster| {
             let (founders, (backups, books, files)) = (vec![0, 1, 2, 3], Default::default());
             let (rosters, present) = (vec![founders.clone()], founders.clone());
-            cluster.mark(&founders).await;
             cluster.all_vote(&founders).await;
             plot(&mut Story { cluster, rosters, present, backups, books, files }).await;
         });

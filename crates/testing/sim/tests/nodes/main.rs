@@ -12,7 +12,6 @@ mod home;
 mod leave;
 mod motions;
 mod moves;
-mod originals;
 mod overload;
 mod power_cuts;
 mod races;

@@ -17,7 +17,6 @@ fn give_up_a_change_with(cut: Cut) -> bool {
     let mut has_passed = false;
     simulate(4, async |cluster| {
         let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
-        cluster.mark(all).await;
         cluster.change(all, &new, &[]).await;
         cluster.reach(cluster.held(0) + 5, all).await;
         cluster.crash_all(&new).await;
@@ -47,7 +46,7 @@ fn give_up_a_change_with(cut: Cut) -> bool {
             assert_eq!(file.loss().map(|loss| loss.end), Some(0), "{cut:?}");
             apply(cluster, &file, ALL).await;
         }
-        (cluster.accepted, cluster.has_twins) = (Vec::new(), true);
+        cluster.accepted.clear();
         cluster.all_vote(ALL).await;
         cluster.remake(4, ALL);
         cluster.start(4).await;

@@ -1,6 +1,6 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
-use stepwise_consensus::{Provenance, RecoveryFile};
+use stepwise_consensus::RecoveryFile;
 use stepwise_node::{Refused, TransactionStatus, Unavailable, recorded_halt};
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, genesis_folder, operators, simulate};
 use stepwise_types::{
@@ -33,9 +33,8 @@ async fn start(cluster: &Cluster, nodes: &[usize]) {
 
 /// Makes a stopped validator's home again from its keys.
 fn remake(cluster: &mut Cluster, index: usize) {
-    cluster.sites[index].machine.wipe_disk();
-    (cluster.sites[index].folders, cluster.sites[index].provenance) =
-        (Folders::default(), Provenance::Replacement);
+    cluster.wipe(index);
+    cluster.lose_mark(index);
 }
 
 pub async fn apply(cluster: &Cluster, file: &RecoveryFile, nodes: &[usize]) {
@@ -203,7 +202,8 @@ fn an_earlier_recovery_releases_no_copies_of_the_homes() {
         crash(cluster, ALL).await;
         for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
             site.machine.restore_disk(&image);
-            (site.folders, site.provenance) = (folders, Provenance::Copy);
+            site.folders = folders;
+            site.witness().set(None);
         }
         remake(cluster, 2);
         start(cluster, &[0, 1, 2]).await;
@@ -333,7 +333,6 @@ async fn give_up_everything(cluster: &mut Cluster, remade: &[usize]) {
     assert!(loss.end == 0 && loss.known_height >= height, "{loss}");
     apply(cluster, &file, ALL).await;
     cluster.accepted.clear();
-    cluster.has_twins = true;
     cluster.all_vote(ALL).await;
     cluster.traffic(3, ALL).await;
     cluster.settle(ALL).await;
@@ -357,7 +356,6 @@ fn a_loss_can_be_accepted_after_a_restore_to_before_a_change_of_roster() {
     for remade in [&[][..], &[2, 3]] {
         simulate(4, async |cluster| {
             let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
-            cluster.mark(all).await;
             cluster.change(all, &new, &[]).await;
             crash(cluster, &new).await;
             give_up_everything(cluster, remade).await;
@@ -384,7 +382,7 @@ fn homes_that_are_put_back_to_different_blocks_before_a_lost_change_get_level() 
             cluster.change(&[ALL, &new].concat(), &new, &[]).await;
             crash(cluster, &[ALL, &new].concat()).await;
             for index in [0, 1] {
-                cluster.put_back(index, &backups[index], Provenance::Copy);
+                cluster.put_back(index, &backups[index]);
                 restore_to_the_start(cluster, index + 2);
             }
             start(cluster, ALL).await;
@@ -426,7 +424,7 @@ fn founders_that_are_made_again_beside_pruned_homes_get_level_before_a_lost_chan
 /// Puts a home back as a restore does.
 fn restore_with_handovers(cluster: &mut Cluster, index: usize, backup: &Backup) {
     let handovers = Vec::from_iter(cluster.open(index).epochs().handovers().cloned());
-    cluster.put_back(index, backup, Provenance::Copy);
+    cluster.put_back(index, backup);
     cluster.open(index).learn(&handovers).unwrap();
 }
 
@@ -455,7 +453,6 @@ fn homes_with_no_state_get_level_before_a_lost_change() {
 #[test]
 fn a_loss_can_be_accepted_after_a_restore_to_before_a_recovery() {
     simulate(4, async |cluster| {
-        cluster.mark(ALL).await;
         cluster.all_vote(ALL).await;
         crash(cluster, ALL).await;
         (1..4).for_each(|index| cluster.remake(index, ALL));
@@ -491,7 +488,6 @@ fn what_waited_on_nodes_that_were_cut_off_does_not_run_after_a_loss() {
             cluster.pass(10 * BLOCK_TIME).await;
             crash(cluster, &[1, 2, 3]).await;
             (1..4).for_each(|index| cluster.remake(index, ALL));
-            cluster.has_twins = true;
             cluster.sim.heal();
             start(cluster, &[1, 2, 3]).await;
             let file = cluster.draft(ALL).await;
@@ -630,14 +626,15 @@ fn a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch()
         crash(cluster, &all).await;
         for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
             site.machine.restore_disk(&image);
-            (site.folders, site.provenance) = (folders, Provenance::Copy);
+            site.folders = folders;
+            site.witness().set(None);
         }
         new.iter().for_each(|&index| cluster.remake(index, &all));
         start(cluster, &all).await;
         cluster.pass(30 * BLOCK_TIME).await;
         for index in new {
             assert_eq!(cluster.held(index), cluster.held(0));
-            assert_eq!(cluster.sites[index].marks.as_ref().unwrap().provenance(), Provenance::Replacement);
+            assert!(!cluster.sites[index].has_mark());
         }
     });
 }

@@ -90,13 +90,11 @@ enum Meanwhile {
 fn relayed(meanwhile: Meanwhile, afterwards: [Passing; 2]) -> usize {
     let mut relayed = 0;
     simulate(1, async |cluster| {
-        cluster.mark(FOUNDERS).await;
         cluster.all_vote(FOUNDERS).await;
         let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
         let mut running = FOUNDERS.to_vec();
         if meanwhile == Meanwhile::LossOfItsTerm {
             let new = cluster.newcomers(1, FOUNDERS).await;
-            cluster.mark(&new).await;
             running.extend(&new);
             cluster.change(&running, &new, &[]).await;
         }

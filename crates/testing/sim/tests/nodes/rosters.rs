@@ -144,10 +144,8 @@ fn founders_that_have_left_do_not_keep_a_validator_from_fetching_the_state() {
 
 /// Replaces all founders while a follower watches, and then lets copies of their old homes seal other blocks.
 async fn revive_founders(cluster: &mut Cluster, stops_before_the_change: bool) -> usize {
-    let copy =
-        |index: usize| (cluster.sites[index].folders.copy(), cluster.sites[index].machine.disk_image());
     cluster.crash_all(FOUNDERS).await;
-    let copies = [0, 1, 2, 3].map(copy);
+    let copies = [0, 1, 2, 3].map(|index| cluster.back_up(index));
     cluster.start_all(FOUNDERS).await;
     let new = cluster.newcomers(4, FOUNDERS).await;
     let follower = cluster.add(Folders::default());
@@ -165,11 +163,7 @@ async fn revive_founders(cluster: &mut Cluster, stops_before_the_change: bool) -
     cluster.crash_all(FOUNDERS).await;
     let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
     cluster.sim.partition(&machines[..4], &machines[4..]);
-    for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
-        site.folders = folders;
-        site.machine.restore_disk(&image);
-    }
-    cluster.has_twins = true;
+    copies.iter().enumerate().for_each(|(index, copy)| cluster.return_to(index, copy));
     cluster.start_all(FOUNDERS).await;
     cluster.reach(last - 8, &[0]).await;
     follower

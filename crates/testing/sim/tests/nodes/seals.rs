@@ -1,9 +1,8 @@
 //! Operators vouch for backups, so the chain forks. A follower or a client holds a block that was lost.
 
 use stepwise_chain::{Request, Response, Sealed};
-use stepwise_consensus::Provenance;
 use stepwise_node::recorded_halt;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, keys, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, keys, simulate};
 use stepwise_trust::{Committee, Relation};
 use stepwise_types::{Header, Height};
 
@@ -21,7 +20,12 @@ async fn show(cluster: &Cluster, index: usize, sealed: &Sealed) -> Relation {
 }
 
 /// Every validator loses this many blocks, and is left stopped. It gives the last of them, which `holders` have too.
-async fn lose(cluster: &mut Cluster, blocks: Height, holders: &[usize], provenance: Provenance) -> Sealed {
+async fn lose(
+    cluster: &mut Cluster,
+    blocks: Height,
+    holders: &[usize],
+    restore: fn(&mut Cluster, usize, &Backup),
+) -> Sealed {
     cluster.reach(3, ALL).await;
     cluster.crash_all(ALL).await;
     let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
@@ -31,7 +35,7 @@ async fn lose(cluster: &mut Cluster, blocks: Height, holders: &[usize], provenan
     let lost = tip(cluster, 0).await;
     cluster.reach(lost.header.height, holders).await;
     cluster.crash_all(ALL).await;
-    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index], provenance));
+    ALL.iter().for_each(|&index| restore(cluster, index, &backups[index]));
     cluster.has_twins = true;
     lost
 }
@@ -58,7 +62,7 @@ fn follower_of_one(cluster: &mut Cluster) -> usize {
 #[test]
 fn no_validator_serves_a_fork_that_is_below_a_clients_block_and_all_halt_once_it_gets_there() {
     simulate(1, async |cluster| {
-        let lost = lose(cluster, 30, &[], Provenance::Original).await;
+        let lost = lose(cluster, 30, &[], Cluster::return_to).await;
         cluster.start_all(ALL).await;
         cluster.all_vote(ALL).await;
         assert_eq!(show(cluster, 0, &lost).await, Relation::Behind);
@@ -72,7 +76,7 @@ fn no_validator_serves_a_fork_that_is_below_a_clients_block_and_all_halt_once_it
 #[test]
 fn one_conflicting_seal_halts_every_validator() {
     simulate(2, async |cluster| {
-        let lost = lose(cluster, 3, &[], Provenance::Original).await;
+        let lost = lose(cluster, 3, &[], Cluster::return_to).await;
         cluster.start_all(ALL).await;
         cluster.reach(lost.header.height + 5, ALL).await;
         assert_eq!(show(cluster, 0, &lost).await, Relation::Forked);
@@ -86,7 +90,7 @@ fn a_follower_with_lost_blocks_stops_the_fork_whether_it_is_ahead_or_comes_back_
     for is_away in [false, true] {
         simulate(3, async |cluster| {
             let follower = follower_of_one(cluster);
-            let lost = lose(cluster, 30, &[follower], Provenance::Original).await;
+            let lost = lose(cluster, 30, &[follower], Cluster::return_to).await;
             if is_away {
                 cluster.crash(follower).await;
             }
@@ -119,7 +123,7 @@ async fn ignores(cluster: &mut Cluster, seals: &[Sealed]) {
 fn a_seal_of_an_abandoned_branch_stops_nobody() {
     simulate(4, async |cluster| {
         let follower = follower_of_one(cluster);
-        let lost = lose(cluster, 10, &[follower], Provenance::Copy).await;
+        let lost = lose(cluster, 10, &[follower], Cluster::put_back).await;
         cluster.start_all(ALL).await;
         let file = cluster.draft(ALL).await;
         assert!(file.loss().unwrap().is_certain(), "the follower was not named, but has shown its block");

@@ -3,7 +3,7 @@
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use stepwise_consensus::{Ancestors, App, Provenance};
+use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Node, Refused, TransactionStatus};
 use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, member, operators, simulate_on, transfer};
 use stepwise_types::{
@@ -65,7 +65,7 @@ async fn lose_blocks(cluster: &mut Cluster, count: Height) -> [Transaction; 2] {
     cluster.reach(cluster.held(0) + count, ALL).await;
     let height = cluster.held(0);
     cluster.crash_all(ALL).await;
-    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index], Provenance::Copy));
+    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
     [untagged(cluster, height + EXPIRY_WINDOW, "a3"), untagged(cluster, height, "a3")]
 }
 

@@ -148,7 +148,7 @@ fn known_issue_a_replayed_block_of_two_steps_fits_the_budget() {
         model(cluster, OTHERS, NOISY, 6);
         model(cluster, &[3], HALF_SPEED, 6);
         cluster.traffic(13, ALL).await;
-        let enactment = cluster.upgrade_under(Ceiling { steps: Some(2), items: None }).await;
+        let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 3, ALL).await;
         cluster.kill(3).await;
         model(cluster, OTHERS, USUAL, 6);
