@@ -29,7 +29,7 @@ An export that gives the schema would put its code in every module, where it cou
 | `marrow-v2.1` | 133,824 | 144,782 | 2 of 162 |
 | `marrow-v3` | 149,352 | 162,141 | 2 of 188 |
 
-The same build has the fix for the huge hold. GAS
+The same build has the fix for the huge hold. All ten gas figures of the VM's example `speed` are equal for the two builds of `marrow-v2`, such as 3,494 to convert and audit an account, and 21,692 for a transfer.
 
 Released modules cannot change, so their descriptions are files that the tools find by hash.
 

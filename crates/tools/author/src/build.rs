@@ -3,7 +3,7 @@
 use crate::next::{Sources, read_sources};
 use crate::{Refused, Report, errors, explain};
 use anyhow::{Context, anyhow, bail, ensure};
-use cargo_metadata::{Metadata, MetadataCommand, Package};
+use cargo_metadata::{DependencyKind, Metadata, MetadataCommand, Package};
 use std::{
     env, fs,
     io::Read,
@@ -158,7 +158,10 @@ fn sources_of(package: &Package, metadata: &Metadata) -> anyhow::Result<Vec<Stri
             .with_context(|| format!("cannot read {folder}src"))?;
         texts.extend(sources.into_values());
         let is_used = |other: &Package| {
-            package.dependencies.iter().any(|it| it.path.is_some() && it.name == *other.name)
+            package
+                .dependencies
+                .iter()
+                .any(|it| it.kind == DependencyKind::Normal && it.path.is_some() && it.name == *other.name)
         };
         for other in metadata.packages.iter().filter(|other| is_used(other) && other.name != "stepwise-sdk") {
             packages.extend((!packages.contains(&other)).then_some(other));
