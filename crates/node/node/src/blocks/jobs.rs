@@ -24,6 +24,9 @@ use tokio::sync::{broadcast, oneshot};
 /// The updates for peers that may wait to be sent.
 const UNSENT_UPDATES: usize = 8;
 
+/// Fewer signatures than this are checked in a few milliseconds anyway.
+const FORESEEN_SIGNATURES: usize = 1024;
+
 /// It is in the home only while the probe times the disk.
 const PROBE_FILE: &str = "probe";
 
@@ -224,8 +227,10 @@ impl Machine for OnNode<'_> {
     }
 
     fn foresee(&self, signatures: &Arc<Signatures>) {
-        let coming = News::Coming { signatures: Arc::downgrade(signatures), count: signatures.count() };
-        self.jobs.news.publish(coming);
+        let count = signatures.count();
+        if count >= FORESEEN_SIGNATURES {
+            self.jobs.news.publish(News::Coming { signatures: Arc::downgrade(signatures), count });
+        }
     }
 
     /// A disk that fails here is for the next commit to find.

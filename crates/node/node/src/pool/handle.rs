@@ -24,9 +24,6 @@ use stepwise_engine::{Signatures, State};
 use stepwise_types::{Hash, Height, Transaction};
 use tokio::sync::{Notify, oneshot, watch};
 
-/// Fewer signatures than this are checked in a few milliseconds anyway.
-const FORESEEN_SIGNATURES: usize = 1024;
-
 /// Work for the owner.
 pub type Job = Box<dyn FnOnce(&mut Owner) + Send>;
 
@@ -139,7 +136,6 @@ impl Pool {
         let mut jobs = self.jobs.lock();
         for news in self.news.take() {
             let (job, _) = match news {
-                News::Coming { count, .. } if count < FORESEEN_SIGNATURES => continue,
                 News::Coming { signatures, count } => {
                     self.job(move |owner| foresee(owner, signatures, count))
                 }
