@@ -52,6 +52,14 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [tool-times.md](decisions/tool-times.md) | Pass rows between the offline tools' threads in packed buffers |
 | [checking-answers.md](decisions/checking-answers.md) | Record every answer, and judge it afterwards against a second implementation |
 | [steady-clocks.md](decisions/steady-clocks.md) | Steady clocks |
+| [client-checkpoints.md](decisions/client-checkpoints.md) | Clients carry a sealed header in an HTTP header |
+| [detection-by-seals.md](decisions/detection-by-seals.md) | Anybody who holds a seal can stop a fork from being served |
+| [node-parts-and-lifecycle.md](decisions/node-parts-and-lifecycle.md) | The node's state gets owners |
+| [one-comparison-of-histories.md](decisions/one-comparison-of-histories.md) | One function compares histories |
+| [schemas-and-expectations.md](decisions/schemas-and-expectations.md) | Modules carry a schema and their author's expectations |
+| [signer.md](decisions/signer.md) | The right to sign rests on a mark in memory |
+| [two-urls.md](decisions/two-urls.md) | With two URLs both nodes decide, and the feed needs witnesses |
+| [what-a-draft-can-prove.md](decisions/what-a-draft-can-prove.md) | A draft says "none lost" only if that holds against f liars |
 
 | File | Findings of |
 |---|---|
@@ -74,6 +82,9 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
 | [newcomer-trials.md](decisions/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
 | [replaced-tests-node.md](decisions/replaced-tests-node.md) | Tests that changed when the node's state got owners |
+| [replaced-tests-clients.md](decisions/replaced-tests-clients.md) | Tests that were replaced or deleted with the clients' and the dashboard's fixes |
+| [replaced-tests-marks.md](decisions/replaced-tests-marks.md) | Tests that were replaced when marks took the place of birthmarks |
+| [replaced-tests-recovery.md](decisions/replaced-tests-recovery.md) | Tests that changed with the rules of recovery |
 
 ## Bugs
 
@@ -148,6 +159,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-cannot-read-original-currency.md](bugs/checks/load-cannot-read-original-currency.md) | `load` failed a sound chain if a call tried to add or issue the original currency |
 | [load-mixes-migrations.md](bugs/checks/load-mixes-migrations.md) | `load` reported one migration's heights beside another's items |
 | [load-passes-skipping-node.md](bugs/checks/load-passes-skipping-node.md) | No fault: `load` was said to pass a node that skipped blocks or never caught up |
+| [erased-field-passes.md](bugs/checks/erased-field-passes.md) | An upgrade that erased a stored field, or removed a call, passed every check |
 
 ### Clients
 
@@ -190,6 +202,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
 | [tx-send-repeat-exits-1.md](bugs/clients/tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
 | [unprinted-nonce-pays-twice.md](bugs/clients/unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
+| [feed-omits-corrections.md](bugs/clients/feed-omits-corrections.md) | The feed passed a correction in silence, and a bare height named no chain |
+| [huge-hold-traps.md](bugs/clients/huge-hold-traps.md) | A hold that was too large trapped |
+| [openapi-empty-objects.md](bugs/clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
+| [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
 
 ### Clocks
 
@@ -260,6 +276,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [stale-cancel.md](bugs/governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [stale-removal-blocks-removal.md](bugs/governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
 | [void-motion-says-try-again.md](bugs/governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
+| [drafts-before-protocol-3.md](bugs/governance/drafts-before-protocol-3.md) | Commands drafted upgrades and corrections under protocols that do not guard them |
+| [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 
 ### Import
 
@@ -332,6 +350,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [ledger-is-world-readable.md](bugs/operations/ledger-is-world-readable.md) | Every local user could read the ledger's files |
 | [ready-overstates-memory.md](bugs/operations/ready-overstates-memory.md) | `node ready` overstated memory under a shared or soft limit |
 | [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
+| [dashboard-wrong-answers.md](bugs/operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
+| [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
 
 ### Pool
 
@@ -390,6 +410,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-drops-decisions.md](bugs/recovery/successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](bugs/recovery/successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
 | [void-comes-back.md](bugs/recovery/void-comes-back.md) | A later outage made new payments void |
+| [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
+| [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
+| [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
 
 ### Restarts
 
