@@ -74,6 +74,10 @@ def finalize_in_split(events: Events) -> None:
     middle(events, "block").update(time_ms=(start + 1) * 1000, at=end - 1)
 
 
+def overrun(events: Events) -> None:
+    events["block"][-1].update(work={"total_ms": options.budget_ms + 1})
+
+
 BUGS: dict[str, Callable[[Events], None]] = {
     "an outcome changed or was lost": edit("again", height=1),
     "not found after the faults": edit("again", asked="0"),
@@ -100,7 +104,7 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "a wrong outcome": allow_a_failure,
     "a refusal that cannot be retried": edit("refusal", type="internal", status=500),
     "a false proof": edit("proof", exit=3),
-    "over budget": lambda events: events["block"][-1].update(work={"total_ms": options.budget_ms + 1}),
+    "over budget": overrun,
     "answered or voted before catching up": vote_early,
     "a node's answers went back": edit("read", height=1),
     "an answer was long superseded": edit("read", height=1),
