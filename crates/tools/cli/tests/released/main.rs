@@ -42,17 +42,39 @@ fn a_network_that_0_4_0_founded_takes_the_newest_protocol_and_has_every_validato
     check_replacements(Protocol::newest().version);
 }
 
-fn check_replacements(protocol: u32) {
-    let mut network = resume("0.4.0");
-    let load = network.load();
+#[test]
+fn chains_of_the_first_two_protocols_take_the_newest_and_then_an_upgrade() {
+    for version in ["0.1.0", "0.5.0"] {
+        let network = resume(version);
+        let module = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../runtimes/dist/marrow-v3.wasm");
+        fs::copy(module, network.path().join("v3.wasm")).unwrap();
+        let options = format!("--code v3.wasm --node {}", network.api(0));
+        let propose = format!("upgrade propose --height +60 --key net/operators {options}");
+        assert!(network.start(&propose).wait().stderr.contains("`stepwise upgrade protocol`"));
+        take_protocol(&network, Protocol::newest().version);
+        finish_migration(&network);
+        while network.status_when(0, "no pending upgrade", |status| status.upgrade.is_none()).layout < 3 {
+            network.run(&propose);
+            network.run(&format!("upgrade upload {options}"));
+        }
+    }
+}
+
+fn take_protocol(network: &Network, protocol: u32) {
     // On a slow machine a change may lapse, which changes nothing.
-    while network.status_when(0, "a status", |_| true).rules.protocol == 1 {
+    while network.status_when(0, "a status", |_| true).rules.protocol < protocol {
         let terms = format!("--version {protocol} --height +40");
         network.run(&format!("upgrade protocol {terms} --key net/operators --node {}", network.api(0)));
         network.status_when(0, "the change to end", |status| {
             status.rules.protocol_change.as_ref().is_some_and(|change| change.ending.is_some())
         });
     }
+}
+
+fn check_replacements(protocol: u32) {
+    let mut network = resume("0.4.0");
+    let load = network.load();
+    take_protocol(&network, protocol);
     network.replace_all();
     finish_migration(&network);
     assert_eq!(network.status_when(0, "a status", |_| true).rules.protocol, protocol);
