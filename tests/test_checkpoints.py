@@ -59,6 +59,12 @@ def test_a_client_that_holds_a_lost_block_stops_the_fork_from_being_served(empty
     forged = read(apis[0], bank.seen[:-2] + ("00" if bank.seen[-2:] != "00" else "01"))
     assert forged.status == 200 and not forged.headers["Stepwise-Seen"].startswith(block)
 
+    proof = json.loads(fetch(f"{apis[0]}/v1/proof", ANN.encode()))
+    own = {"header": proof["header"], "seal": proof["seal"]}
+    assert json.loads(fetch(f"{apis[0]}/v1/seals", json.dumps(own).encode()))["relation"] in ("same", "ahead")
+    own["header"]["height"] += 1000
+    assert not fetch(f"{apis[0]}/v1/seals", json.dumps(own).encode()) and fetch(f"{apis[0]}/v1/status")
+
     assert ask("query", ANN, "--seen=seen")["type"] == other
     with pytest.raises(Unavailable):
         Client(apis[1:], chain_id, seen=bank.seen, timeout=2).account("ann")

@@ -10,4 +10,6 @@ The request needs no nonce: a POST is not cached, and the link between validator
 
 **Limits.** A quorum's tips show what those validators have applied. A block that only one validator has applied so far can be missing for that moment. With a node of 0.6.0 a verdict takes 20 s or more.
 
+A cancellation in the last blocks before a lock height was in time in three runs of three, and too late in a fourth that shared its three cores with several other networks.
+
 **Tests.** `test_a_node_whose_old_block_is_new_by_this_clock_...`, `test_a_liar_cannot_lower_a_relative_height` and `test_neither_a_validator_nor_its_follower_...` in `tests/test_motions.py`.

@@ -16,4 +16,7 @@ Found by a model that used the page in Chromium. In most, two surfaces decided o
 
 **Limit.** The page can be one period behind a broken link or a stuck validator. So its yes says that `node may-stop` must still reserve it.
 
+**The limiter, measured.** Four validators shared three cores of a busy machine, with 500 ms blocks, in one run of each release. With one slowed to a fifth for 45 s, 0.6.0 changed the name 46 times, and named the right one in a third of
+the samples. This release changed it twice, and named the right one in 80%. With none slowed, both named one validator for most of 30 s. So the flapping is gone, but a lasting error in the pace's own estimate would still show.
+
 **Tests.** `test_the_page_the_commands_and_the_metrics_give_one_answer`, `test_it_follows_an_upgrade_...` and `test_users_text_stays_text` in `tests/test_dashboard.py`, and `only_a_lasting_limiter_is_named` in `server/src/limiter.rs`.

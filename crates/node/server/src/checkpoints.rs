@@ -9,9 +9,10 @@ use axum::{
 use std::sync::Arc;
 use stepwise_chain::{self as chain, Error, History, Sealed};
 use stepwise_engine::State;
+use stepwise_trust::Relation;
 use stepwise_types::{
     Hash, Height,
-    api::{Cause, Checkpoint, Problem, SEEN_HEADER, SealedHeader, Shown},
+    api::{Cause, Checkpoint, Problem, SEEN_HEADER, SealedHeader},
 };
 
 /// Checks the request's checkpoint, if it has one, and gives it the next.
@@ -66,10 +67,10 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
 }
 
 /// Shows the node a seal. If its history lacks that block, it stops serving.
-pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Result<Shown, Refusal> {
+pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Result<Relation, Refusal> {
     let (node, request) = (app.node.clone(), chain::Request::Show(Sealed { header, seal }.into()));
     match app.proofs.run(async move { node.answer(request).await }).await? {
-        chain::Response::Shown(relation) => Ok(Shown { relation: relation.name().to_owned() }),
+        chain::Response::Shown(relation) => Ok(relation),
         _ => Err(Problem::new(Cause::Syncing, "it has no history to compare the block with yet").into()),
     }
 }

@@ -37,7 +37,7 @@ pub struct SealedHeader {
 /// The answer of `POST /v1/seals`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Shown {
-    /// How the node's history stands to the block: `same`, `behind`, `ahead`, `abandoned`, `forked` or `unknown`.
+    /// How the node's history stands to the block: `same`, `behind`, `ahead` or `forked`.
     pub relation: String,
 }
 

@@ -14,6 +14,7 @@ use axum::{
 };
 use bytes::Bytes;
 use stepwise_chain::{History, Request};
+use stepwise_trust::Relation;
 use stepwise_types::{
     Height, Outcome, Receipt,
     api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, SealedHeader, Shown, TransactionStatus},
@@ -94,7 +95,13 @@ pub async fn sync(State(app): Shared, body: Bytes) -> Result<Vec<u8>, Refusal> {
 #[utoipa::path(post, path = "/v1/seals", request_body = SealedHeader,
     responses((status = 200, description = "How its history stands to the block", body = Shown)))]
 pub async fn seals(State(app): Shared, body: Bytes) -> Result<Json<Shown>, Refusal> {
-    checkpoints::show(&app, extract::json(&body)?).await.map(Json)
+    match checkpoints::show(&app, extract::json(&body)?).await? {
+        Relation::Unknown => {
+            let detail = "the present validators did not make this seal, or the node has pruned its height";
+            Err(Problem::new(Cause::BadSignature, detail).into())
+        }
+        relation => Ok(Json(Shown { relation: relation.name().to_owned() })),
+    }
 }
 
 /// Waits until the node has applied `height`. A block that other nodes may have is never called absent.
