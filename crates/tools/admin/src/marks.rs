@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use stepwise_consensus::check_word;
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
-use stepwise_signer::{Mark, Past, Refusal, Witness, WitnessError};
+use stepwise_signer::{Mark, Past, Witness, WitnessError};
 use stepwise_witness::Custody;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -68,7 +68,9 @@ async fn tell_node(custody: &Custody) -> Result<()> {
     loop {
         sleep(POLL).await;
         match custody.read().await?.context("the witness has come back empty: vouch again")? {
-            Mark { is_vouched: false, past: Past::Unknown, .. } => return Err(refuse(Refusal::NeverVoted)),
+            Mark { is_vouched: false, past: Past::Unknown, .. } => {
+                return Err(refuse("the node refused: this home has never voted, or lacks a known vote"));
+            }
             Mark { is_vouched: false, .. } => return Ok(()),
             mark if Instant::now() > deadline => {
                 custody.swap(Some(&mark), Some(&Mark { is_vouched: false, ..mark.clone() })).await?;
@@ -79,7 +81,7 @@ async fn tell_node(custody: &Custody) -> Result<()> {
     }
 }
 
-fn refuse(refusal: Refusal) -> anyhow::Error {
+fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
     anyhow::anyhow!(
         "{refusal}. It joins by itself once a quorum of the others runs. If too few can, see \
          docs/disaster-recovery.md, or docs/deploy.md if the chain has not begun"

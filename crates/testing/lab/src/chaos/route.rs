@@ -114,8 +114,14 @@ impl Route {
         self.hit_stretch(cluster, deck, items).await?;
         let pace = self.bounded(self.steady_pace);
         self.approach(cluster, items, pace).await?;
-        // Traffic converts a few items too.
-        cluster.reach(|tip| tip.migration.remaining <= pace + pace / 10).await;
+        // Traffic converts a few items too, about as many as in the block before.
+        let (mut last, mut expected) = (cluster.tip(), pace);
+        while last.migration.remaining > expected {
+            let tip = cluster.reach(|tip| tip.height > last.height).await;
+            let converted = last.migration.remaining.saturating_sub(tip.migration.remaining);
+            expected = (converted / (tip.height - last.height)).clamp(pace, pace + pace / 10);
+            last = tip;
+        }
         self.hit(cluster, at_end, Aim::LastStep, None).await
     }
 

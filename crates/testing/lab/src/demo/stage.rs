@@ -116,6 +116,9 @@ impl Stage {
         if report.finish_height.is_some() {
             verify(&devnet, processes, keep, &mut report).await;
         }
+        if !keep {
+            (0..devnet.nodes.len()).for_each(|node| drop(devnet.reboot(node)));
+        }
         Ok(report)
     }
 }

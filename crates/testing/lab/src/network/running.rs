@@ -87,8 +87,8 @@ impl Devnet {
 
     /// Erases what a stopped validator's machine holds in memory, as a reboot does.
     pub fn reboot(&self, index: usize) -> Result<()> {
-        let node = &self.nodes[index];
-        Ok(Memory::of(&node.home)?.forget(&node.identity.context("a devnet's node has no keys")?)?)
+        let identity = self.nodes[index].identity.context("a devnet's node has no keys")?;
+        Ok(Memory::own()?.forget(&identity)?)
     }
 
     /// The processes of the running nodes.

@@ -10,10 +10,18 @@ fn list<'a>(report: &'a Value, field: &str) -> &'a [Value] {
 
 #[test]
 fn the_promises_hold_through_a_crash_of_all_a_cut_and_an_old_disk() {
+    check("kill-all,one-way,restore", "restore");
+}
+
+#[test]
+fn the_promises_hold_through_reboots_and_a_power_cut_that_operators_vouch_for() {
+    check("kill,reboot,power-cut", "power-cut");
+}
+
+fn check(faults: &str, must_land: &str) {
     let dir = tempfile::tempdir().unwrap();
-    let line = format!(
-        "chaos --faults kill-all,one-way,restore --accounts 2000 --rate 100 --block-time {BLOCK_TIME} --scratch ."
-    );
+    let line =
+        format!("chaos --faults {faults} --accounts 2000 --rate 100 --block-time {BLOCK_TIME} --scratch .");
     let Ended { code, json: report, stderr } = start(dir.path(), &line).wait();
     // A busy machine may miss the budget, or a fault's aim. Nothing else may go wrong.
     let (problems, is_void) = (list(&report, "problems"), !report["void"].is_null());
@@ -45,7 +53,7 @@ fn the_promises_hold_through_a_crash_of_all_a_cut_and_an_old_disk() {
     for aim in ["before_enactment", "enactment", "after_enactment", "giant"] {
         assert!(inside.iter().any(|fault| fault["aim"] == aim), "{faults:#?}");
     }
-    assert!(inside.iter().any(|fault| fault["fault"] == "restore"), "{faults:#?}");
+    assert!(inside.iter().any(|fault| fault["fault"] == must_land), "{faults:#?}");
     assert!(list(&report, "nodes").iter().all(|node| count(&node["silent_requests"]) > 0));
     assert!(fs::read_dir(dir.path()).unwrap().next().is_none());
 }

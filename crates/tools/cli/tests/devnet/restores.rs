@@ -16,12 +16,12 @@ fn start(network: &Network, nodes: std::ops::Range<usize>) -> Vec<Running> {
     nodes.map(|node| network.start(&format!("node --home net/node{node}"))).collect()
 }
 
-/// Waits until a node gives this reason. It must neither serve nor vote meanwhile.
-fn refuses(network: &Network, node: usize, reason: &str) {
+/// Waits until a node gives this reason at `height` or above. It must neither serve nor vote meanwhile.
+fn refuses(network: &Network, node: usize, reason: &str, height: u64) {
     eventually(reason, || {
         let status = network.ask(node, async |client| client.node().await).ok()?;
         assert!(status.reason.is_some() && !status.voting, "{status:?}");
-        status.reason?.contains(reason).then_some(())
+        (status.reason?.contains(reason) && status.applied_height >= height).then_some(())
     });
     assert!(network.ask(node, async |client| client.ready().await).is_err());
 }
@@ -85,7 +85,7 @@ const RESTORES: [&str; 3] = [
 
 fn wait_for_the_fourth(network: &Network) {
     let intact = network.manifest["nodes"][3]["identity"].as_str().unwrap();
-    (0..3).for_each(|node| refuses(network, node, &format!("later blocks: {intact}. ")));
+    (0..3).for_each(|node| refuses(network, node, &format!("later blocks: {intact}. "), 0));
 }
 
 /// Gives every later command a new machine's memory.
@@ -96,12 +96,12 @@ fn reboot(network: &Network) {
 #[test]
 fn a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits() {
     for restore in RESTORES {
-        let (network, _) = restored(restore);
+        let (network, last) = restored(restore);
         reboot(&network);
         let _restored = start(&network, 0..3);
         wait_for_the_fourth(&network);
         let _intact = start(&network, 3..4);
-        (0..4).for_each(|node| refuses(&network, node, "recovery"));
+        (0..4).for_each(|node| refuses(&network, node, "recovery", last.header.height));
     }
 }
 
@@ -124,12 +124,12 @@ fn a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them() {
 #[test]
 fn homes_that_have_all_answered_still_lack_marks_after_a_restart() {
     let network = Network::up(50);
-    run_a_while(&network);
+    let height = run_a_while(&network).header.height;
     let _marked = start(&network, 3..4);
     reboot(&network);
     for _ in 0..2 {
         let _rebooted = start(&network, 0..3);
-        (0..4).for_each(|node| refuses(&network, node, "stepwise node vouch"));
+        (0..4).for_each(|node| refuses(&network, node, "stepwise node vouch", height));
         let is_intact = |node| network.ask(node, async |client| client.testimony().await).unwrap().is_intact;
         assert_eq!([0, 1, 2, 3].map(is_intact), [false, false, false, true]);
     }
