@@ -4,7 +4,7 @@ These ran on real processes or real files. Each demanded that a disk alone be be
 
 | Test | It demanded | Now |
 |---|---|---|
-| `a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits` | Three restored homes wait for the fourth by name. Once it runs, all fetch its blocks and ask for a recovery. There were five ways to restore | `a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits` demands the same after a reboot, and that none votes. `a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them` demands the same wait, and then new blocks with the old ones kept. Two of the five ways differed only in their birthmark files, and are gone |
+| `a_quorum_that_is_put_back_reverts_nothing_and_says_why_it_waits` | Three restored homes wait for the fourth by name. Once it runs, all fetch its blocks and ask for a recovery. There were five ways to restore | `a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits` demands the same after a reboot, and that none votes. There the three name their remedy and not the fourth, which cannot help them. `a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them` demands the same wait, and then new blocks with the old ones kept. Two of the five ways differed only in their birthmark files, and are gone |
 | `copies_that_have_all_answered_stay_copies_after_a_restart` | Three copied homes name `node vouch` and are not intact, twice | `homes_that_have_all_answered_still_lack_marks_after_a_restart` demands the same of three rebooted machines |
 | `a_quorum_that_was_moved_goes_on_without_the_rest_once_operators_vouch_for_it` | Three moved homes go on after vouching | `test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch` adds the release, the refusal of a backup, and silence from the homes left behind |
 | `only_the_first_home_from_the_original_keys_may_found_a_chain`, and the tests of a copy's age | A second home, or an old copy, founds nothing without vouching | `test_slips_in_a_founding_need_no_vouching_and_it_cannot_be_repeated` and `the_first_mark_is_handed_over_once`: any home founds once, and none twice, even with vouching |

@@ -43,4 +43,4 @@ A first draft also gave `witness` a flag and a variable. `node vouch` would then
 
 ## What a witness adds to a block
 
-MEASUREMENTS
+`experiments/witness/cost.py` measures it.

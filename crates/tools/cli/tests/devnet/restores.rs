@@ -83,11 +83,6 @@ const RESTORES: [&str; 3] = [
     "rm -r net/$node/state net/$node/history net/$node/consensus",
 ];
 
-fn wait_for_the_fourth(network: &Network) {
-    let intact = network.manifest["nodes"][3]["identity"].as_str().unwrap();
-    (0..3).for_each(|node| refuses(network, node, &format!("later blocks: {intact}. "), 0));
-}
-
 /// Gives every later command a new machine's memory.
 fn reboot(network: &Network) {
     fs::create_dir(network.path().join(OWN_MEMORY)).unwrap();
@@ -99,7 +94,10 @@ fn a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits() {
         let (network, last) = restored(restore);
         reboot(&network);
         let _restored = start(&network, 0..3);
-        wait_for_the_fourth(&network);
+        // They cannot tell this from a power cut, or from a founding.
+        let remedy =
+            if restore.ends_with("consensus") { "stepwise deploy found" } else { "stepwise node vouch" };
+        (0..3).for_each(|node| refuses(&network, node, remedy, 0));
         let _intact = start(&network, 3..4);
         (0..4).for_each(|node| refuses(&network, node, "recovery", last.header.height));
     }
@@ -110,7 +108,8 @@ fn a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them() {
     for restore in RESTORES {
         let (network, last) = restored(restore);
         let _restored = start(&network, 0..3);
-        wait_for_the_fourth(&network);
+        let intact = network.manifest["nodes"][3]["identity"].as_str().unwrap();
+        (0..3).for_each(|node| refuses(&network, node, &format!("later blocks: {intact}. "), 0));
         let _intact = start(&network, 3..4);
         for node in 0..4 {
             network.status_when(node, "more blocks", |status| status.height > last.header.height + 5);
