@@ -75,3 +75,23 @@ fn read(file: &Path) -> io::Result<Option<(Hash, Checkpoint)>> {
         latest => Ok(latest),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Block 7 with every other field zero, and the seal `abcd`.
+    #[test]
+    fn the_file_keeps_its_format() {
+        let hash = "e78d6bea0b53da69fbeaf647b8475c6c42a1c432083b03d224d264f9a29f8f3e";
+        let line = format!("{} 7-{hash}-07{}02000000abcd\n", "11".repeat(32), "00".repeat(268));
+        let folder = tempfile::tempdir().unwrap();
+        let (old, new) = (folder.path().join("old"), folder.path().join("new"));
+        std::fs::write(&old, &line).unwrap();
+        let read = Seen::in_file(&old).unwrap();
+        assert_eq!((read.chain_id(), read.checkpoint().height), (Some(Hash([0x11; 32])), 7));
+        let written = Seen::in_file(&new).unwrap();
+        written.advance(Hash([0x11; 32]), &Checkpoint::default(), read.checkpoint()).unwrap();
+        assert_eq!(std::fs::read_to_string(new).unwrap(), line);
+    }
+}
