@@ -91,6 +91,12 @@ impl Step {
         self.call.as_deref().or(self.query.as_deref()).unwrap_or_default()
     }
 
+    /// The request, with its signer.
+    pub fn in_words(&self) -> String {
+        let signed = self.signer.as_ref().map(|signer| format!(", signed by {signer},"));
+        self.request().to_owned() + &signed.unwrap_or_default()
+    }
+
     /// The request's sort and name, as in `call.transfer`.
     pub fn kind(&self) -> String {
         let sort = if self.call.is_some() { "call" } else { "query" };
@@ -99,18 +105,7 @@ impl Step {
 
     /// Makes the request, and gives its answer. That of a call is `null`.
     pub fn make(&self, module: &dyn Module, records: &mut Records, block: Block) -> Result<Json, String> {
-        self.make_as(self.request(), module, records, block)
-    }
-
-    /// The same with another text.
-    pub fn make_as(
-        &self,
-        request: &str,
-        module: &dyn Module,
-        records: &mut Records,
-        block: Block,
-    ) -> Result<Json, String> {
-        let request = with_keys(request);
+        let request = with_keys(self.request());
         let signer = match self.signer.as_deref() {
             None => return module.query(records, block, &request).and_then(|answer| parse(&answer)),
             Some("operators") => Signer::Operators,

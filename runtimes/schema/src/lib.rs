@@ -13,6 +13,7 @@ mod expression;
 #[cfg(feature = "native")]
 mod native;
 mod plan;
+mod probes;
 mod replay;
 mod review;
 mod shape;

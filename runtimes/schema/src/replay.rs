@@ -2,6 +2,7 @@
 
 use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
+use crate::probes::probes;
 use crate::{CORRECT, Problem, Records, Subject, Upgrade, is_within};
 use stepwise_abi::Block;
 
@@ -27,7 +28,9 @@ impl Replay<'_> {
             }
         }
         for state in &shown.states {
-            let steps = Vec::from_iter(shown.steps.iter().filter(|(before, ..)| before == state));
+            let own = shown.steps.iter().filter(|(before, ..)| before == state);
+            let own = Vec::from_iter(own.map(|(_, block, step)| (*block, (*step).clone())));
+            let probes = probes(self.old.description, &shown, state);
             let varied = self.old.sound_variations(state);
             let varied =
                 varied.map(|it| (format!(" with another `{}` in {:?}", it.path, it.account), it.records));
@@ -35,10 +38,12 @@ impl Replay<'_> {
                 let mut found = Vec::new();
                 match self.converted(&records, &mut found) {
                     Ok(converted) if found.is_empty() => {
-                        let differing = |(_, block, step): &&(_, _, &Step)| {
-                            self.differs(step, *block, [&records, &converted])
-                        };
-                        found.extend(steps.iter().flat_map(differing));
+                        let differing =
+                            |(block, step): &(_, Step)| self.differs(step, *block, [&records, &converted]);
+                        found.extend(own.iter().flat_map(differing));
+                        // A refusal that becomes a trap is left to the new module's own probes.
+                        let near = probes.iter().filter(|_| how.is_empty()).flat_map(differing);
+                        found.extend(near.filter(|it| !it.kind.contains(&format!("-> {TRAPPED}"))));
                     }
                     // A made-up value may be one that no call can store, and a chain would only park it.
                     Err(why) if how.is_empty() => {
@@ -94,7 +99,7 @@ impl Replay<'_> {
                 vec![(format!("error: {was} -> {is}"), format!("failed with {was:?} and fails with {is:?}"))]
             }
         };
-        let reason = |what| format!("{} {what}, and {}", step.request(), self.upgrade.lacks_declaration());
+        let reason = |what| format!("{} {what}, and {}", step.in_words(), self.upgrade.lacks_declaration());
         found.into_iter().map(|(kind, what)| Problem::new(kind, reason(what))).collect()
     }
 

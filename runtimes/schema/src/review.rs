@@ -2,8 +2,9 @@
 
 use crate::coverage::lacking;
 use crate::example::{Shown, TRAPPED, accounts};
+use crate::probes::probes;
 use crate::replay::Replay;
-use crate::vary::{Variation, extremes, variations};
+use crate::vary::{Variation, variations};
 use crate::{Description, Module, Problem, Records, Upgrade, is_within};
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -61,7 +62,7 @@ impl Review {
                 example.run(new, &mut shown).err().map(|why| Problem::new(format!("example.{name}"), why)),
             );
         }
-        review.try_extremes(new, &shown);
+        review.try_probes(new, &shown);
         let upgrade = old.map(|old| Upgrade::between(old.description, new.description));
         // An example that has failed shows less than it would.
         if review.failed.is_empty() {
@@ -87,16 +88,23 @@ impl Review {
         self.undeclared.iter().chain(&self.failed).chain(&self.unstated)
     }
 
-    /// Repeats each request with the least and the largest numbers, which may fail but must not trap.
-    fn try_extremes(&mut self, new: Subject, shown: &Shown) {
-        for (state, block, step) in &shown.steps {
-            for request in extremes(&serde_json::from_str(step.request()).unwrap_or_default()) {
-                let outcome = step.make_as(&request.to_string(), new.module, &mut state.clone(), *block);
-                if let Some(trap) = outcome.err().filter(|error| error.starts_with(TRAPPED)) {
-                    let reason =
-                        format!("in an example's ledger, {request} needs an error of its own, but {trap}");
-                    self.failed.push(Problem::new(format!("{}-traps", step.kind()), reason));
-                }
+    /// Makes requests near those of the examples. They may fail, but must neither trap nor break an invariant.
+    fn try_probes(&mut self, new: Subject, shown: &Shown) {
+        for state in &shown.states {
+            for (block, probe) in probes(new.description, shown, state) {
+                let mut after = state.clone();
+                let (flaw, what) = match probe.make(new.module, &mut after, block) {
+                    Err(trap) if trap.starts_with(TRAPPED) => {
+                        ("traps", format!("needs an error of its own, but {trap}"))
+                    }
+                    _ if after == *state => continue,
+                    _ => match new.keeps_invariants(&after) {
+                        Ok(()) => continue,
+                        Err(why) => ("breaks-invariant", format!("succeeds, and then {why}")),
+                    },
+                };
+                let reason = format!("in an example's ledger, {} {what}", probe.in_words());
+                self.failed.push(Problem::new(format!("{}-{flaw}", probe.kind()), reason));
             }
         }
     }

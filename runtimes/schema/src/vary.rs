@@ -1,10 +1,9 @@
-//! Ledgers and requests that differ from an example's in one value.
+//! Ledgers that differ from an example's in one value.
 //!
 //! They show whether an invariant notices a wrong value, and what an upgrade does to values that no example or
 //! snapshot happens to have.
 
 use crate::{Records, Root, Schema, Shape};
-use serde_json::Value as Json;
 
 /// A ledger with one value changed.
 pub(crate) struct Variation {
@@ -85,29 +84,5 @@ fn made_up(shape: &Shape) -> Vec<u8> {
         Shape::Enum(variants) => {
             variants.last().map(|(tag, _, it)| [vec![*tag], made_up(it)].concat()).unwrap_or_default()
         }
-    }
-}
-
-/// Copies of a request, each with one number at the limit of some integer type.
-pub(crate) fn extremes(request: &Json) -> Vec<Json> {
-    let limits = [0, 8, 16, 32, 53, 63, 64, 128].map(|bits| u128::MAX.unbounded_shr(128 - bits)).into_iter();
-    let within = |place: &dyn Fn(&mut Json) -> &mut Json| {
-        let with = |other| {
-            let mut copy = request.clone();
-            *place(&mut copy) = other;
-            copy
-        };
-        Vec::from_iter(extremes(place(&mut request.clone())).into_iter().map(with))
-    };
-    match request {
-        Json::String(text) if text.parse::<u128>().is_ok() => {
-            limits.map(|limit| limit.to_string().into()).collect()
-        }
-        Json::Number(_) => limits.filter_map(|limit| Some(u64::try_from(limit).ok()?.into())).collect(),
-        Json::Array(elements) => {
-            (0..elements.len()).flat_map(|index| within(&|copy| &mut copy[index])).collect()
-        }
-        Json::Object(fields) => fields.keys().flat_map(|name| within(&|copy| &mut copy[name])).collect(),
-        _ => Vec::new(),
     }
 }

@@ -105,3 +105,24 @@ fn calls_on_a_large_account_of_a_fold_are_compared() {
     let report = rehearse(&v2, &module("marrow-v3"), &options()).unwrap();
     assert!(report.passed && report.outcomes.compared == report.outcomes.sampled, "{report}");
 }
+
+#[test]
+fn requests_near_the_examples_are_compared_and_must_keep_the_invariants() {
+    let kinds = |old: &[u8], new: &[u8]| {
+        Vec::from_iter(Review::of(old, new).unwrap().problems.into_iter().map(|it| it.kind))
+    };
+    // The planted bug needs exactly 4242.
+    let old = redescribed(MARROW_V2, |it| {
+        let rows =
+            ["ann", "bob"].map(|id| json!({"account": id, "owner": "@ann", "balance": 9000}).to_string());
+        let call = json!({"transfer": {"from": "ann", "to": "bob", "amount": "4241"}}).to_string();
+        it["expectations"]["examples"]["near"] =
+            json!({"rows": rows, "steps": [{"signer": "ann", "call": call}]});
+    });
+    assert_eq!(kinds(&old, &faulty("mint-declared")), ["call.transfer.writes.header.original.available"]);
+
+    let new = redescribed(MARROW_V2, |it| {
+        it["expectations"]["invariants"]["setting.decimals"] = json!("setting.decimals == 2");
+    });
+    assert_eq!(kinds(MARROW_V1, &new), ["call.add_currency-breaks-invariant"]);
+}
