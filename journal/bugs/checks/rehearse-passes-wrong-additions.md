@@ -22,4 +22,4 @@ Take two authors who add a field `tier`, which nothing else reads. One wants it 
 and those are all that a tool sees. So it gives both the same verdict, and one verdict is wrong. The same holds for a new call or query. Only a statement of intent tells them apart, and that is what the author's tests are.
 Failing both would check no value, and would fail every right upgrade that adds anything.
 
-`known_issue_an_added_call_that_is_not_what_its_author_meant_fails` shows it.
+Modules now carry that statement, and [the tools require and run it](../../decisions/checks-know-a-networks-rules.md). `an_added_call_that_is_not_what_its_author_meant_fails` shows it.

@@ -139,7 +139,7 @@ impl Coverage<'_> {
 }
 
 /// Whether an error's text has the fixed parts of `template`, in order.
-fn fits(text: &str, template: &str) -> bool {
+pub(crate) fn fits(text: &str, template: &str) -> bool {
     template.split("{}").try_fold(text, |rest, part| Some(rest.split_once(part)?.1)).is_some()
 }
 

@@ -3,9 +3,10 @@
 //! An example has one signer, one amount and one ledger. A rule's mistake is as often in who else may call it, at
 //! the edge of a limit, or in an account that has entries.
 
+use crate::coverage::fits;
 use crate::example::{Shown, accounts};
 use crate::expectations::Step;
-use crate::{Description, Records, Value};
+use crate::{Description, Problem, Records, Subject, Value};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_abi::Block;
@@ -13,26 +14,17 @@ use stepwise_abi::Block;
 /// The requests to make in one of the examples' ledgers: every example's, and that ledger's own with another signer,
 /// account or number.
 pub(crate) fn probes(description: &Description, shown: &Shown, state: &Records) -> Vec<(Block, Step)> {
-    let accounts = accounts(state);
-    let mut numbers =
-        BTreeSet::from([0, 8, 16, 32, 53, 63, 64, 128].map(|bits| u128::MAX.unbounded_shr(128 - bits)));
-    for (account, items) in &accounts {
-        items
-            .iter()
-            .flat_map(|item| description.decode(account, *item))
-            .for_each(|it| add_edges(&it, &mut numbers));
-    }
-    let ids = BTreeSet::from_iter(accounts.into_keys().filter(|id| !id.is_empty()));
+    let numbers = edges(description, state);
+    let near = |own| numbers.iter().copied().chain(around(own)).collect();
+    let ids = BTreeSet::from_iter(accounts(state).into_keys().filter(|id| !id.is_empty()));
     let signers = shown.steps.iter().filter_map(|(.., step)| step.signer.as_deref());
     let signers = BTreeSet::from_iter(signers.chain(["operators", "stranger"]));
 
     let mut probes = BTreeMap::new();
     for (before, block, step) in &shown.steps {
         let mut add = |signer: Option<&str>, request: String| {
-            let (signer, mut probe) = (signer.map(str::to_owned), (*step).clone());
-            probe.call.iter_mut().chain(&mut probe.query).for_each(|text| text.clone_from(&request));
-            probe.signer.clone_from(&signer);
-            probes.insert((signer, request, block.height, block.time_ms), (*block, probe));
+            let probe = Step { signer: signer.map(str::to_owned), ..with_request(step, &request) };
+            probes.insert((probe.signer.clone(), request, block.height, block.time_ms), (*block, probe));
         };
         let (signer, request) = (step.signer.as_deref(), step.request());
         add(signer, request.to_owned());
@@ -41,11 +33,84 @@ pub(crate) fn probes(description: &Description, shown: &Shown, state: &Records) 
                 .iter()
                 .filter(|_| signer.is_some())
                 .for_each(|other| add(Some(other), request.to_owned()));
-            let others = others(&serde_json::from_str(request).unwrap_or_default(), &numbers, &ids);
+            let others = others(&serde_json::from_str(request).unwrap_or_default(), &near, &ids);
             others.into_iter().for_each(|other| add(signer, other.to_string()));
         }
     }
     probes.into_values().collect()
+}
+
+fn with_request(step: &Step, request: &str) -> Step {
+    let mut step = step.clone();
+    step.call.iter_mut().chain(&mut step.query).for_each(|text| request.clone_into(text));
+    step
+}
+
+/// The ledgers that a step leaves where it succeeds with one of its numbers replaced.
+fn successes(
+    new: Subject,
+    (state, block, step): &(Records, Block, &Step),
+    near: &dyn Fn(u128) -> Vec<u128>,
+) -> Vec<Option<Records>> {
+    let requests = others(&serde_json::from_str(step.request()).unwrap_or_default(), near, &BTreeSet::new());
+    let made = requests.iter().map(|request| {
+        let mut after = state.clone();
+        with_request(step, &request.to_string()).make(new.module, &mut after, *block).ok().map(|_| after)
+    });
+    made.collect()
+}
+
+/// The calls that notice one more, and not 2^32 more or the like, as after a cast to a narrower type.
+pub(crate) fn truncating(new: Subject, shown: &Shown) -> Vec<Problem> {
+    let truncates = |made @ (.., step): &(_, _, &Step)| {
+        let plus = |more: u128| successes(new, made, &|own| vec![own.saturating_add(more)]);
+        let (own, next) = (plus(0), plus(1));
+        let wraps = |bits: &u32| {
+            let mut results = own.iter().zip(&next).zip(plus(1 << bits));
+            results.any(|((own, next), far)| own.is_some() && next.is_some() && own != next && *own == far)
+        };
+        let bits = [8, 16, 32, 64].into_iter().find(wraps)?;
+        let reason =
+            format!("{} stores the same if one of its numbers is larger by 2^{bits}", step.request());
+        Some(Problem::new(format!("{}-truncates", step.kind()), reason))
+    };
+    shown.steps.iter().filter_map(truncates).collect()
+}
+
+/// The errors that the old module lacks, that depend on a number, and that no example causes at its very limit.
+/// Nothing else says on which side of the limit its author meant equality to be.
+pub(crate) fn untested_limits(old: &Description, new: Subject, shown: &Shown) -> Vec<Problem> {
+    let mut errors = BTreeMap::<&str, [bool; 2]>::new();
+    for made @ (state, _, step) in &shown.steps {
+        let Some(error) = step.error.as_deref() else { continue };
+        let mut added = new.description.schema.errors.difference(&old.schema.errors);
+        let Some(error) = added.find(|template| fits(error, template)) else { continue };
+        let can_succeed =
+            |near: &dyn Fn(u128) -> Vec<u128>| successes(new, made, near).iter().any(Option::is_some);
+        let [is_limit, is_at_it] = errors.entry(error).or_default();
+        *is_limit |= can_succeed(&|_| Vec::from_iter(edges(new.description, state)));
+        *is_at_it |= can_succeed(&|own| around(own).into());
+    }
+    let lacking = errors.into_iter().filter(|(_, found)| *found == [true, false]).map(|(error, _)| {
+        let reason = format!(
+            "the error {error:?} needs an example just past its limit, where a number that differs by one succeeds"
+        );
+        Problem::new(format!("error.{error}-limit-unstated"), reason)
+    });
+    lacking.collect()
+}
+
+/// The limits of the integer types, and the numbers around those in a ledger.
+fn edges(description: &Description, state: &Records) -> BTreeSet<u128> {
+    let mut numbers =
+        BTreeSet::from([0, 8, 16, 32, 53, 63, 64, 128].map(|bits| u128::MAX.unbounded_shr(128 - bits)));
+    for (account, items) in accounts(state) {
+        items
+            .iter()
+            .flat_map(|item| description.decode(account, *item))
+            .for_each(|it| add_edges(&it, &mut numbers));
+    }
+    numbers
 }
 
 fn around(number: u128) -> [u128; 3] {
@@ -64,22 +129,22 @@ fn add_edges(value: &Value, numbers: &mut BTreeSet<u128>) {
 }
 
 /// Copies of a request, each with one number or account replaced.
-fn others(request: &Json, numbers: &BTreeSet<u128>, ids: &BTreeSet<&str>) -> Vec<Json> {
+fn others(request: &Json, near: &dyn Fn(u128) -> Vec<u128>, ids: &BTreeSet<&str>) -> Vec<Json> {
     let within = |place: &dyn Fn(&mut Json) -> &mut Json| {
         let with = |other| {
             let mut copy = request.clone();
             *place(&mut copy) = other;
             copy
         };
-        Vec::from_iter(others(place(&mut request.clone()), numbers, ids).into_iter().map(with))
+        Vec::from_iter(others(place(&mut request.clone()), near, ids).into_iter().map(with))
     };
-    let near = |own: u128| numbers.iter().copied().chain(around(own));
     match request {
         Json::String(id) if ids.contains(id.as_str()) => ids.iter().map(|id| Json::from(*id)).collect(),
         Json::String(text) => {
             text.parse().into_iter().flat_map(near).map(|it| it.to_string().into()).collect()
         }
         Json::Number(own) => near(own.as_u128().unwrap_or_default())
+            .into_iter()
             .filter_map(|it| Some(u64::try_from(it).ok()?.into()))
             .collect(),
         Json::Array(elements) => {

@@ -2,7 +2,7 @@
 
 use crate::coverage::lacking;
 use crate::example::{Shown, TRAPPED, accounts};
-use crate::probes::probes;
+use crate::probes::{probes, truncating, untested_limits};
 use crate::replay::Replay;
 use crate::vary::{Variation, variations};
 use crate::{Description, Module, Problem, Records, Upgrade, is_within};
@@ -63,11 +63,13 @@ impl Review {
             );
         }
         review.try_probes(new, &shown);
+        review.failed.extend(truncating(new, &shown));
         let upgrade = old.map(|old| Upgrade::between(old.description, new.description));
         // An example that has failed shows less than it would.
         if review.failed.is_empty() {
             review.test_invariants(new, &shown, upgrade.as_ref().map_or(&[], |it| &it.by_invariant));
             review.unstated.extend(upgrade.iter().flat_map(|upgrade| lacking(upgrade, new, &shown)));
+            review.unstated.extend(old.iter().flat_map(|old| untested_limits(old.description, new, &shown)));
         }
         if let Some((old, upgrade)) = old.zip(upgrade) {
             review.undeclared.clone_from(&upgrade.undeclared);

@@ -107,6 +107,14 @@ fn calls_on_a_large_account_of_a_fold_are_compared() {
 }
 
 #[test]
+fn an_added_limit_needs_an_example_that_misses_it_by_one() {
+    let code =
+        redescribed(MARROW_V2, |it| *it = it.to_string().replace(r#"\"19\""#, r#"\"25\""#).parse().unwrap());
+    let [problem] = &Review::of(MARROW_V1, &code).unwrap().problems[..] else { panic!() };
+    assert_eq!(problem.kind, "error.a currency may have at most 18 decimals-limit-unstated");
+}
+
+#[test]
 fn requests_near_the_examples_are_compared_and_must_keep_the_invariants() {
     let kinds = |old: &[u8], new: &[u8]| {
         Vec::from_iter(Review::of(old, new).unwrap().problems.into_iter().map(|it| it.kind))
