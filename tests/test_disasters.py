@@ -129,6 +129,10 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     assert ended.returncode == 3 and f"{behind} has halted on two histories" in ended.stderr, ended.stderr
     assert not (folder / "draft").exists() and not (folder / "successor").exists()
 
+    # Once its upstream node is back, the follower of the first history stops the second.
+    site.start(folder / "backup/node0", folder / "rival")
+    eventually("every validator halts", lambda: all((home / "halted.json").exists() for home in backups))
+
 
 def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
     """Has the operators do some `work`, and then accept the loss of its blocks."""
@@ -205,6 +209,8 @@ def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(
     eventually("the change", lambda: site.run("upgrade", "status")["epoch"])
     for node in range(4):
         site.go_on(node)
+    follower(site, site.folder / "new")
+    assert (site.folder / "new/history/handovers").exists()
     site.run("devnet", "down", "--dir=net")
     for home, snapshot in zip(site.homes, ["late", "early", "early"], strict=False):
         site.run("snapshot", "restore", snapshot, "--home", home, "--discard-newer")
@@ -212,21 +218,21 @@ def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(
     shutil.copytree(site.folder / "net/key-backups/node3", site.homes[3])
     site.start(*site.homes)
 
-    draft = ["recover", "draft", "--chain-id", site.chain_id, "--out=draft", "--accept-loss", "--node"]
-    eventually("the empty home", lambda: fetch(f"{site.apis[3]}/v1/node"))
-    ended = attempt(*draft, site.apis[3], cwd=site.folder)
-    assert ended.returncode == 4 and site.apis[3] in ended.stderr and "restore" in ended.stderr, ended.stderr
+    testimony = f"{site.apis[3]}/v1/recovery"
+    eventually("the empty home", lambda: json.loads(fetch(testimony) or "{}").get("last", 0) is None)
 
-    eventually("a draft", lambda: site.draft(site.apis[:3]).returncode == 0)
+    eventually("a draft", lambda: site.draft(site.apis).returncode == 0)
     site.run("recover", "sign", "draft", ALL, "--out=signed", "--accept-loss")
-    site.run("recover", "apply", "signed", "--node", ",".join(site.apis[:3]))
-    site.go_on(2)
+    site.run("recover", "apply", "signed", "--node", ",".join(site.apis))
+    for node in range(4):
+        site.go_on(node)
 
 
 def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(site: Site) -> None:
     site.go_on(0)
     site.run("devnet", "down", "--dir=net")
     for home in site.homes[2:]:
+        site.run("node", "release", "--home", home)
         shutil.rmtree(home / "consensus")
     site.start(*site.homes)
     eventually("a recovery", site.recover)

@@ -8,3 +8,5 @@
 | `no_draft_lacks_a_quorum_that_has_stopped_on_one_block` | A refusal of a validator of 0.5.0 | A refusal of one of 0.6.0, of a false roster, and of a node that is still fetching the state |
 | `a_recovery_with_an_occasion_and_the_epochs_after_it_are_pinned` | That the flags 7 are unknown | That 5, 8 and 11 are. `a_bound_recovery_has_a_flag_that_earlier_releases_refuse` pins 7 |
 | `known_issue_a_lying_leader_cannot_count_approvals_from_the_lost_blocks` | That the old approvals count | As `a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks`: that they do not, under protocol 2 and the newest |
+| `test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply` | That `draft` tells the operator to restore the empty home, and that the other three take the first `apply` | That the empty home testifies, and that all four take the first `apply` and serve |
+| `test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop` | Its assertions, after two validators lost their vote records | The same, after they lost their marks too. With marks, the chain now resumes by itself |
