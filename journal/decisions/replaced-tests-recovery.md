@@ -10,3 +10,4 @@
 | `known_issue_a_lying_leader_cannot_count_approvals_from_the_lost_blocks` | That the old approvals count | As `a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks`: that they do not, under protocol 2 and the newest |
 | `test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply` | That `draft` tells the operator to restore the empty home, and that the other three take the first `apply` | That the empty home testifies, and that all four take the first `apply` and serve |
 | `test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop` | Its assertions, after two validators lost their vote records | The same, after they lost their marks too. With marks, the chain now resumes by itself |
+| The three tests in `branches.rs` that recover the same backups twice as 0.5.0 did | Their assertions | The same. The marks are lost before each recovery, since a mark keeps a validator from holding one term twice |

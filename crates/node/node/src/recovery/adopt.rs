@@ -15,6 +15,7 @@ use crate::{
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers};
 use stepwise_consensus::{Basis, Objection, Recovery, RecoveryFile, Term};
+use stepwise_engine::{ApplyError, State};
 use stepwise_types::Block;
 
 /// How long a recovery waits for the blocks that only it can vouch for. They are fetched after that too.
@@ -111,6 +112,7 @@ impl Recoveries {
                 if !recovery.keeps(&blocks) {
                     return Err(rejected("the blocks are not those that the recovery keeps"));
                 }
+                this.check_valid(&blocks)?;
                 let end_term = || {
                     this.end_term(&data, term, voted, &basis, &blocks)?;
                     if gives_up_terms { this.files.note_given_up(kept_term, recovery.hash()) } else { Ok(()) }
@@ -121,6 +123,29 @@ impl Recoveries {
                 }
             })
             .await
+    }
+
+    /// Runs the kept blocks that the node lacks. The new term may begin with no others, so one that a Byzantine validator
+    /// made up would stop the chain for good.
+    fn check_valid(&self, blocks: &[Arc<Block>]) -> Result<(), Refused> {
+        let held = self.life.state().ok_or(Unavailable::Syncing)?;
+        let run = |state: State, block: &Arc<Block>| match state
+            .draft()
+            .map_err(|fault| self.life.fault(fault))?
+            .apply(block)
+        {
+            Ok(applied) => Ok(applied.state),
+            Err(ApplyError::Fault(fault)) => Err(self.life.fault(fault).into()),
+            Err(error) => Err(rejected(format!(
+                "the kept block {} is invalid: {error}. Draft again without the validators that voted for it",
+                block.header.hash()
+            ))),
+        };
+        blocks
+            .iter()
+            .filter(|block| block.header.height > held.height())
+            .try_fold(held.clone(), run)
+            .map(drop)
     }
 
     /// Stops signing in `term`, if the testimony that was weighed still stands, and stores what the next term needs.

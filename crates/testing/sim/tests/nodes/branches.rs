@@ -125,6 +125,8 @@ async fn recover_twice_alike(cluster: &mut Cluster, backups: &[Backup], length: 
     let mut old = Vec::new();
     for length in [length, 0] {
         lose(cluster, FOUNDERS, backups).await;
+        // 0.5.0 had no marks, which keep a validator from holding the same term twice.
+        FOUNDERS.iter().for_each(|&index| cluster.lose_mark(index));
         cluster.start_all(FOUNDERS).await;
         recover(cluster, FOUNDERS, of_0_5_0).await;
         if length > 0 {

@@ -429,6 +429,28 @@ fn restore_with_handovers(cluster: &mut Cluster, index: usize, backup: &Backup) 
 }
 
 #[test]
+fn no_validator_takes_a_recovery_that_keeps_a_byzantine_validators_invalid_block() {
+    simulate(4, async |cluster| {
+        crash(cluster, ALL).await;
+        ALL.iter().for_each(|&index| cluster.lose_mark(index));
+        start(cluster, ALL).await;
+        let sound = cluster.draft(ALL).await;
+        let mut words = cluster.testimonies(ALL).await.unwrap();
+        let (last, body) = (&sound.signed.recovery.last, stepwise_types::Body::default());
+        let (height, parent) = (last.height + 1, last.hash());
+        let header = Header { height, parent, body_hash: body.hash(), ledger_root: parent, ..last.clone() };
+        (words[3].held_view, words[3].blocks) = (1000, vec![stepwise_types::Block { header, body }.into()]);
+        let mut file = stepwise_trust::Ending::of(&words).unwrap().draft().unwrap();
+        stepwise_sim::cluster::operators().iter().for_each(|key| file.approve(key));
+        for &index in ALL {
+            assert!(refusal(cluster, &file, index).await.contains("is invalid"));
+        }
+        apply(cluster, &sound, ALL).await;
+        cluster.all_vote(ALL).await;
+    });
+}
+
+#[test]
 fn homes_with_no_state_get_level_before_a_lost_change() {
     simulate(4, async |cluster| {
         let backups = [0, 1].map(|index| cluster.back_up(index));

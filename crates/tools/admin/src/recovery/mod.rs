@@ -73,6 +73,9 @@ pub async fn draft(nodes: &[Client], chain_id: Hash, accept_loss: bool) -> Resul
             Err(_) => "",
         };
         eprintln!("{} holds block {}{record}", client.url(), word.height());
+        for block in &word.blocks {
+            eprintln!("  It voted for block {}, {}", block.header.height, block.header.hash());
+        }
     }
     let mut ending = ending.map_err(refused)?;
     ending.doubts.extend(compare_histories(nodes, &testimonies, ending.last).await?);
