@@ -40,8 +40,15 @@ voided only by those who have heard of its successor. Validators that stay keep 
 - All signed numbers would make an answer 100 KB at 1,000 validators. So a call lists the numbers that its sender knows, in 4 KB, and an answer brings only higher ones, 128 at a time.
 - The mark still holds them all, 6 KB at 60 validators, and is written whole. At 1,000 the witness should be sent only what has changed.
 
+## Planted bugs
+
+[A patch](../../experiments/planted-bugs/README.md) plants ten bugs, and each fails at least one scripted test. The 16 usual seeds of `random_marks.rs` are weaker:
+of three bugs tried, they caught `trust-disk`, and missed `no-numbers` and `no-floor`. Without a bug, 216 of its seeds passed.
+
 ## Wrong guesses
 
+- The model let a validator sign once a quorum had marks, informed or not. That is safe, but a restored quorum then nullified old views before it had caught up.
+  Signing now waits for an informed quorum, as serving does. That can stop a chain only if more than f are off, joining or behind their marks.
 - Whether the chain has stalled decided, in 0.6.0, whether a validator might nullify. With a mark that is always safe, so a stall now only ends the view's deadlines early.
 - The margin of two views after a restart is not needed. It stays, because it narrows limits A and B, and costs nothing while a quorum of others votes.
 - The toy node called every process named that had passed through the term before a recovery. The seeded disasters excused double votes from harmed homes, which hid that.

@@ -42,7 +42,7 @@ struct Orders {
 pub struct Findings {
     /// When it began.
     pub began: Duration,
-    /// Whether a quorum with marks has answered, or everybody has. The validator then follows the chain.
+    /// Whether an informed quorum has answered, or everybody has. The validator then follows the chain.
     pub is_answered: bool,
     /// The height that the node must reach before it serves, once an informed quorum has shown it.
     pub serves_from: Option<Height>,
@@ -153,7 +153,7 @@ impl Caller {
     fn is_settled(&self) -> bool {
         let Post { gate, pacer, .. } = &self.post;
         gate.read(Signer::has_stopped)
-            || gate.read(|signer| signer.is_current() && signer.has_quorum())
+            || gate.read(Signer::has_quorum)
                 && gate.is_open(pacer.view().0)
                 && self.post.standing() == Standing::Informed
     }
@@ -161,8 +161,7 @@ impl Caller {
     /// Each call costs two messages a peer, and all may be calling. Without a quorum it can settle nothing, and once
     /// a quorum has answered, nothing more is needed until the node has caught up.
     fn is_worth_calling(&self) -> bool {
-        let is_fetching =
-            |signer: &Signer| signer.is_current() && signer.has_quorum() && !signer.has_caught_up();
+        let is_fetching = |signer: &Signer| signer.has_quorum() && !signer.has_caught_up();
         self.post.attendance.spare().is_some() && !self.post.gate.read(is_fetching)
     }
 
@@ -202,13 +201,9 @@ impl Caller {
         // Among f + 1 peers one is honest. A notarized view is left to its deadlines, since its block may yet run.
         self.stuck.retain(|_, at| host.elapsed() <= *at + FRESH);
         let is_stalled = self.stuck.len() > committee.faults() || idle >= Timeouts::new(committee).view();
-        let (has_quorum, is_current, owes_nullify) = gate.update(|signer| {
+        let (is_current, owes_nullify) = gate.update(|signer| {
             signer.review(&sight, host.now_ms());
-            (
-                signer.has_quorum(),
-                signer.is_current(),
-                signer.owes_nullify(view, is_stalled && view > sight.certified),
-            )
+            (signer.is_current(), signer.owes_nullify(view, is_stalled && view > sight.certified))
         });
         if owes_nullify {
             pacer.expire_view(view);
@@ -218,7 +213,7 @@ impl Caller {
         // A node catches up with the first tip that it is told, so only a later one has to be waited for here.
         let tip = || if findings.is_answered { progress.certificates().height() } else { 0 };
         findings.serves_from = findings.serves_from.or_else(|| is_current.then(tip));
-        findings.is_answered |= has_quorum || is_current || has_everyone;
+        findings.is_answered |= is_current || has_everyone;
         self.found.send_if_modified(|known| std::mem::replace(known, findings) != findings);
     }
 

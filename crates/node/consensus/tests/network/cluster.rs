@@ -158,7 +158,7 @@ impl Cluster {
         assert_eq!(self.sim.votes().len(), votes);
     }
 
-    pub async fn serves_nothing(&self, time: Duration) {
+    async fn serves_nothing(&self, time: Duration) {
         let end = self.now() + time;
         while self.now() < end {
             self.sleep(Duration::from_millis(250)).await;

@@ -126,7 +126,7 @@ fn images_of_a_quorum_are_not_intact_and_sign_nothing_however_young() {
 }
 
 #[test]
-fn two_images_and_a_validator_that_missed_their_blocks_serve_nothing_and_make_no_block() {
+fn two_images_and_a_validator_that_missed_their_blocks_sign_and_serve_nothing() {
     for has_marks in [true, false] {
         run_started(15, 4, async |cluster| {
             cluster.crash([3]).await;
@@ -135,10 +135,8 @@ fn two_images_and_a_validator_that_missed_their_blocks_serve_nothing_and_make_no
             cluster.crash(0..3).await;
             cluster.reboot((0..2).filter(|_| !has_marks)).await;
             cluster.nodes.iter().zip(&backups).for_each(|(node, backup)| node.restore(backup));
-            let votes = [0, 1].map(|index| cluster.votes_of(index));
             cluster.start([0, 1, 3]);
-            cluster.serves_nothing(5 * MINUTE).await;
-            assert_eq!([0, 1].map(|index| cluster.votes_of(index)), votes);
+            cluster.stays_silent(5 * MINUTE).await;
             assert_eq!(intact(cluster).await, [false, false, true]);
         });
     }

@@ -59,7 +59,7 @@ impl Signer {
         let quorum = sitting.committee.quorum();
         let is_confirmed = count(Standing::Joining, self.number()) >= quorum;
         self.is_current |= count(Standing::Informed, 0) >= quorum && !self.is_ahead();
-        let Some(place) = place.filter(|_| is_confirmed) else { return };
+        let Some(place) = place.filter(|_| is_confirmed && self.is_current) else { return };
         let sitting = self.sitting_mut();
         sitting.has_testified = false;
         if sitting.bound.is_none() {

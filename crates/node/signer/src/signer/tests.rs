@@ -111,16 +111,16 @@ fn joined() -> Signer {
 }
 
 #[test]
-fn a_mark_bounds_the_votes_of_an_empty_disk_once_a_quorum_with_marks_has_answered() {
+fn a_mark_bounds_the_votes_of_an_empty_disk_once_an_informed_quorum_has_answered() {
     let mut signer = Signer::started(mark(&founders(), 40, 30), &founders(), Recorded::default());
     signer.hears(1..4, Informed, 0);
     signer.hears(4..7, Unmarked, 0);
     assert_eq!(signer.first_views(), [None, None]);
     signer.hears([4], Informed, 0);
-    assert_eq!(signer.first_views(), [Some(31), Some(41)]);
+    assert_eq!(signer.first_views(), [None, None]);
     assert_eq!((signer.standing(&SIGHT), signer.is_current()), (Behind, false));
     signer.hears([5], Informed, 0);
-    assert!(signer.is_current());
+    assert_eq!((signer.first_views(), signer.is_current()), ([Some(31), Some(41)], true));
 }
 
 #[test]
@@ -198,7 +198,7 @@ fn a_word_is_taken_only_for_a_home_that_has_voted_and_lacks_no_known_vote() {
     let first_views = |held: Option<Mark>, recorded: &Recorded| {
         let vouched = Mark { is_vouched: true, ..held.unwrap_or(Mark::new(Past::Unknown, 0)) };
         let mut signer = Signer::started(Some(vouched), &founders(), recorded.clone());
-        signer.hears(1..5, Informed, 0);
+        signer.hears(1..6, Informed, 0);
         signer.first_views()
     };
     assert_eq!(first_views(None, &home), [Some(21), Some(23)]);
