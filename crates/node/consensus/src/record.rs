@@ -225,3 +225,31 @@ impl Record {
         self
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_signer::Join;
+    use stepwise_types::SecretKey;
+
+    #[test]
+    fn stored_join_numbers_are_pinned_and_outlast_their_term() {
+        stepwise_host::sim::run(1, |sim| async move {
+            let (host, key, chain_id) = (sim.machine().boot(), SecretKey::from_seed([1; 32]), Hash([2; 32]));
+            let store = Store::new(host.context().unwrap().child("store"), &chain_id, &key.public());
+            let joins = Joins([(key.public(), Join::sign(&chain_id, &key, 5))].into());
+            drop(store.open(0).await.unwrap().store(None, joins.clone()).await);
+            store.forget_before(256).await.unwrap();
+            store.discard(Discard::Blocks).await.unwrap();
+
+            assert!(store.context.partitions().unwrap().contains(&format!("{}-joins", store.prefix)));
+            let record = store.open(256).await.unwrap();
+            let signature = key.sign(&[&b"stepwise-join-v1"[..], &[2; 32], &[5, 0, 0, 0]].concat());
+            assert_eq!(
+                record.stored_joins.get(&U64::new(1)),
+                Some(&encode(&(1u32, key.public(), 5u32, signature)))
+            );
+            assert_eq!(record.joins, joins);
+        });
+    }
+}
