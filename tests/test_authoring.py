@@ -190,12 +190,12 @@ def rekeyed(tmp_path_factory):
         (
             "write_hold(id, hold, |key, entry| ledger.set_entry(account, key, entry))",
             "ledger.set_entry(account, id, hold)",
-            r"query of hold \S+ after one block of calls: was \{.*, and is null",
+            r"query \{.hold.:\S+ after calls: was \{.*, and is null",
         ),
         (
             "remove_entry(account, &key(currency.as_bytes(), id))",
             "remove_entry(account, id)",
-            r"query of hold \S+ after one block of calls: was null, and is \{",
+            r"query \{.hold.:\S+ after calls: was null, and is \{",
         ),
         (
             "next_key(account, &key(code, after))",
@@ -237,9 +237,8 @@ def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed
     stepwise("runtime", "build", tmp_path, env=env)
     code, options = tmp_path / "dist/slip.wasm", ["--rate=20", "--block-time=60s"]
     ended = attempt("--json", "rehearse", "--snapshot", rekeyed.parent / "v2", "--code", code, *options)
-    assert (ended.returncode, list(json.loads(ended.stdout)["changes"])) == (3, ["account.holds-diverges"]), (
-        ended
-    )
+    kinds = [kind for kind in json.loads(ended.stdout)["changes"] if not kind.startswith("example.")]
+    assert (ended.returncode, kinds) == (3, ["header.holds-diverges", "invariant.header.holds"]), ended
 
 
 def diffs(*chapters):
@@ -361,7 +360,9 @@ error = "unlucky"
 
 TYPES = """
 #[derive(Default, BorshSerialize, BorshDeserialize, Stored)]
-pub struct Extra { pub marks: Vec<(u8, Option<Mark>)>, pub pair: [Secret; 2], pub r#type: u8 }
+pub struct Extra {
+    pub marks: alloc::vec::Vec<(u8, Option<Mark>)>, pub pair: [Secret; 2], pub r#type: u8,
+}
 #[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub enum Mark { Plain, Noted(Text), Closed { at: u64, why: Secret } }
 #[derive(Default, BorshSerialize, BorshDeserialize, Stored)]
@@ -431,17 +432,17 @@ EMPTY = "Hold { currency: Default::default(), memo: Default::default(), amount: 
         (
             "records",
             [("convert", SETTING, "Ok(Setting { decimals: 3, ..old })")],
-            {"currency.decimals", "exported-setting.decimals"},
+            {"currency.decimals", "exported-setting.decimals", "setting.decimals"},
         ),
         (
             "accounts",
             [("convert", SETTING, "Ok(Setting { supply: stepwise_sdk::Integer(1), ..old })")],
-            {"currency.supply", "exported-setting.supply"},
+            {"currency.supply", "exported-setting.supply", "setting.supply"},
         ),
         (
             "accounts",
             [("convert", FINISH, f"_new.add(&[0x7f; 8], &{EMPTY})?; Ok(account)")],
-            {"hold-added", "exported-hold-added", "holds.holds", "after-calls.holds"},
+            {"hold-added", "exported-hold-added", "holds.holds", "after-calls.holds", "entry-added"},
         ),
         (
             "accounts",
@@ -449,7 +450,7 @@ EMPTY = "Hold { currency: Default::default(), memo: Default::default(), amount: 
                 ("convert", FINISH, f"_new.add(&[0xff], &{EMPTY})?; Ok(account)"),
                 ("lib", "match record {", "match record { Record::Entry(_, [_], _) => Ok(String::new()),"),
             ],
-            {"holds-rejected", "after-calls-rejected"},
+            {"holds-rejected", "after-calls-rejected", "entry-added"},
         ),
     ],
     ids=["setting", "setting-in-a-fold", "invented-hold", "invented-entry-without-a-row"],

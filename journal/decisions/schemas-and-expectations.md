@@ -17,7 +17,7 @@ The tools saw a module only through Marrow's rows and calls. They could not name
 Calls and queries need no derive. A deserializer follows one path into the type and stops, so it never has to make up a value that `AccountId` or `Code` would refuse.
 
 Errors are plain strings. An enum of errors would have changed every call site and every author's code. So the build takes the strings that the source hands to `Err`, `require` and the like, and keeps those that are in the module.
-It misses a text that reaches them through a variable or an author's own function.
+It misses a text that reaches them through a variable or an author's own function. The first version also read a project's test dependencies, and so demanded an example for the error " and " in every new project.
 
 ## Embedding them
 

@@ -10,7 +10,7 @@ use wasmparser::{Parser, Payload};
 /// The descriptions of the shipped modules that are older than the section.
 static RELEASED: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/released/schemas");
 
-/// Each line has a module's hash, its name and the file that describes it.
+/// Each line has a module's hash and the file that describes it.
 const INDEX: &str = include_str!("../../../../runtimes/released/schemas/index.txt");
 
 /// The description that a module carries, or that is known for its hash.
@@ -19,14 +19,14 @@ pub fn describe(code: &[u8]) -> Result<Option<Description>, String> {
         Ok(Payload::CustomSection(section)) if section.name() == SCHEMA_SECTION => Some(section.data()),
         _ => None,
     });
-    let Some(section) = sections.next() else { return released(code).transpose() };
-    let description = Description::from_json(section)?;
-    let manifest = stepwise_vm::check(code).map_err(|refusal| refusal.to_string())?;
-    if sections.next().is_some()
-        || (&manifest.name, manifest.layout) != (&description.schema.name, description.schema.layout)
-    {
-        return Err("the module carries the schema of another module".to_owned());
+    let Some(section) = sections.next().or_else(|| released(code)) else { return Ok(None) };
+    if sections.next().is_some() {
+        return Err("the module has two schemas".to_owned());
     }
+    let mut description = Description::from_json(section)?;
+    // A chain goes by the manifest, so the checks do too.
+    let manifest = stepwise_vm::check(code).map_err(|refusal| refusal.to_string())?;
+    (description.schema.name, description.schema.layout) = (manifest.name, manifest.layout);
     Ok(Some(description))
 }
 
@@ -36,12 +36,8 @@ pub fn embed(code: &mut Vec<u8>, description: &Description) {
     CustomSection { name: SCHEMA_SECTION.into(), data }.append_to(code);
 }
 
-fn released(code: &[u8]) -> Option<Result<Description, String>> {
+fn released(code: &[u8]) -> Option<&'static [u8]> {
     let hash = Hash::of(code).to_string();
-    let (name, file) = INDEX.lines().find_map(|line| line.strip_prefix(&hash)?.trim().split_once(' '))?;
-    let named = |mut description: Description| {
-        description.schema.name = name.to_owned();
-        description
-    };
-    Some(Description::from_json(RELEASED.get_file(file)?.contents()).map(named))
+    let file = INDEX.lines().find_map(|line| line.strip_prefix(&hash))?;
+    Some(RELEASED.get_file(file.trim())?.contents())
 }

@@ -84,11 +84,8 @@ fn an_addition_needs_examples_and_an_invariant_that_allows_one_value() {
 }
 
 #[test]
-fn a_second_or_a_borrowed_schema_is_refused() {
-    let description = describe(&module("dist/marrow-v2")).unwrap().unwrap();
-    for name in ["dist/marrow-v2", "released/0.6.0/marrow-v3"] {
-        let mut code = module(name);
-        embed(&mut code, &description);
-        assert!(describe(&code).unwrap_err().contains("another module"));
-    }
+fn a_second_schema_is_refused() {
+    let mut code = module("dist/marrow-v2");
+    embed(&mut code, &describe(&module("dist/marrow-v3")).unwrap().unwrap());
+    assert!(describe(&code).unwrap_err().contains("two schemas"));
 }
