@@ -15,7 +15,7 @@ def env():
     compiler = subprocess.check_output(ROOT / "scripts/wasm-toolchain", text=True).strip()
     path = os.pathsep.join([compiler, str(PROGRAM.parent), os.environ["PATH"]])
     # The projects share their compiled dependencies.
-    return os.environ | {"PATH": path, "CARGO_TARGET_DIR": str(ROOT / ".tools/authoring-target")}
+    return os.environ | {"PATH": path, "CARGO_TARGET_DIR": str(PROGRAM.parent.parent / "authoring")}
 
 
 def replace(file, old, new):
@@ -316,8 +316,12 @@ steps = [
             ],
             "call.thaw.signer-unstated",
         ),
+        (
+            [("upgrade.toml", 'writes = { "header[ann].available" = "94"', "# ")],
+            "call.transfer.writes.header.payments-unstated",
+        ),
     ],
-    ids=["erased-field", "dropped-rule", "changed-write", "clobbered-field", "unguarded-call"],
+    ids=["erased-field", "dropped-rule", "changed-write", "clobbered-field", "unguarded-call", "from-0"],
 )
 def test_a_mistake_in_a_second_upgrade_is_named(tmp_path, env, second_upgrade, edits, kind):
     folder = shutil.copytree(second_upgrade, tmp_path / "freezer")

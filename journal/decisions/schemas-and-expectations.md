@@ -46,6 +46,7 @@ A snapshot can hide an erased field, if no account has used it yet, and the gene
 The same variations test invariants, and show a call that overwrites a field with its usual value. A review of a shipped pair takes 0.7 to 0.9 s on a busy machine, with compiling both modules.
 
 The first version demanded only a success for each added call and an example for each added error. Listing likely mistakes showed three that would pass: a missing check of the signer, a wrong default in `new_account`, and a rule that `batch` bypasses. Each now has a rule in `runtimes/schema/src/coverage.rs`.
+Of ten more mistakes in the guide's two upgrades, one then passed: a count that stopped at 1, whose only example went from 0 to 1. So a written number now needs an example that starts from another value.
 
 ## What refuses
 

@@ -91,12 +91,14 @@ impl Coverage<'_> {
                 }
             }
         }
-        for (kind, field) in written.difference(&stated) {
+        for (kind, (field, was_nonzero)) in written.difference(&stated) {
             let is_old = self.upgrade.old.schema.has_request(kind) && self.upgrade.carries_over(field);
             if !is_old && !self.upgrade.by_invariant.contains(field) {
                 let name = kind.trim_start_matches("call.");
+                // From 0, adding to a number and overwriting it look alike.
+                let start = if *was_nonzero { ", starting from a value other than 0" } else { "" };
                 let reason =
-                    format!("`{name}` sets `{field}`, so it needs an example whose `writes` has that field");
+                    format!("`{name}` sets `{field}`, so it needs an example with that in `writes`{start}");
                 self.lacks(format!("{kind}.writes.{field}"), reason);
             }
         }

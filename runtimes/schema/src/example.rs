@@ -4,7 +4,7 @@ use crate::description::Change;
 use crate::expectations::{Example, Step};
 use crate::expression::{Expression, Scope, member_key};
 use crate::value::as_text;
-use crate::{Item, Root, Subject};
+use crate::{Item, Root, Subject, Value};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_abi::{Block, Signer};
@@ -151,11 +151,16 @@ impl Step {
     }
 }
 
-/// The paths of the fields that a call has given other values, in records that remain.
-pub(crate) fn written_fields(subject: Subject, sides: [&Records; 2]) -> Vec<String> {
+/// The paths of the fields that a call has given other values, in records that remain. Each is listed with
+/// `false`, and also with `true` if it was a number other than 0.
+pub(crate) fn written_fields(subject: Subject, sides: [&Records; 2]) -> Vec<(String, bool)> {
     let changes =
         paired(sides).into_iter().flat_map(|(id, [was, is])| subject.description.changes(id, [&was, &is]));
-    changes.filter(|it| it.values[1].is_some()).map(|it| format!("{}{}", it.root.name(), it.field)).collect()
+    let listed = |Change { root, field, values: [was, _], .. }| {
+        let was_nonzero = matches!(was, Some(Value::Number(number)) if number != 0);
+        [false, was_nonzero].map(|mark| (format!("{}{field}", root.name()), mark))
+    };
+    changes.filter(|it| it.values[1].is_some()).flat_map(listed).collect()
 }
 
 /// The word for a record that a call removes.
