@@ -3,6 +3,7 @@
 pub mod blocks;
 pub mod ceremony;
 pub mod deploy;
+pub mod differences;
 mod exit;
 pub mod files;
 pub mod founding;

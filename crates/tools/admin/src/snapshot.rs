@@ -1,6 +1,7 @@
 //! Starts a snapshot or a new home on the right history, and restores a snapshot into a home.
 
 use anyhow::{Context, Result, bail, ensure};
+use std::time::Duration;
 use std::{fs, io, path::Path, sync::Arc};
 use stepwise_chain::{Data, Error, Peers, Snapshot, Source};
 use stepwise_client::Client;
@@ -86,4 +87,19 @@ fn link_files(from: &Path, to: &Path) -> io::Result<()> {
     }
     target.sync()?;
     source.sync()
+}
+
+/// How often a download is tried. Each attempt goes on from the one before.
+const ATTEMPTS: u32 = 10;
+
+/// Repeats `attempt` a few times while it may still work.
+pub async fn persevere<T>(attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
+    for _ in 1..ATTEMPTS {
+        match attempt().await {
+            Err(error @ (Error::Retry(_) | Error::Pruned(_))) => eprintln!("{error}; trying again"),
+            result => return result,
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    attempt().await
 }

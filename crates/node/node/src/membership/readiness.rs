@@ -63,7 +63,7 @@ impl Preparation {
         }
     }
 
-    /// A leader on 0.5.0 takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.
+    /// A Byzantine leader takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.
     async fn protocol_obstacle(&self, state: &State, change: &Scheduled<Protocol>) -> Option<String> {
         if let Err(lack) = change.to.rules() {
             return Some(lack.to_string());

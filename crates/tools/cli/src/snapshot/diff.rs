@@ -1,20 +1,8 @@
 //! `snapshot diff`.
 
-use super::persevere;
-use crate::{
-    arguments::{NodeUrls, served_genesis},
-    files::read_genesis,
-    output::{Exit, Output},
-};
-use serde::Serialize;
-use std::{fmt, path::PathBuf};
-use stepwise_chain::{Difference, Differences, Disks, Peers};
-use stepwise_engine::item::ENTRY_PREFIX_BYTES;
-use stepwise_host::Host;
-use stepwise_node::{Halt, recorded_differences, recorded_halt};
-use stepwise_offline::Meter;
-use stepwise_state::{Fault, OsDisk, Range};
-use stepwise_types::Height;
+use crate::{arguments::NodeUrls, output::Output};
+use std::path::PathBuf;
+use stepwise_admin::differences::diff;
 
 #[derive(clap::Args)]
 pub struct Diff {
@@ -28,140 +16,11 @@ pub struct Diff {
     limit: u32,
 }
 
-#[derive(Serialize)]
-struct Report {
-    local_height: Height,
-    node_height: Height,
-    /// Whether this is the list that the node made when it halted, from its own result of the block.
-    recorded_at_halt: bool,
-    /// Why the node could not reproduce a block, with each field of the header that differs.
-    disagreement: Option<String>,
-    /// What is wrong with the folder's own pages. The comparison reads none whose stored hash is the node's.
-    damage: Option<String>,
-    complete: bool,
-    differences: Vec<Line>,
-}
-
-/// One differing key. Keys and values are hex.
-#[derive(Serialize)]
-struct Line {
-    kind: &'static str,
-    account: Option<String>,
-    /// An entry's sub-key, and otherwise the whole key.
-    key: String,
-    local: Option<String>,
-    node: Option<String>,
-}
-
 impl Diff {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let disagreement = match recorded_halt(&OsDisk::new(&self.home)) {
-            Some(Halt::Disagreement { reason, .. }) => Some(reason),
-            _ => None,
-        };
-        let report = Report { disagreement, ..self.compare().await? };
+        let nodes = self.nodes.for_reading(None)?;
+        let report = diff(&self.home, &nodes, self.nodes.sources(), self.limit as usize).await?;
         output.print(&report, &report)?;
-        if let Some(damage) = report.damage {
-            return Err(Exit::CheckFailed(damage).into());
-        }
-        if !report.complete || !report.differences.is_empty() {
-            return Err(Exit::CheckFailed("the states differ".into()).into());
-        }
-        if report.recorded_at_halt {
-            return Err(Exit::CheckFailed("the states are equal, but the headers differ".into()).into());
-        }
-        Ok(())
-    }
-
-    async fn compare(self) -> anyhow::Result<Report> {
-        let (tree, header) = Disks::peek(&self.home)?;
-        let recorded = recorded_differences(&OsDisk::new(&self.home))?;
-        if let Some(mut found) = recorded.filter(|found| found.height == header.height + 1) {
-            found.is_complete &= found.listed.len() <= self.limit as usize;
-            found.listed.truncate(self.limit as usize);
-            return Ok(Report { recorded_at_halt: true, ..Report::of(found.height, found) });
-        }
-        let genesis = read_genesis(&self.home.join("genesis.json"))?;
-        // A genesis folder that no network has adopted can be compared with any chain.
-        let chain_id = (!genesis.validators.is_empty()).then(|| genesis.chain_id());
-        let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
-        let peers = Peers::new(Host::current(), &genesis, self.nodes.sources())?;
-        let attempt = async || peers.differences(&tree, header.height, self.limit as usize).await;
-        let report = Report::of(header.height, persevere(attempt).await?);
-        let meter =
-            Meter::of_bytes("checking", Range::ALL.iter().map(|range| tree.totals(*range).bytes).sum());
-        match tree.check(&|bytes| meter.add(bytes)) {
-            Err(damage @ Fault::Damaged(_)) => Ok(Report { damage: Some(damage.to_string()), ..report }),
-            checked => Ok(checked.map(|()| report)?),
-        }
-    }
-}
-
-impl Report {
-    fn of(local_height: Height, found: Differences) -> Self {
-        Self {
-            local_height,
-            node_height: found.height,
-            recorded_at_halt: false,
-            disagreement: None,
-            damage: None,
-            complete: found.is_complete,
-            differences: found.listed.into_iter().map(Line::of).collect(),
-        }
-    }
-}
-
-impl Line {
-    fn of(difference: Difference) -> Self {
-        let (kind, skipped) = match difference.range {
-            Range::Headers => ("header", 0),
-            Range::Entries => ("entry", ENTRY_PREFIX_BYTES),
-            Range::System => ("system", 0),
-        };
-        Self {
-            kind,
-            account: difference.account,
-            key: hex::encode(difference.key.get(skipped..).unwrap_or_default()),
-            local: difference.ours.map(hex::encode),
-            node: difference.theirs.map(hex::encode),
-        }
-    }
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(reason) = &self.disagreement {
-            writeln!(f, "The node halted: {reason}.")?;
-        }
-        if let Some(damage) = &self.damage {
-            writeln!(f, "This folder's pages do not all match their hashes: {damage}.")?;
-        }
-        for line in &self.differences {
-            let how = match (&line.local, &line.node) {
-                (Some(_), Some(_)) => "differs",
-                (Some(_), None) => "only here",
-                (None, _) => "only there",
-            };
-            match &line.account {
-                Some(account) if line.kind == "header" => writeln!(f, "{how:<10}  account {account:?}")?,
-                Some(account) => writeln!(f, "{how:<10}  account {account:?}, entry {}", line.key)?,
-                None => writeln!(f, "{how:<10}  {} key {}", line.kind, line.key)?,
-            }
-        }
-        let (count, Self { local_height, node_height, .. }) = (self.differences.len(), self);
-        let more = if self.complete { "" } else { "More than " };
-        write!(
-            f,
-            "{more}{count} keys differ between height {local_height} here and height {node_height} there."
-        )?;
-        if self.recorded_at_halt {
-            write!(f, "\nThe node recorded this when it halted, from its own result of that block.")?;
-        } else if local_height != node_height {
-            write!(
-                f,
-                "\nThe node has no state at height {local_height}, so this includes the blocks between."
-            )?;
-        }
-        Ok(())
+        Ok(report.verdict()?)
     }
 }

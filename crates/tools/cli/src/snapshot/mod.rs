@@ -6,11 +6,7 @@ mod save;
 mod status;
 
 use crate::output::{Exit, Output};
-use std::time::Duration;
 use stepwise_chain::Error;
-
-/// How often a download is tried. Each attempt goes on from the one before.
-const ATTEMPTS: u32 = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -36,16 +32,4 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Some(Error::Damaged(_)) => Exit::CheckFailed(format!("{error:#}")).into(),
         _ => error,
     })
-}
-
-/// Repeats `attempt` a few times while it may still work.
-async fn persevere<T>(attempt: impl AsyncFn() -> Result<T, Error>) -> Result<T, Error> {
-    for _ in 1..ATTEMPTS {
-        match attempt().await {
-            Err(error @ (Error::Retry(_) | Error::Pruned(_))) => eprintln!("{error}; trying again"),
-            result => return result,
-        }
-        tokio::time::sleep(Duration::from_secs(2)).await;
-    }
-    attempt().await
 }

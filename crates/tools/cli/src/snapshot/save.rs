@@ -1,6 +1,6 @@
 //! `snapshot save`.
 
-use super::{persevere, status::Summary};
+use super::status::Summary;
 use crate::{
     arguments::{NodeUrls, Trust, Trusted, served_genesis},
     output::Output,
@@ -8,7 +8,7 @@ use crate::{
 use anyhow::Context;
 use serde::Serialize;
 use std::path::PathBuf;
-use stepwise_admin::snapshot::agreeing_peers;
+use stepwise_admin::snapshot::{agreeing_peers, persevere};
 use stepwise_engine::Runtimes;
 use stepwise_offline::Meter;
 
