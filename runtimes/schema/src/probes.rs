@@ -93,7 +93,8 @@ pub(crate) fn untested_limits(old: &Description, new: Subject, shown: &Shown) ->
     }
     let lacking = errors.into_iter().filter(|(_, found)| *found == [true, false]).map(|(error, _)| {
         let reason = format!(
-            "the error {error:?} needs an example just past its limit, where a number that differs by one succeeds"
+            "the error {error:?} needs an example just past its limit, where a number that differs by one succeeds. \
+             If you have written one, the rule has another limit than you meant"
         );
         Problem::new(format!("error.{error}-limit-unstated"), reason)
     });
