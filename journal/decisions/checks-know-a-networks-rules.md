@@ -35,3 +35,17 @@ The model that wrote this also wrote two upgrades in a row, a limit and then a f
 The first row's eight mistakes in the first upgrade were only run after the second row's change, but none was caught by a probe alone.
 The wrong guess was that the old module's examples guard its calls. They guard one signer, one amount and one ledger.
 The probes cost nothing that showed: `runtime check` took 0.4 to 0.9 s of processor time with them and without. They do not vary a block's time, so a deadline that is off by one needs its own examples.
+
+## Cost
+
+The ledger had a million `standin` accounts and 2,002,053 records. 0.6.0 and this build ran alternately with 0.6.0's modules and default options, on three cores of a busy 32-core machine. Each cell has the wall time of each run, and then its processor time.
+
+| Command | 0.6.0 | With schemas |
+|---|---|---|
+| `rehearse` of `marrow-v2` | 19.7 and 16.2 s (47, 39) | 21.8 and 20.3 s (53, 51) |
+| `rehearse` of `marrow-v3` | 25.6 and 24.4 s (59, 56) | 31.5 and 30.7 s (77, 75) |
+| `verify` of `marrow-v2` | 15.3 and 14.7 s (37, 35) | 17.3 and 18.4 s (41, 43) |
+| `verify` of `marrow-v3` | 24.5 and 22.2 s (53, 49) | 28.6 s (65). The second run was cut off by the script's time limit |
+
+So the fields and two passes of invariants cost 11 to 25% of the wall time. The rehearsal of the fold also compares the largest account's calls now.
+Its profile is flat: WebAssembly takes 30%, decoding and expressions 11%, and no function over 6%. Checking only the written accounts after the traffic would save one pass, and was not built.
