@@ -471,3 +471,33 @@ def test_a_changed_setting_or_an_invented_record_fails_until_it_is_accepted(
     ended = attempt("--json", *rehearse)
     assert (ended.returncode, set(json.loads(ended.stdout)["changes"])) == (3, kinds), ended
     assert stepwise(*rehearse, *(f"--accept={kind}" for kind in kinds))["passed"]
+
+
+def test_operators_see_the_difference_and_cannot_propose_a_module_that_fails_its_examples(tmp_path, states):
+    sound, faulty = RUNTIMES / "marrow-v2.wasm", tmp_path / "faulty.wasm"
+    faulty.write_bytes(sound.read_bytes().replace(b'[USD].supply":"15"', b'[USD].supply":"16"'))
+    try:
+        stepwise(
+            "devnet",
+            "up",
+            "--dir=net",
+            "--genesis",
+            states / "v1",
+            "--keys",
+            states / "keys",
+            "--block-time=300ms",
+            cwd=tmp_path,
+        )
+        node = "--node=" + json.loads((tmp_path / "net/devnet.json").read_text())["nodes"][0]["api"]
+        propose = ["propose", "--height=+9000", "--out=proposal.json", node]
+        approve = ["approve", "proposal.json", "--key=net/operators/0.key", "--code", sound]
+        for command, status, words in [
+            ([*propose, "--code", faulty], 3, "becomes 15, and should become 16"),
+            ([*propose, "--code", sound], 0, "+ call issue"),
+            ([*approve, node], 0, "+ call issue"),
+            ([*approve, "--out=approval.json", "--against", RUNTIMES / "marrow-v1.wasm"], 0, "+ call issue"),
+        ]:
+            ended = attempt("upgrade", *command, cwd=tmp_path)
+            assert (ended.returncode, words in ended.stderr) == (status, True), ended
+    finally:
+        attempt("devnet", "down", "--dir", tmp_path / "net")
