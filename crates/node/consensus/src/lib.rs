@@ -40,8 +40,7 @@ mod wait;
 pub use app::{Ancestors, App};
 pub use network::{Link, Links, Transport, Vet};
 pub use protocol::{
-    Basis, Committee, Cut, Ending, Error, Heard, Keys, Loss, NextRoster, Objection, Occasion, Recovery,
-    RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
+    Committee, Ending, Error, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
 pub use record::{Discard, check_word};
 pub use roll_call::Inquiry;

@@ -8,7 +8,8 @@ use crate::split_address;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_consensus::{Committee, Keys};
+use stepwise_signer::Keys;
+use stepwise_trust::Committee;
 use stepwise_types::{Genesis, Hash, Names, Params, PublicKey, SecretKey, Signature, Validator, encode};
 
 /// Everything that is wrong with a card or a charter, one fault a line.

@@ -7,7 +7,7 @@ use std::{
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
 };
-use stepwise_consensus::Keys;
+use stepwise_signer::Keys;
 use stepwise_types::{Genesis, Names, Params, PublicKey};
 
 /// Where one validator will run.

@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     path::Path,
 };
-use stepwise_consensus::Keys;
+use stepwise_signer::Keys;
 
 pub(super) const KEYS: &str = "validator.key";
 

@@ -25,8 +25,8 @@ use std::{
     sync::Arc,
 };
 use stepwise_chain::{Data, Disks, Options, Retention, Snapshot, Storage};
-use stepwise_consensus::Keys;
 use stepwise_engine::Runtimes;
+use stepwise_signer::Keys;
 use stepwise_state::{Disk, OsDisk};
 use stepwise_types::{Genesis, PublicKey};
 

@@ -14,8 +14,9 @@ use rand::{
 };
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
-use stepwise_consensus::{Committee, Recovery};
+use stepwise_consensus::Committee;
 use stepwise_host::sim::Choice;
+use stepwise_trust::Recovery;
 use stepwise_types::{Hash, faults};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -6,8 +6,9 @@ use crate::{
 };
 use serde_json::json;
 use std::time::Duration;
-use stepwise_consensus::{Basis, Committee, Heard, Keys, Occasion, Recovery, RecoveryFile, SignedRecovery};
+use stepwise_consensus::{Committee, Keys};
 use stepwise_host::sim::DiskImage;
+use stepwise_trust::{Basis, Heard, Occasion, Recovery, RecoveryFile, SignedRecovery};
 use stepwise_types::{Block, Genesis, Hash, Header, Seal, SecretKey, encode};
 
 fn chain() -> (Vec<Keys>, Genesis) {

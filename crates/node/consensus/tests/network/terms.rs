@@ -9,8 +9,9 @@ use crate::{
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
-use stepwise_consensus::{Committee, Keys, Recovery};
+use stepwise_consensus::{Committee, Keys};
 use stepwise_host::sim::Choice;
+use stepwise_trust::Recovery;
 use stepwise_types::Height;
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -9,8 +9,9 @@ use futures::{
 use parking_lot::Mutex;
 use std::{mem, sync::Arc, time::Duration};
 use stepwise_chain::{Epochs, Handover, Request, Response, Source, SourceError};
-use stepwise_consensus::{Recovery, Term};
+use stepwise_consensus::Term;
 use stepwise_host::Host;
+use stepwise_trust::Recovery;
 use stepwise_types::{Hash, Transaction, api::MAX_BATCH, governance::Message};
 
 /// How much sooner an upstream node is asked whether it is ready than the one after it.

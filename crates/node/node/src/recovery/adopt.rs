@@ -14,8 +14,9 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers};
-use stepwise_consensus::{Basis, Objection, Recovery, RecoveryFile, Term};
+use stepwise_consensus::Term;
 use stepwise_engine::{ApplyError, State};
+use stepwise_trust::{Basis, Objection, Recovery, RecoveryFile};
 use stepwise_types::Block;
 
 /// How long a recovery waits for the blocks that only it can vouch for. They are fetched after that too.

@@ -4,7 +4,8 @@ use crate::env::Env;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{io::ErrorKind, sync::Arc};
 use stepwise_chain::{Data, Epochs, Error, Handover, ProposalPart, Response, Result, Tenure};
-use stepwise_consensus::{Basis, Network, Term};
+use stepwise_consensus::{Network, Term};
+use stepwise_trust::Basis;
 use stepwise_types::{Block, Hash, Height, encode};
 
 /// The files in a home that hold the latest recovery's blocks, and its basis.

@@ -14,7 +14,8 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 use stepwise_chain::{Data, Sealed, Tenure};
-use stepwise_consensus::{NextRoster, Recovery, Testimony, Voter, Votes, Wait};
+use stepwise_consensus::{Voter, Votes, Wait};
+use stepwise_trust::{NextRoster, Recovery, Testimony};
 use stepwise_types::{Block, Hash, Header, lag::stale_after};
 
 /// What a node holds above its last block. The fields are those of a [`Testimony`].

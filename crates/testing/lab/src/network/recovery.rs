@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{Client, Nodes};
-use stepwise_consensus::{Ending, RecoveryFile};
 use stepwise_home::{Home, running_pid};
+use stepwise_trust::{Ending, RecoveryFile};
 use stepwise_types::api::Condition;
 
 /// How long a node that already runs may take to answer.

@@ -1,7 +1,7 @@
 //! The operators' steps to recover a stopped chain.
 
 use super::{BLOCK_TIME, Cluster, operators};
-use stepwise_consensus::{Ending, RecoveryFile, Testimony};
+use stepwise_trust::{Ending, RecoveryFile, Testimony};
 
 impl Cluster {
     /// What each of these nodes reports for a recovery, if all can.

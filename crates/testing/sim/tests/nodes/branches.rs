@@ -1,9 +1,9 @@
 //! Operators accept a loss, and a home of the branch that they gave up is started later.
 
 use stepwise_chain::{Request, Response};
-use stepwise_consensus::Recovery;
 use stepwise_node::recorded_halt;
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, operators, simulate_on};
+use stepwise_trust::Recovery;
 use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
 
 pub const FOUNDERS: &[usize] = &[0, 1, 2, 3];

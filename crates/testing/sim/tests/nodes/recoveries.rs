@@ -1,8 +1,8 @@
 //! Operators recover a stopped chain, and slip: they repeat steps, use stale files and name the wrong nodes.
 
-use stepwise_consensus::RecoveryFile;
 use stepwise_node::{Refused, TransactionStatus, Unavailable, recorded_halt};
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, genesis_folder, operators, simulate};
+use stepwise_trust::RecoveryFile;
 use stepwise_types::{
     Header, Height,
     governance::{Action, Message, Motion},

@@ -2,9 +2,10 @@
 
 use crate::harness::{Network, count, eventually, own_address, signal};
 use std::fs;
-use stepwise_consensus::{Committee, Keys, RecoveryFile};
+use stepwise_consensus::{Committee, Keys};
 use stepwise_home::Home;
 use stepwise_lab::network::Devnet;
+use stepwise_trust::RecoveryFile;
 use stepwise_types::{
     Newcomer, Phase, RosterChange,
     api::{Ending, ProvenAnswer},
