@@ -34,13 +34,26 @@ It signs with a key that lives only in the ticket, so that no private key of a v
 | Sign the stored mark instead of pinning a key? | No | An impostor could claim to be empty, be refilled, and later return an old mark |
 | Who may store a mark? | The first 64 keys, and the chain's validators | A witness that is syncing may not know the roster, and a newcomer is in none |
 | Only followers? | Also a node with no ledger | It needs no disk or state sync, and can run before the founding. Devnets use it, so witnesses do not double their work |
-| Changing from local to remote | The mark moves | A join would work for only f validators at a time |
+| Changing the witness | The mark moves | A join would work for only f validators at a time, and not before the founding |
 
 A first draft of the witness read its files on each request, so clearing its folder lost marks that its process had just written. It now answers from the process, and writes the files for the next one.
 A first draft also gave `witness` a flag and a variable. `node vouch` would then have used another witness than the service, so it is only in `config.toml`.
 
-`node vouch` sets a flag in the mark, which the node acts on. That makes it one command for a running node. A word for a stopped node lasts until its next start or a reboot, so restoring the home in between makes it a false word.
+`node vouch` sets a flag in the mark, which the node acts on. That makes it one command for a running node.
+At first a stopped node got the same flag, and we judged a restore in between to be a false word. A model that wrote none of the code vouched truthfully for two homes, restored them, and got stale reads.
+So that word now waits in the machine's memory with a hash of the consensus data, and becomes the flag only if the node starts on the same data.
 
 ## What a witness adds to a block
 
-`experiments/witness/cost.py` measures it.
+[cost.py](../../experiments/witness) timed 50 empty blocks from their timestamp until a node showed them as final. Four validators shared three cores of a very busy machine, in one run each.
+
+| Witness | Median, ms | Quartiles, ms |
+|---|---|---|
+| None: 0.6.0, with birthmarks | 58 | 50 to 70 |
+| The machine's memory | 51 | 42 to 59 |
+| Remote, on loopback behind a proxy | 62 | 52 to 77 |
+| Remote, 20 ms away | 105 | 97 to 120 |
+| Remote, 70 ms away | 252 | 247 to 261 |
+
+A local witness costs less than this can resolve. At 20 ms the cost is the expected two round trips. At 70 ms it is nearly three, and we did not find out why.
+A validator also reads its witness once a second, on the same connection, so a write may wait behind that.

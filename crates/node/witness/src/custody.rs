@@ -7,6 +7,7 @@ use crate::{
     trail::{Holder, Trail},
     unusable,
     wire::{Answer, Claim, Deed},
+    word::Word,
 };
 use futures::future::BoxFuture;
 use std::{
@@ -25,6 +26,7 @@ pub struct Custody {
     owner: Owner,
     identity: SecretKey,
     local: Slot,
+    word: Word,
     is_remote: bool,
     /// Names this process to whoever brings the first mark.
     run: Hash,
@@ -40,6 +42,10 @@ struct State {
     is_settled: bool,
     /// A mark that was erased here, and that the remote witness has not yet taken.
     carried: Option<Mark>,
+    /// The remote witness that last had the mark, until it has been asked for it.
+    previous: Option<Remote>,
+    /// Whether the next read is to pass on an operator's word.
+    has_word: bool,
 }
 
 fn bounds_votes(mark: Option<&Mark>) -> bool {
@@ -64,15 +70,30 @@ impl Custody {
         {
             remote.key.get_or_insert(*key);
         }
+        let previous = match &trail {
+            Some(Trail { holder: Holder::Node { url, key }, .. }) => {
+                Remote::new(url, Some(*key), owner, identity.clone()).ok()
+            }
+            _ => None,
+        };
+        let previous = previous.filter(|it| remote.as_ref().is_none_or(|remote| remote.key != it.key));
         Ok(Self {
             home: home.dir().to_owned(),
             owner,
             identity,
+            word: Word::new(memory.clone(), owner, home.dir()),
             local: Slot::own(memory, owner),
             is_remote: remote.is_some(),
             run: Hash(rand::random()),
             lacks_mark: AtomicBool::new(true),
-            state: Mutex::new(State { remote, trail, is_settled: false, carried: None }),
+            state: Mutex::new(State {
+                remote,
+                trail,
+                is_settled: false,
+                carried: None,
+                previous,
+                has_word: false,
+            }),
         })
     }
 
@@ -88,6 +109,22 @@ impl Custody {
             None => self.local.read()?,
         };
         Ok(bounds_votes(mark.as_ref()))
+    }
+
+    /// Notes an operator's word that this stopped home, as it is now, is the validator's latest.
+    pub fn leave_word(&self) -> Result<(), WitnessError> {
+        self.word.give().map_err(unusable)
+    }
+
+    /// Whether such a word waits for this home.
+    pub fn has_word(&self) -> bool {
+        self.word.stands()
+    }
+
+    /// Has the first read pass that word on. The node calls this before it opens its consensus data.
+    pub fn hearing_word(mut self) -> Self {
+        self.state.get_mut().has_word = self.has_word();
+        self
     }
 
     /// Fails if an earlier witness may still hold the mark. `receipt` is from [`Custody::release`].
@@ -119,9 +156,7 @@ impl Custody {
         let trail = state.trail.clone().ok_or_else(|| unusable("this home has never had a mark"))?;
         match &trail.holder {
             Holder::Node { url, key } => {
-                let mut remote = Remote::new(url, Some(*key), self.owner, self.identity.clone())?;
-                let held = remote.read().await?;
-                remote.swap(&Swap::new(held.as_ref(), None)).await?;
+                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take().await?;
             }
             holder if *holder == Holder::this_machine(self.memory().user()) => drop(self.local.take()?),
             _ => {
@@ -160,10 +195,17 @@ impl Custody {
         state.remote.as_ref().map_or_else(|| Holder::this_machine(self.memory().user()), node)
     }
 
-    /// Reads the mark. A witness that has none is first given any that this machine has.
+    /// Reads the mark. A witness that has none is first given any that this machine or the last witness has.
     async fn fetch(&self, state: &mut State) -> Result<Option<Mark>, WitnessError> {
         if !state.is_settled {
             first::redeem(self.memory(), self.owner, &self.local)?;
+        }
+        if let Some(mut previous) = state.previous.take()
+            && self.local.read()?.is_none()
+            // If that witness is gone, the validator joins.
+            && let Ok(Some(mark)) = previous.take().await
+        {
+            self.local.swap(&Swap::new(None, Some(&mark)))?;
         }
         let Some(remote) = &mut state.remote else { return self.local.read() };
         if !state.is_settled && bounds_votes(self.local.read()?.as_ref()) {
@@ -196,6 +238,13 @@ impl Custody {
 impl Witness for Custody {
     fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>> {
         Box::pin(async {
+            let has_word = std::mem::take(&mut self.state.lock().await.has_word);
+            if has_word {
+                self.word.erase().map_err(unusable)?;
+                let passed = stepwise_signer::vouch(self).await;
+                self.state.lock().await.has_word = passed.is_err();
+                passed?;
+            }
             let state = &mut *self.state.lock().await;
             let mark = self.fetch(state).await?;
             if bounds_votes(mark.as_ref()) {

@@ -14,6 +14,7 @@ mod remote;
 mod slot;
 mod trail;
 mod wire;
+mod word;
 
 pub use clock::ClockFiles;
 pub use custody::Custody;

@@ -53,6 +53,15 @@ impl Remote {
         Err(unusable(format_args!("another process is writing this key's mark at {}", self.client.url())))
     }
 
+    /// Erases the mark, and gives it. The write is not repeated, so of several callers only one gets it.
+    pub async fn take(&mut self) -> Result<Option<Mark>, WitnessError> {
+        let Some(held) = self.read().await? else { return Ok(None) };
+        match self.ask(Some(Swap::new(Some(&held), None))).await? {
+            Outcome::Swapped => Ok(Some(held)),
+            _ => Err(WitnessError::Conflict),
+        }
+    }
+
     async fn ask(&mut self, swap: Option<Swap>) -> Result<Outcome, WitnessError> {
         let keep = Keep { owner: self.owner, challenge: self.challenge, swap };
         let signature = Claim::Keep(&keep).sign(&self.identity);

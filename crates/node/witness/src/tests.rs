@@ -155,6 +155,7 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
     assert_eq!(machine.run(&home).read().await, Ok(None));
     running.swap(Some(&mark(3)), Some(&mark(4))).await.unwrap();
 
+    address.lock().forged = Some(Vec::new());
     let back = machine.run(&plain);
     assert!(back.check_released(None).await.unwrap_err().to_string().contains("node release"));
     let receipt = machine.run(&plain).release().await.unwrap();
@@ -162,6 +163,36 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
     assert!(back.check_released(Some("00")).await.is_err());
     assert_eq!(back.check_released(Some(&receipt)).await, Ok(()));
     assert_eq!(machine.run(&plain).check_released(None).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_mark_follows_the_setting_from_one_witness_to_another_and_back() {
+    let (machine, far, folders) = (Machine::new(), Machine::new(), [tempdir().unwrap(), tempdir().unwrap()]);
+    let plain = machine.found();
+    let first = witnessed(plain.clone(), &serve(far.desk(&folders[0])).await.0);
+    let second = witnessed(plain.clone(), &serve(far.desk(&folders[1])).await.0);
+    advance(&machine.run(&first), 1).await;
+    for (old, new) in [(&first, &second), (&second, &plain)] {
+        assert_eq!(machine.run(new).read().await, Ok(Some(mark(1))));
+        assert_eq!(machine.run(old).holds_mark().await, Ok(false));
+        advance(&machine.run(new), 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_word_for_a_stopped_home_serves_once_and_not_for_a_backup() {
+    let (maker, rebooted) = (Machine::new(), Machine::new());
+    let home = maker.found();
+    let votes = home.consensus_dir().join("votes");
+    fs::create_dir_all(&votes).unwrap();
+    fs::write(votes.join("0"), "latest").unwrap();
+    rebooted.run(&home).leave_word().unwrap();
+    for (content, is_heard) in [("backup", false), ("latest", true)] {
+        fs::write(votes.join("0"), content).unwrap();
+        let node = Custody::open_in(&home, rebooted.memory()).unwrap().hearing_word();
+        assert_eq!(node.read().await.unwrap().is_some_and(|mark| mark.is_vouched), is_heard);
+    }
+    assert!(!rebooted.run(&home).has_word());
 }
 
 #[tokio::test]

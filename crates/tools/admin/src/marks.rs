@@ -30,31 +30,35 @@ impl LastWitness {
     pub const GONE: Self = Self { receipt: None, last_witness_is_gone: true };
 }
 
-/// Whether the validator's witness holds a mark that bounds its votes.
+/// Whether the validator's witness holds a mark that bounds its votes, or its node will make one on an operator's word.
 pub async fn has_mark(home: &Home) -> Result<bool> {
-    Ok(Custody::open(home)?.read().await?.is_some_and(|mark| mark.past != Past::Unknown || mark.is_vouched))
+    let custody = Custody::open(home)?;
+    Ok(custody.read().await?.is_some_and(|mark| mark.past != Past::Unknown) || custody.has_word())
 }
 
 /// Takes an operator's word that a validator's home is its latest. A stopped node acts on it at its next start.
-pub async fn vouch(home: &Home, last: &LastWitness) -> Result<()> {
+/// It says whether the witness already held a mark, which no word overrules.
+pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     let is_running = running_pid(home.dir())?.is_some();
     let _lock = (!is_running).then(|| home.lock_as_owner()).transpose()?;
     let custody = Custody::open(home)?;
     let mark = custody.read().await?;
     if mark.as_ref().is_some_and(|mark| mark.past == Past::Unused) {
-        return Ok(());
+        return Ok(true);
     }
+    let had_mark = mark.as_ref().is_some_and(|mark| mark.past != Past::Unknown);
     if !last.last_witness_is_gone {
         custody.check_released(last.receipt.as_deref()).await?;
     }
     if is_running {
-        return tell_node(&custody).await;
+        return tell_node(&custody).await.map(|()| had_mark);
     }
     let (chain_id, identity) = (home.genesis().chain_id(), home.identity().context("it has no keys")?);
     let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
     let check = async move |host: Host| check_word(&host, &chain_id, &identity, mark.as_ref()).await;
     spawn_blocking(|| Host::run(config, check)).await?.map_err(refuse)?;
-    Ok(stepwise_signer::vouch(&custody).await?)
+    custody.leave_word()?;
+    Ok(had_mark)
 }
 
 /// A running node checks its vote record itself. A word that it does not read is taken back.

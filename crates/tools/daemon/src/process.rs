@@ -58,7 +58,8 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             .await?
             .with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
-        let custody = home.keys().map(|_| Custody::open(home).map(Arc::new)).transpose()?;
+        let custody =
+            home.keys().map(|_| Custody::open(home).map(Custody::hearing_word).map(Arc::new)).transpose()?;
         let desk = witness::desk(home, &node, custody.clone())?;
         let role = role(&host, home, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");

@@ -125,8 +125,19 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Join(arguments) => vec![join(*arguments).await?],
         Command::Vouch { home, last_witness } => {
             let home = Home::open(&home)?;
-            marks::vouch(&home, &last_witness).await?;
-            vec![home]
+            let had_mark = marks::vouch(&home, &last_witness).await?;
+            let text = match had_mark {
+                true => {
+                    "The witness still holds this validator's mark. Your word counts only if the home has all its votes."
+                }
+                false => {
+                    "You have vouched that this home is the validator's latest. It votes once a quorum runs with marks."
+                }
+            };
+            let nodes = [json!({ "home": home.dir(), "api": home.config().api })];
+            let chain_id = home.genesis().chain_id();
+            return output
+                .print(&json!({ "chain_id": chain_id, "nodes": nodes, "had_mark": had_mark }), text);
         }
         Command::Release { home } => {
             let receipt = marks::release(&Home::open(&home)?).await?;
