@@ -23,6 +23,7 @@ That round needs a quorum, or a follower's ready upstream node, and teaches the 
 - A follower makes one more small request to each upstream node for each block. A node that is more than a block behind one of its followers refuses clients until it has caught up.
 - The holder of a lost block from before a change of validators on the fork stops nobody, since it looks like a former quorum. It still halts itself.
 - After a loss that 0.5.0 signed, abandoned blocks can bear the present term's seal, so no shown seal counts on such a chain.
-- A validator that is shown a block above its own keeps voting, since in any ordinary case that is how it gets the block. A fork then grows to that height unserved, and halts there.
+- A validator that has just started does not vote while it lacks a block that it was shown. So it gives that seal to consensus, which may hold the block without its certificate.
+- A running validator that is shown a block above its own keeps voting, since in any ordinary case that is how it gets the block. A fork then grows to that height unserved, and halts there.
 
 The tests are in `sim/tests/nodes/seals.rs` and `chain/tests/chain/histories.rs`.

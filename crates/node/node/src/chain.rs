@@ -4,7 +4,7 @@ use crate::health::Unavailable;
 use std::sync::OnceLock;
 use stepwise_chain::{Data, Epochs, Handover, History, Server, Tenure};
 use stepwise_engine::State;
-use stepwise_types::{Genesis, Hash, Header, Height, Void};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Void};
 
 /// A node's data, once it has been opened.
 pub struct Chain {
@@ -51,8 +51,7 @@ impl Chain {
 
     /// The branch that the approvals and reports of readiness in the block after `parent` must sign.
     pub fn bound_branch(&self, parent: &State) -> Option<Hash> {
-        let by_recovery = self.epochs().ok()?.bound_branch(parent.height() + 1);
-        by_recovery.or_else(|| self.present_branch().filter(|_| parent.rules().binds_branch))
+        bound_branch(&self.epochs().ok()?, parent)
     }
 
     /// The transactions that an accepted loss keeps out of the block with this height and stamp.
@@ -65,6 +64,31 @@ impl Chain {
         let height = header.height.max(self.epochs().ok()?.branch()?.end()) + 1;
         self.void_at(height, header.time_ms.saturating_add(self.block_time_ms))
     }
+}
+
+fn bound_branch(epochs: &Epochs, parent: &State) -> Option<Hash> {
+    let by_protocol = epochs.branch().filter(|_| parent.rules().binds_branch);
+    epochs.bound_branch(parent.height() + 1).or_else(|| Some(by_protocol?.hash()))
+}
+
+/// The rules that a voter applies to a block besides running it. The blocks that an accepted loss keeps were made before
+/// its branch began, so they name none.
+pub fn check_votable(epochs: &Epochs, parent: &State, block: &Block) -> Result<(), &'static str> {
+    let (Header { height, time_ms, .. }, parent_ms) = (block.header.clone(), parent.header().time_ms);
+    let (branch, block_time_ms) = (bound_branch(epochs, parent), parent.params().block_time_ms);
+    let predates_branch = epochs.branch().is_some_and(|loss| height <= loss.end());
+    if !predates_branch && !block.body.governance.iter().all(|message| message.is_bound_to(branch.as_ref())) {
+        return Err("it has a vote that was signed for another branch");
+    }
+    let returns = parent.rules().stamps_return && time_ms < parent_ms;
+    if !returns && time_ms < parent_ms.saturating_add(block_time_ms) {
+        return Err("its stamp is before its slot");
+    }
+    let void = epochs.void_at(height, time_ms, block_time_ms);
+    if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
+        return Err("it has a transaction that an accepted loss made void");
+    }
+    Ok(())
 }
 
 /// The last block before a term, which is final.

@@ -16,7 +16,10 @@ pub enum Unavailable {
     #[error("the node has seen no finalized block for too long")]
     Stale,
     /// It may be on a fork.
-    #[error("the node has been shown a final block that it does not hold")]
+    #[error(
+        "the node has been shown a final block that it does not hold. If this lasts, the validators may have been \
+         restored from backups: vouch for none, and see docs/disaster-recovery.md"
+    )]
     Disputed,
     /// It cannot know yet how far the chain got, or the chain cannot go on.
     #[error("{0}")]

@@ -120,9 +120,10 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
     fn phase_of(&self, status: &Status<W>, now: Duration) -> Phase<W> {
         match status.halt.as_ref().or(status.obstacle.as_ref()) {
             Some(halt) => Phase::Halted(halt.clone()),
+            // It comes before any wait, whose remedy may be to vouch for a home that is known to be old.
+            None if self.is_disputed && status.anchor.is_some() => Phase::Disputed,
             None if self.is_rejoining || status.wait.is_some() => Phase::Rejoining(status.wait.clone()),
             None if status.anchor.is_none() => Phase::Opening,
-            None if self.is_disputed => Phase::Disputed,
             None => status.phase_by_progress(now),
         }
     }

@@ -3,7 +3,7 @@
 use super::propose::Leader;
 use crate::{
     blocks::{Finalizer, Head, Heads, Jobs, Warmth},
-    chain::Chain,
+    chain::{Chain, check_votable},
     clock::Clock,
     env::Env,
     life::Life,
@@ -156,19 +156,9 @@ impl Driver {
     }
 
     async fn execute(&self, parent: State, block: Arc<Block>) -> Result<State, NoResult> {
-        let is_kept = self.chain.recovered_through().is_some_and(|last| block.header.height <= last);
-        let branch = self.chain.bound_branch(&parent);
-        if !is_kept && !block.body.governance.iter().all(|message| message.is_bound_to(branch.as_ref())) {
-            return Err(NoResult::Invalid("it has a vote that was signed for another branch".to_owned()));
-        }
-        let returns = parent.rules().stamps_return && block.header.time_ms < parent.header().time_ms;
-        if !returns && block.header.time_ms < Head::new(parent).slot() {
-            return Err(NoResult::Invalid("its stamp is before its slot".to_owned()));
-        }
-        let void = self.chain.void_at(block.header.height, block.header.time_ms);
-        if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
-            return Err(NoResult::Invalid("it has a transaction that an accepted loss made void".to_owned()));
-        }
+        let epochs = self.chain.epochs().expect("a node with a state has opened its data");
+        check_votable(&epochs, &parent, &block).map_err(|reason| NoResult::Invalid(reason.to_owned()))?;
+        drop(parent);
         self.warmth.warm_before(&block).await;
         match self.jobs.ask(Request::Verify(block)).await {
             Answer::Ran(state) => Ok(state),

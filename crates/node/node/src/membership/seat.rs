@@ -68,7 +68,7 @@ impl Seating {
                     idle = (height, self.env.host.elapsed());
                 }
                 if let Some(height) = height.filter(|_| is_stuck) {
-                    end_by_handover(&voter, data, height);
+                    hand_in_seals(&voter, data, height);
                 }
             }
             // A wait that is over within a moment is part of any start.
@@ -156,9 +156,12 @@ impl Seating {
     }
 }
 
-/// Gives consensus the seal in the next handover. Its block may be in no history that is left, and nobody who knows of
-/// the handover votes for it again.
-fn end_by_handover(voter: &Voter, data: &Data, height: Height) {
+/// Gives consensus a seal that was shown, and the one in the next handover. Their blocks may be in no validator's history,
+/// and nobody who knows that a block is final votes for it again.
+fn hand_in_seals(voter: &Voter, data: &Data, height: Height) {
+    if let Ok(Some(shown)) = data.dispute() {
+        voter.deliver_if_voted_for(&shown.sealed.header, &shown.sealed.seal);
+    }
     let epochs = data.epochs();
     if let Some(Handover::Epoch { last, .. }) = epochs.handovers().find(|it| it.last().height > height) {
         voter.deliver_if_voted_for(&last.header, &last.seal);

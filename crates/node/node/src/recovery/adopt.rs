@@ -6,7 +6,7 @@
 
 use super::{files::RecoveryFiles, losses::Losses, testimony::Testifier};
 use crate::{
-    chain::Chain,
+    chain::{Chain, check_votable},
     env::Env,
     health::{Refused, Unavailable},
     life::Life,
@@ -113,7 +113,8 @@ impl Recoveries {
                 if !recovery.keeps(&blocks) {
                     return Err(rejected("the blocks are not those that the recovery keeps"));
                 }
-                this.check_valid(&blocks)?;
+                let epochs = data.continued_by(&handovers).extended(&handovers).map_err(rejected)?;
+                this.check_valid(&epochs, &blocks)?;
                 let end_term = || {
                     this.end_term(&data, term, voted, &basis, &blocks)?;
                     if gives_up_terms { this.files.note_given_up(kept_term, recovery.hash()) } else { Ok(()) }
@@ -126,21 +127,26 @@ impl Recoveries {
             .await
     }
 
-    /// Runs the kept blocks that the node lacks. The new term may begin with no others, so one that a Byzantine validator
-    /// made up would stop the chain for good.
-    fn check_valid(&self, blocks: &[Arc<Block>]) -> Result<(), Refused> {
+    /// Judges the kept blocks as a voter in the new term will. That term may begin with no others, so one that a Byzantine
+    /// validator made up would stop the chain for good.
+    fn check_valid(&self, epochs: &Epochs, blocks: &[Arc<Block>]) -> Result<(), Refused> {
         let held = self.life.state().ok_or(Unavailable::Syncing)?;
-        let run = |state: State, block: &Arc<Block>| match state
-            .draft()
-            .map_err(|fault| self.life.fault(fault))?
-            .apply(block)
-        {
-            Ok(applied) => Ok(applied.state),
-            Err(ApplyError::Fault(fault)) => Err(self.life.fault(fault).into()),
-            Err(error) => Err(rejected(format!(
-                "the kept block {} is invalid: {error}. Draft again without the validators that voted for it",
-                block.header.hash()
-            ))),
+        let run = |state: State, block: &Arc<Block>| {
+            let invalid = |reason: &str| {
+                rejected(format!(
+                    "the kept block {} is invalid: {reason}. Draft again without the validators that voted for it",
+                    block.header.hash()
+                ))
+            };
+            if state.epoch().number != epochs.term().epoch {
+                return Err(invalid("it belongs to another epoch"));
+            }
+            check_votable(epochs, &state, block).map_err(invalid)?;
+            match state.draft().map_err(|fault| self.life.fault(fault))?.apply(block) {
+                Ok(applied) => Ok(applied.state),
+                Err(ApplyError::Fault(fault)) => Err(self.life.fault(fault).into()),
+                Err(error) => Err(invalid(&error.to_string())),
+            }
         };
         blocks
             .iter()

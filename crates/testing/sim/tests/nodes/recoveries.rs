@@ -433,17 +433,25 @@ fn no_validator_takes_a_recovery_that_keeps_a_byzantine_validators_invalid_block
     simulate(4, async |cluster| {
         crash(cluster, ALL).await;
         ALL.iter().for_each(|&index| cluster.lose_mark(index));
+        let highest = ALL.iter().max_by_key(|&&index| cluster.open(index).history().last()).unwrap();
+        let copy = cluster.add(cluster.sites[*highest].folders.copy());
+        let state = cluster.open(copy).state().unwrap();
         start(cluster, ALL).await;
         let sound = cluster.draft(ALL).await;
         let mut words = cluster.testimonies(ALL).await.unwrap();
         let (last, body) = (&sound.signed.recovery.last, stepwise_types::Body::default());
         let (height, parent) = (last.height + 1, last.hash());
         let header = Header { height, parent, body_hash: body.hash(), ledger_root: parent, ..last.clone() };
-        (words[3].held_view, words[3].blocks) = (1000, vec![stepwise_types::Block { header, body }.into()]);
-        let mut file = stepwise_trust::Ending::of(&words).unwrap().draft().unwrap();
-        stepwise_sim::cluster::operators().iter().for_each(|key| file.approve(key));
-        for &index in ALL {
-            assert!(refusal(cluster, &file, index).await.contains("is invalid"));
+        let early =
+            state.draft().unwrap().propose(0, last.time_ms, Vec::new(), Vec::new(), &|| true).unwrap();
+        assert_eq!(state.header(), last);
+        for block in [stepwise_types::Block { header, body }, early.block] {
+            (words[3].held_view, words[3].blocks) = (1000, vec![block.into()]);
+            let mut file = stepwise_trust::Ending::of(&words).unwrap().draft().unwrap();
+            stepwise_sim::cluster::operators().iter().for_each(|key| file.approve(key));
+            for &index in ALL {
+                assert!(refusal(cluster, &file, index).await.contains("is invalid"));
+            }
         }
         apply(cluster, &sound, ALL).await;
         cluster.all_vote(ALL).await;

@@ -108,6 +108,25 @@ fn a_follower_with_lost_blocks_stops_the_fork_whether_it_is_ahead_or_comes_back_
     }
 }
 
+#[test]
+fn validators_that_voted_for_a_block_take_its_seal_from_whoever_shows_it_and_go_on() {
+    simulate(6, async |cluster| {
+        let others = &[1, 2, 3];
+        cluster.crash_after_voting(others).await;
+        cluster.pass(BLOCK_TIME).await;
+        let sealed = tip(cluster, 0).await;
+        cluster.crash(0).await;
+        cluster.start_all(others).await;
+        for &index in others {
+            while cluster.node(index).history().is_err() {
+                cluster.pass(BLOCK_TIME / 1000).await;
+            }
+            assert_eq!(show(cluster, index, &sealed).await, Relation::Behind);
+        }
+        cluster.reach(sealed.header.height + 2, others).await;
+    });
+}
+
 async fn ignores(cluster: &mut Cluster, seals: &[Sealed]) {
     for &index in ALL {
         for sealed in seals {
