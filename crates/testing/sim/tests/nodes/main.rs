@@ -9,6 +9,7 @@ mod faults;
 mod fold;
 mod followers;
 mod home;
+mod kept_blocks;
 mod leave;
 mod motions;
 mod moves;
