@@ -1,7 +1,7 @@
 //! Reboots of machines that are their own witnesses. Every run also fails on a fork or a double vote.
 
 use crate::{
-    cluster::{BLOCK_TIME, Backup, Cluster, HOUR, run, run_started},
+    cluster::{BLOCK_TIME, Backup, Cluster, HOUR, Node, run, run_started},
     coming_back::next_vote,
     random_faults::for_seeds,
     terms::{add_machines, reach, schedule},
@@ -164,5 +164,46 @@ fn newcomers_that_have_lost_their_first_marks_replace_every_validator() {
         schedule(cluster, cluster.height() + 5, 4..8);
         cluster.start(0..8);
         cluster.advance(8).await;
+    });
+}
+
+#[test]
+fn all_may_reboot_again_at_any_point_after_they_are_vouched_for() {
+    run_started(4, 4, async |cluster| {
+        for uptime_ms in (0..1500).step_by(60).chain([20_000]).chain((0..1500).step_by(60)) {
+            cluster.reboot(0..4).await;
+            cluster.vouch(0..4).await;
+            cluster.start(0..4);
+            cluster.sleep(Duration::from_millis(uptime_ms)).await;
+        }
+        cluster.reboot(0..4).await;
+        cluster.start(0..4);
+        cluster.stays_silent(MINUTE).await;
+        cluster.vouch(0..3).await;
+        cluster.advance(3).await;
+        cluster.all_sign().await;
+    });
+}
+
+#[test]
+fn all_may_reboot_at_any_point_of_a_change_if_the_latest_homes_are_vouched_for() {
+    for_seeds(0..24, |seed| {
+        run(seed, 4, BLOCK_TIME, async |cluster| {
+            add_machines(cluster, 1);
+            schedule(cluster, 4, 1..5);
+            cluster.start(0..5);
+            reach(cluster, 2).await;
+            let backup = &[None, Some(cluster.nodes[1].backup()), Some(Backup::default())][seed as usize % 3];
+            let point = Duration::from_millis([0, 210, 230, 300, 420, 500, 900, 6400][seed as usize / 3]);
+            cluster.sleep(BLOCK_TIME - SECOND / 5 + point).await;
+            cluster.reboot(0..5).await;
+            backup.iter().for_each(|backup| cluster.nodes[1].restore(backup));
+            cluster.start(0..5);
+            cluster.stays_silent(MINUTE).await;
+            cluster.vouch((0..5).filter(|&index| index != 1 || backup.is_none())).await;
+            reach(cluster, 7).await;
+            let signs = |node: &Node| node.is_signing() && node.height() >= 7;
+            cluster.until("they sign", || cluster.nodes[1..].iter().all(signs)).await;
+        });
     });
 }

@@ -34,6 +34,7 @@ fn a_restored_quorum_waits_for_the_rest_takes_their_blocks_and_goes_on_only_with
 
             cluster.start(restored.clone());
             cluster.stays_silent(2 * MINUTE).await;
+            assert!(restored.clone().all(|index| cluster.nodes[index].status().unwrap().tip.is_none()));
             if has_marks {
                 cluster.assert_waits(restored.clone(), Wait::Silent, rest.clone());
                 cluster.start(rest.clone());
@@ -68,6 +69,18 @@ fn homes_that_were_only_moved_wait_until_a_quorum_is_vouched_for() {
             cluster.start([vouched]);
         }
         assert!(cluster.advance(1).await < BLOCK_TIME);
+    });
+}
+
+#[test]
+fn a_moved_home_that_has_joined_completes_a_quorum_after_a_power_cut() {
+    run_started(1, 4, async |cluster| {
+        cluster.reboot([0]).await;
+        cluster.start([0]);
+        cluster.advance(13).await;
+        cluster.crash(0..4).await;
+        cluster.start(0..3);
+        assert!(cluster.advance(1).await <= MINUTE);
     });
 }
 

@@ -76,6 +76,20 @@ impl Cluster {
     pub async fn vouch(&self, index: usize) {
         stepwise_signer::vouch(self.sites[index].witness()).await.expect("nothing runs between its calls");
     }
+
+    /// Demands that these running validators, which lack marks, neither vote nor serve before a quorum of them has been
+    /// vouched for. The operators do that one by one.
+    pub async fn stay_silent_until_vouched_for(&self, nodes: &[usize]) {
+        let votes = self.sim.votes().len();
+        for &next in &nodes[..stepwise_types::quorum(self.genesis.validators.len())] {
+            for _ in 0..40 {
+                self.pass(super::BLOCK_TIME / 4).await;
+                assert!(nodes.iter().all(|&index| self.height(index).is_none()), "a node served");
+            }
+            assert_eq!(self.sim.votes().len(), votes, "a validator voted");
+            self.vouch(next).await;
+        }
+    }
 }
 
 struct Connection {

@@ -21,12 +21,6 @@ fn set_clocks(cluster: &Cluster, nodes: &[usize], offset_ms: i64) {
     nodes.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(offset_ms));
 }
 
-/// Sets wall clocks, and has the operators accept them, which moves the steady clocks too.
-fn accept_clocks(cluster: &Cluster, nodes: &[usize], offset_ms: i64) {
-    set_clocks(cluster, nodes, offset_ms);
-    nodes.iter().for_each(|&index| cluster.sites[index].machine.clock_memory().accept());
-}
-
 fn height(cluster: &Cluster) -> u64 {
     *cluster.node(0).heights().borrow()
 }
@@ -48,7 +42,10 @@ async fn resumes_within_five_block_times(cluster: &Cluster) {
 
 #[test]
 fn fewer_than_a_quorum_of_wrong_clocks_move_no_stamp_and_cost_no_block() {
-    move_no_stamp_and_cost_no_block(accept_clocks, &[(&[1], DECADE), (&[1, 2], HOUR), (&[1, 2], -DECADE)]);
+    move_no_stamp_and_cost_no_block(
+        Cluster::accept_clocks,
+        &[(&[1], DECADE), (&[1, 2], HOUR), (&[1, 2], -DECADE)],
+    );
 }
 
 #[test]
@@ -97,7 +94,7 @@ fn a_validator_that_reboots_with_a_fast_clock_while_another_is_down_stops_nothin
 #[test]
 fn stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_down() {
     simulate(25, async |cluster| {
-        accept_clocks(cluster, &[2], -HOUR);
+        cluster.accept_clocks(&[2], -HOUR);
         cluster.crash(3).await;
         cluster.crash(1).await;
         cluster.pass(30 * BLOCK_TIME).await;
@@ -114,7 +111,7 @@ fn stamps_follow_a_quorum_of_accepted_clocks_and_return_in_one_step() {
         simulate(22, async |cluster| {
             let first = height(cluster);
             for offset_ms in [offset_ms, 0] {
-                accept_clocks(cluster, &[1, 2, 3], offset_ms);
+                cluster.accept_clocks(&[1, 2, 3], offset_ms);
                 cluster.pass(5 * BLOCK_TIME).await;
                 assert!(
                     (offset_ms - 2 * BLOCK_MS..=offset_ms).contains(&error_ms(cluster)),
@@ -132,9 +129,9 @@ fn stamps_follow_a_quorum_of_accepted_clocks_and_return_in_one_step() {
 #[test]
 fn under_the_first_protocol_blocks_go_on_and_stamps_stay_ahead() {
     simulate_on(Protocol::FIRST, 4, 23, async |cluster| {
-        accept_clocks(cluster, ALL, HOUR);
+        cluster.accept_clocks(ALL, HOUR);
         cluster.pass(3 * BLOCK_TIME).await;
-        accept_clocks(cluster, ALL, 0);
+        cluster.accept_clocks(ALL, 0);
         let before = height(cluster);
         cluster.pass(10 * BLOCK_TIME).await;
         assert!(height(cluster) >= before + 7 && error_ms(cluster) > HOUR - 10 * BLOCK_MS);
@@ -150,12 +147,12 @@ fn blocks_resume_whenever_the_clocks_are_corrected() {
         simulate(24, async |cluster| {
             cluster.sim.set_delay(Duration::from_millis(20)..=Duration::from_millis(200));
             cluster.crash(3).await;
-            accept_clocks(cluster, ALL, HOUR);
+            cluster.accept_clocks(ALL, HOUR);
             cluster.pass(wrong_for).await;
-            accept_clocks(cluster, &[0], 0);
+            cluster.accept_clocks(&[0], 0);
             cluster.pass(BLOCK_TIME / 2).await;
             waited |= cluster.node(0).clock_trouble().is_some_and(|it| it.starts_with("its vote on block"));
-            accept_clocks(cluster, ALL, 0);
+            cluster.accept_clocks(ALL, 0);
             resumes_within_five_block_times(cluster).await;
             cluster.pass(5 * BLOCK_TIME).await;
             assert!((-4 * BLOCK_MS..=0).contains(&error_ms(cluster)), "{wrong_for:?}: {}", error_ms(cluster));
@@ -203,7 +200,7 @@ fn stamps_follow_a_quorum_that_boots_with_wrong_clocks_until_the_operators_accep
             for error in [offset_ms, 0] {
                 cluster.pass(5 * BLOCK_TIME).await;
                 assert!((error - 2 * BLOCK_MS..=error).contains(&error_ms(cluster)), "{}", error_ms(cluster));
-                accept_clocks(cluster, &[1, 2, 3], 0);
+                cluster.accept_clocks(&[1, 2, 3], 0);
             }
             let back = (first..height(cluster)).filter(|&it| stamp(cluster, it + 1) < stamp(cluster, it));
             assert_eq!(back.count(), 1);
@@ -252,7 +249,7 @@ fn a_validator_gives_in_to_a_notarized_stamp_that_the_chain_waits_for() {
     simulate(28, async |cluster| {
         start_forger(cluster).await;
         cluster.reach(height(cluster) + 8, &[0, 1, 2]).await;
-        accept_clocks(cluster, &[1, 2], HOUR);
+        cluster.accept_clocks(&[1, 2], HOUR);
         let first = height(cluster);
         cluster.reach(first + 8, &[0, 1, 2]).await;
         let now = cluster.host().now_ms() as i64;

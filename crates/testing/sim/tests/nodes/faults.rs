@@ -47,16 +47,33 @@ async fn comes_back(cluster: &Cluster) {
 
 #[test]
 fn the_whole_cluster_loses_power() {
+    lose_power(true);
+}
+
+#[test]
+fn the_whole_cluster_loses_power_and_its_marks() {
+    lose_power(false);
+}
+
+fn lose_power(keeps_marks: bool) {
     in_mid_migration(1, async |cluster| {
         let height = cluster.height(0).unwrap();
         for &index in ALL {
             cluster.crash(index).await;
         }
+        ALL.iter().filter(|_| !keeps_marks).for_each(|&index| cluster.lose_mark(index));
         cluster.start(0).await;
         cluster.pass(5 * BLOCK_TIME).await;
-        assert_eq!(cluster.node(0).serving().err(), Some(Unavailable::Syncing));
+        let reason = cluster.node(0).serving().err().unwrap();
+        match keeps_marks {
+            true => assert_eq!(reason, Unavailable::Syncing),
+            false => assert!(reason.to_string().contains("`stepwise node vouch`"), "{reason}"),
+        }
         for index in 1..4 {
             cluster.start(index).await;
+        }
+        if !keeps_marks {
+            cluster.stay_silent_until_vouched_for(ALL).await;
         }
         cluster.reach(height + 1, ALL).await;
     });
@@ -109,8 +126,8 @@ fn a_node_that_is_cut_off_refuses_reads_and_its_transfers_arrive_later() {
 #[test]
 fn clocks_are_thirty_seconds_off() {
     in_mid_migration(5, async |cluster| {
-        cluster.sites[0].machine.set_clock_offset_ms(30_000);
-        cluster.sites[1].machine.set_clock_offset_ms(-30_000);
+        cluster.accept_clocks(&[0], 30_000);
+        cluster.accept_clocks(&[1], -30_000);
         cluster.traffic(8, ALL).await;
         let header = cluster.node(2).serving().unwrap().header().clone();
         assert!(header.time_ms <= cluster.host().now_ms());
@@ -120,7 +137,7 @@ fn clocks_are_thirty_seconds_off() {
 #[test]
 fn a_leader_whose_clock_is_ahead_keeps_its_turn_and_the_slot() {
     simulate(12, async |cluster| {
-        cluster.sites[0].machine.set_clock_offset_ms(30_000);
+        cluster.accept_clocks(&[0], 30_000);
         let first = cluster.height(1).unwrap() + 2;
         cluster.reach(first + 9, ALL).await;
         let history = cluster.node(1).history().unwrap();

@@ -14,12 +14,25 @@ async fn move_and_vote(cluster: &mut Cluster, index: usize, running: &[usize]) {
 
 #[test]
 fn validators_that_have_all_moved_meet_again_after_a_loss_of_power() {
+    move_all_and_lose_power(true);
+}
+
+#[test]
+fn validators_that_have_all_moved_and_lost_their_marks_meet_again_once_they_are_vouched_for() {
+    move_all_and_lose_power(false);
+}
+
+fn move_all_and_lose_power(keeps_marks: bool) {
     simulate(1, async |cluster| {
         for &index in ALL {
             move_and_vote(cluster, index, ALL).await;
         }
         cluster.crash_all(ALL).await;
+        ALL.iter().filter(|_| !keeps_marks).for_each(|&index| cluster.lose_mark(index));
         cluster.start_all(&ALL[1..]).await;
+        if !keeps_marks {
+            cluster.stay_silent_until_vouched_for(&ALL[1..]).await;
+        }
         cluster.all_vote(&ALL[1..]).await;
     });
 }

@@ -164,8 +164,7 @@ fn a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it() {
 }
 
 /// The block that was being voted on was sized for what all had staged, and all have lost that.
-#[test]
-fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget() {
+fn lose_power_in_a_vote(keeps_marks: bool, then: impl AsyncFnOnce(&Cluster, Height)) {
     let percents = [100, 100, 130, 200];
     migrate(percents, async |cluster, enactment| {
         cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
@@ -175,10 +174,26 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
         for &index in ALL {
             cluster.crash(index).await;
         }
+        ALL.iter().filter(|_| !keeps_marks).for_each(|&index| cluster.lose_mark(index));
         for (index, percent) in percents.into_iter().enumerate() {
             cluster.start(index).await;
             model(cluster, index, percent);
         }
+        then(cluster, enactment).await;
+    });
+}
+
+#[test]
+fn after_a_loss_of_power_and_marks_in_the_middle_of_a_vote_no_block_passes_the_budget() {
+    lose_power_in_a_vote(false, async |cluster, enactment| {
+        cluster.stay_silent_until_vouched_for(ALL).await;
+        cluster.reach(enactment + 4, ALL).await;
+    });
+}
+
+#[test]
+fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget() {
+    lose_power_in_a_vote(true, async |cluster, enactment| {
         cluster.reach(enactment + 4, ALL).await;
         let work = cluster.node(3).work(enactment + 3).unwrap();
         assert!(
