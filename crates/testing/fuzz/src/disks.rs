@@ -1,6 +1,5 @@
 //! Damaged files. They are refused, or give what was written.
 
-use crate::fixture::*;
 use std::{
     fs,
     path::Path,
@@ -8,6 +7,7 @@ use std::{
 };
 use stepwise_chain::{Data, Disks, History, Options, Snapshot};
 use stepwise_engine::State;
+use stepwise_fixtures::chain::*;
 use stepwise_state::{Disk, OsDisk, Range};
 use stepwise_types::{Hash, Height, receipts_hash};
 

@@ -2,10 +2,11 @@
 //!
 //! A fuzzer cannot sign, so `call` and `governance` sign what it writes, as a member or the operators could.
 
-use crate::{chain::*, decode};
+use crate::decode;
 use serde_json::json;
 use std::sync::LazyLock;
 use stepwise_engine::{ApplyError, QueryError, State};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Nonce, Transaction, encode,
     governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},

@@ -5,16 +5,7 @@
 
 #![no_main]
 
-#[path = "../../../ledger/engine/tests/engine/chain.rs"]
-#[allow(dead_code, reason = "the engine's tests use the rest")]
-mod chain;
 mod disks;
-#[path = "../../../node/chain/tests/chain/epochs.rs"]
-#[allow(dead_code, unused_imports, reason = "the chain's tests use the rest")]
-mod epochs;
-#[path = "../../../node/chain/tests/chain/fixture.rs"]
-#[allow(dead_code, reason = "the chain's tests use the rest")]
-mod fixture;
 mod ledger;
 mod links;
 mod peers;

@@ -1,12 +1,13 @@
 //! What other nodes send. Whatever is accepted must be true.
 
-use crate::{decode, fixture::*};
+use crate::decode;
 use std::{
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime},
 };
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
+use stepwise_fixtures::chain::*;
 use stepwise_producer::pace::{Capacity, Peers, Report, Staged, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};

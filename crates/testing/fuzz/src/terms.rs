@@ -1,14 +1,14 @@
 //! What says who the validators are, and how a stopped chain goes on. Each seed has a real sealed header.
 
-use crate::{
-    decode,
-    epochs::{GENESIS, after_changes, recovery as signed_recovery},
-    fixture::{CHAIN, operators, validators},
-};
+use crate::decode;
 use serde_json::{json, to_vec};
 use std::sync::LazyLock;
 use stepwise_chain::{Epochs, Handover};
 use stepwise_consensus::{Ending, Recovery, RecoveryFile, SignedRecovery, Testimony};
+use stepwise_fixtures::{
+    chain::{CHAIN, operators, validators},
+    epochs::{GENESIS, after_changes, recovery as signed_recovery},
+};
 use stepwise_state::Proof;
 use stepwise_types::{Hash, Height, encode};
 

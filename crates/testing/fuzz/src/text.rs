@@ -5,7 +5,7 @@ use stepwise_offline::{read_rows, rows_as_csv};
 use stepwise_sdk::json;
 
 pub fn files() -> Vec<Vec<u8>> {
-    let owner = crate::chain::member().public();
+    let owner = stepwise_fixtures::ledger::member().public();
     let csv =
         format!("account,owner,balance,hold,amount,memo\n=a,{owner},5,,,\n=a,,,7,5,\"r,\"\"e\r\nnt\"\n");
     let lines = format!(

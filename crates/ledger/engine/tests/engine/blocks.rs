@@ -1,12 +1,12 @@
 //! What a follower accepts, and that a transaction runs at most once.
 
-use crate::chain::*;
 use serde_json::{Value, json};
 use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 use stepwise_engine::{ApplyError, Rejection, WriteLimit, weight::TYPICAL_WRITTEN_BYTES};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, Protocol, SecretKey, Transaction,
     governance::{Action, Ceiling},

@@ -1,8 +1,8 @@
 //! Motions that come late, crowd each other or name what this binary lacks.
 
-use crate::chain::{Chain, accounts, approvals, code, member, operator, validator};
 use crate::motions::schedule;
 use stepwise_engine::{Ending, Fault, MessageError, Stager, Worked};
+use stepwise_fixtures::ledger::{Chain, accounts, approvals, code, member, operator, validator};
 use stepwise_types::{
     Hash, Height, Newcomer, Protocol, PublicKey, RosterChange, SecretKey, Validator,
     governance::{Action, Authorization, ChangeKind, Message, Motion, ProtocolChange, Readiness, Upgrade},

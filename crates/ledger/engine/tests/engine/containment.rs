@@ -1,8 +1,8 @@
 //! What keeps wrong logic from doing harm, and what a call can see of its block.
 
-use crate::chain::*;
 use serde_json::json;
 use stepwise_engine::{ApplyError, MessageError};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Outcome, Phase,
     governance::{Action, Message},

@@ -1,8 +1,8 @@
 //! A large account converts over many blocks while only its own operations wait.
 
-use crate::chain::*;
 use serde_json::json;
 use stepwise_engine::{Job, MAX_DEMANDED, MessageError, Pause, QueryError};
+use stepwise_fixtures::ledger::*;
 use stepwise_state::Range;
 use stepwise_types::{
     Hash, Outcome, Params, Phase, Protocol,

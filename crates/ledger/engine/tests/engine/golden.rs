@@ -1,11 +1,9 @@
 //! Whole chains with pinned headers, which commit to every system record, weight and counter. They take the
 //! paths that released data does not: lapses, pauses, parked items and repairs. A change here forks a chain.
 
-use crate::{
-    chain::*,
-    motions::{replace_the_first, schedule},
-};
+use crate::motions::{replace_the_first, schedule};
 use serde_json::json;
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Hash, Outcome, Params, Phase, Protocol, RosterChange,
     correction::{Correcting, Correction, Leaves},

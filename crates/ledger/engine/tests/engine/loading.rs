@@ -1,8 +1,8 @@
 //! A block reads little more than its weight pays for, whatever its candidates name.
 
-use crate::chain::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_engine::{State, item};
+use stepwise_fixtures::ledger::*;
 use stepwise_state::{Range, Store};
 use stepwise_types::Genesis;
 

@@ -2,7 +2,6 @@
 
 mod blocks;
 mod brakes;
-mod chain;
 mod containment;
 mod fold;
 mod golden;

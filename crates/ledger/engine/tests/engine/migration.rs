@@ -1,9 +1,9 @@
 //! The live result equals the offline one, whatever the cursor does.
 
-use crate::chain::*;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use stepwise_engine::{Cursor, QueryError, Replay};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{Hash, Outcome, Phase, governance::Action};
 
 const ACCOUNTS: usize = 40;

@@ -1,7 +1,7 @@
 //! Changes of protocol, and several motions at once.
 
-use crate::chain::{Chain, accounts, approvals, operator, transfer, validator};
 use stepwise_engine::{Ending, Fault, MessageError};
+use stepwise_fixtures::ledger::{Chain, accounts, approvals, operator, transfer, validator};
 use stepwise_types::{
     Hash, Newcomer, Phase, Protocol, RosterChange, Validator,
     governance::{Action, Motion, ProtocolChange},

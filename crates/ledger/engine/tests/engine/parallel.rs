@@ -1,6 +1,5 @@
 //! Calls that run side by side give what they give one by one, for any runtime and any hints.
 
-use crate::chain::*;
 use proptest::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde_json::{Value, json};
@@ -9,6 +8,7 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::{Draft, Proposal, State};
+use stepwise_fixtures::ledger::*;
 use stepwise_state::{MemDisk, Store};
 use stepwise_types::{Genesis, Hash, Nonce, Params, Signature, Transaction, governance::Action};
 

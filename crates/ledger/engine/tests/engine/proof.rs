@@ -1,9 +1,9 @@
 //! A proof gives the node's own answer to a checker that has only the header, or gives none.
 
-use crate::chain::*;
 use serde_json::json;
 use std::sync::Arc;
 use stepwise_engine::{Runtimes, State, check_query};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::Phase;
 
 fn queries(account: &str) -> [String; 4] {

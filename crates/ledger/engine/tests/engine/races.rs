@@ -1,7 +1,7 @@
 //! Motions that each pass a pool's checks, and are then decided in one block or in neighbouring ones.
 
-use crate::chain::{Chain, accounts, approvals, member};
 use serde_json::json;
+use stepwise_fixtures::ledger::{Chain, accounts, approvals, member};
 use stepwise_types::{
     Hash,
     correction::Correction,

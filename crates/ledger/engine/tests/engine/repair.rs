@@ -1,8 +1,8 @@
 //! A bad conversion parks its items, the chain goes on, and a repair finishes the job.
 
-use crate::chain::*;
 use serde_json::json;
 use stepwise_engine::{Pause, QueryError, Stager};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Outcome, Phase,
     governance::{Action, Message, Upgrade},

@@ -1,10 +1,10 @@
 //! Staged work is a cache: any of it, none, or a damaged one gives the same header.
 
-use crate::chain::*;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
 use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked};
+use stepwise_fixtures::ledger::*;
 use stepwise_state::{Disk, Store};
 use stepwise_types::{
     Outcome, Params, Phase, Protocol, Transaction,

@@ -1,8 +1,8 @@
 //! Only the authorized hash runs, from exactly the authorized height.
 
-use crate::chain::*;
 use serde_json::json;
 use stepwise_engine::{Ending, MessageError, Runtimes, State};
+use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Hash, Outcome, Phase, SecretKey,
     governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},

@@ -1,14 +1,14 @@
 //! An archive keeps H-1 to F while the rest is pruned.
 
-use crate::{
-    epochs::{GENESIS, recovery},
-    fixture::{
+use std::path::Path;
+use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
+use stepwise_fixtures::{
+    chain::{
         CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
         simulate, validators,
     },
+    epochs::{GENESIS, recovery},
 };
-use std::path::Path;
-use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
 use stepwise_state::Disk;
 use tempfile::TempDir;
 

@@ -1,9 +1,5 @@
 //! Fetching the tip and blocks from peers that lie, lag or say nothing.
 
-use crate::fixture::{
-    CHAIN, LARGE, LAST, Machine, advance, delayed, garbling, honest, peer, peers, silent, simulate,
-    validators,
-};
 use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use std::{
     sync::{
@@ -13,6 +9,10 @@ use std::{
     time::Duration,
 };
 use stepwise_chain::{Error, Options, Peers, Request, Response, Retention, Sealed, Source, SourceError};
+use stepwise_fixtures::chain::{
+    CHAIN, LARGE, LAST, Machine, advance, delayed, garbling, honest, peer, peers, silent, simulate,
+    validators,
+};
 use stepwise_host::Host;
 use stepwise_signer::Keys;
 use stepwise_trust::Committee;

@@ -1,10 +1,10 @@
 //! A node's state and history through crashes, damage and restores.
 
-use crate::fixture::{
-    CHAIN, H, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved,
-};
 use std::cell::Cell;
 use stepwise_chain::{Data, Error, Options};
+use stepwise_fixtures::chain::{
+    CHAIN, H, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved,
+};
 use stepwise_state::Disk;
 
 #[test]

@@ -1,9 +1,5 @@
 //! State sync, leases and differences.
 
-use crate::fixture::{
-    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, Target, advance, assert_state, garbling, honest, peer, peers,
-    silent, simulate, unadopted_with,
-};
 use futures::future::BoxFuture;
 use std::{
     sync::{
@@ -16,6 +12,10 @@ use stepwise_chain::{
     Data, Error, Options, Part, Peers, Request, Response, Retention, Server, Snapshot, Source, SourceError,
 };
 use stepwise_engine::{State, item};
+use stepwise_fixtures::chain::{
+    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, Target, advance, assert_state, garbling, honest, peer, peers,
+    silent, simulate, unadopted_with,
+};
 use stepwise_host::Host;
 use stepwise_state::{Disk, Range};
 use stepwise_types::{Genesis, Height, encode};

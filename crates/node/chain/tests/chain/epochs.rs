@@ -1,145 +1,21 @@
 //! Whoever has only the genesis document follows changes of validators, and recoveries.
 
-use crate::fixture::{
-    CHAIN, Machine, RUNTIMES, delayed, garbling, genesis_folder, honest, operators, peer, simulate,
-    validators,
-};
 use futures::TryStreamExt;
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
-use stepwise_chain::{
-    Data, Epochs, Error, Handover, Options, Peers, Request, Response, Snapshot, Source, UNLINKED,
-};
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::{Data, Epochs, Error, Handover, Request, Response, Snapshot, Source, UNLINKED};
 use stepwise_engine::Proposal;
-use stepwise_host::Host;
-use stepwise_signer::Keys;
-use stepwise_state::Disk;
-use stepwise_trust::{Committee, Occasion, Recovery, SignedRecovery};
-use stepwise_types::{
-    Genesis, Header, Height, Newcomer, Params, Protocol, RosterChange, Seal, encode,
-    governance::{Action, Message, Motion, Readiness},
+use stepwise_fixtures::chain::{
+    Machine, RUNTIMES, delayed, garbling, genesis_folder, honest, operators, peer, simulate,
 };
+use stepwise_fixtures::epochs::{
+    GENESIS, NOTICE, after_changes, approach_a_change, block, blocks, first_header, founded, height, next,
+    peers, recovery, seal,
+};
+use stepwise_host::Host;
+use stepwise_state::Disk;
+use stepwise_trust::{Committee, SignedRecovery};
+use stepwise_types::{Height, encode};
 use tempfile::TempDir;
-
-/// The blocks from a motion to the first of the epoch that it starts.
-const NOTICE: Height = 7;
-
-/// The first protocol has no changes of roster.
-pub static GENESIS: LazyLock<Genesis> = LazyLock::new(|| Genesis {
-    params: Params { protocol: Protocol::newest(), ..CHAIN.genesis.params },
-    ..CHAIN.genesis.clone()
-});
-
-impl Machine {
-    /// Opens it on this file's chain.
-    pub fn run(&self) -> Result<Data, Error> {
-        Data::open(self.disks(), &GENESIS, RUNTIMES.clone(), Options::default())
-    }
-}
-
-pub fn founded() -> Machine {
-    static FOUNDED: LazyLock<Machine> = LazyLock::new(|| {
-        let machine = Machine::default();
-        machine.run().unwrap().found(&genesis_folder().1).unwrap();
-        machine
-    });
-    FOUNDED.copy()
-}
-
-fn first_header() -> Header {
-    founded().run().unwrap().state().unwrap().header().clone()
-}
-
-pub fn peers(host: &Host, sources: impl IntoIterator<Item = Arc<dyn Source>>) -> Peers {
-    Peers::new(host.clone(), &GENESIS, sources.into_iter().collect()).unwrap()
-}
-
-/// No two epochs share a validator.
-fn keys(epoch: u64) -> [Keys; 4] {
-    if epoch == 0 {
-        validators()
-    } else {
-        [0, 1, 2, 3].map(|it| Keys::from_seed([10 * epoch as u8 + it; 32]))
-    }
-}
-
-fn height(data: &Data) -> Height {
-    data.state().unwrap().height()
-}
-
-fn next(data: &Data, governance: Vec<Message>) -> Proposal {
-    let state = data.state().unwrap();
-    state.draft().unwrap().propose(0, state.height(), governance, Vec::new(), &|| true).unwrap()
-}
-
-pub fn seal(committee: &Committee, header: &Header) -> Seal {
-    committee.seal(&keys(committee.term().epoch), header).unwrap()
-}
-
-fn block(data: &Data, governance: Vec<Message>) -> Result<(), Error> {
-    let Proposal { block, applied, .. } = next(data, governance);
-    data.commit(&block, &applied, Some(&seal(&data.epochs().after(height(data)).committee, &block.header)))
-}
-
-/// Locks in a wholly new set, and stops before the old one's last block.
-pub fn approach_a_change(data: &Data) {
-    let state = data.state().unwrap();
-    let (epoch, sequence, first) =
-        (state.epoch().number, state.system().ballots.sequence, state.height() + NOTICE);
-    let newcomer = |keys: Keys| Newcomer { validator: keys.validator(), address: "bank.example:7701".into() };
-    let action = Action::Roster(RosterChange {
-        height: first,
-        remove_validators: keys(epoch).map(|keys| keys.identity.public()).into(),
-        add_validators: keys(epoch + 1).map(newcomer).into(),
-        ..RosterChange::default()
-    });
-    let motion = Motion { chain_id: *state.chain_id(), sequence, expires: first, action };
-    block(data, operators().map(|key| Message::Approval(motion.approve(&key))).into()).unwrap();
-    let ready =
-        |keys: Keys| Message::Readiness(Readiness::sign(state.chain_id(), &keys.identity, sequence, None));
-    block(data, keys(epoch).into_iter().chain(keys(epoch + 1)).map(ready).collect()).unwrap();
-    blocks(data, first - 2 - height(data));
-}
-
-pub fn blocks(data: &Data, count: u64) {
-    (0..count).for_each(|_| block(data, Vec::new()).unwrap());
-}
-
-/// A node whose latest block is the last before the epoch `changes`.
-pub fn after_changes(changes: u64) -> (Machine, Data) {
-    let machine = founded();
-    let data = machine.run().unwrap();
-    for _ in 0..changes {
-        approach_a_change(&data);
-        blocks(&data, 1);
-    }
-    assert_eq!(data.epochs().term().epoch, changes);
-    (machine, data)
-}
-
-/// Operators' word that the chain goes on from a node's latest block.
-pub fn recovery(data: &Data, kept: &[&Header]) -> SignedRecovery {
-    let (state, term) = (data.state().unwrap(), data.epochs().term());
-    let recovery = Recovery {
-        chain_id: *state.chain_id(),
-        epoch: term.epoch,
-        number: term.recoveries + 1,
-        last: state.header().clone(),
-        kept: kept.iter().map(|header| header.hash()).collect(),
-        may_lose_payments: false,
-        occasion: Some(Occasion {
-            is_bound: false,
-            time_ms: 0,
-            runs: Default::default(),
-            follows: vec![data.epochs().latest().committee.id()],
-        }),
-    };
-    let mut signed = SignedRecovery { recovery, approvals: Vec::new() };
-    operators().iter().for_each(|key| signed.approve(key));
-    signed
-}
 
 /// A peer that shows the first validators' seal on every block, and keeps quiet about their removal.
 fn usurper(host: &Host, data: &Data) -> Arc<dyn Source> {

@@ -1,11 +1,9 @@
 //! Stored and sent bytes. A change here breaks existing disks, snapshots or peers.
 
-use crate::{
-    fixture::genesis_folder,
-    history::{append, entries},
-};
+use crate::history::{append, entries};
 use std::{fs, sync::Arc};
 use stepwise_chain::{Difference, Differences, History, Offer, Part, Request, Response, Retention, Sealed};
+use stepwise_fixtures::chain::genesis_folder;
 use stepwise_state::{Disk, Importer, MemDisk, Range, Store};
 use stepwise_types::{Hash, Seal, encode};
 

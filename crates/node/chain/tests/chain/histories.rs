@@ -1,10 +1,10 @@
 //! Seals that others show, and peers that are on different histories.
 
-use crate::{
-    epochs::{after_changes, approach_a_change, blocks, founded, peers, recovery, seal},
-    fixture::{Machine, honest, operators, simulate},
-};
 use stepwise_chain::{Data, Error};
+use stepwise_fixtures::{
+    chain::{Machine, honest, operators, simulate},
+    epochs::{after_changes, approach_a_change, blocks, founded, peers, recovery, seal},
+};
 use stepwise_trust::{Handover, Relation, Sealed};
 use stepwise_types::{Hash, Header, Height};
 

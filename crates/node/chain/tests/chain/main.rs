@@ -5,7 +5,6 @@ mod blocks;
 mod data;
 mod download;
 mod epochs;
-mod fixture;
 mod golden;
 mod histories;
 mod history;

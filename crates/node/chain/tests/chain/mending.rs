@@ -1,9 +1,6 @@
 //! Damage and state syncs cost a node no block but those that are damaged.
 
-use crate::{
-    fixture::{CHAIN, LAST, Machine, advance, assert_state, honest, peer, peers, simulate},
-    history::{oldest_files, record_start},
-};
+use crate::history::{oldest_files, record_start};
 use futures::StreamExt;
 use std::{
     ops::RangeInclusive,
@@ -14,6 +11,7 @@ use std::{
 };
 use stepwise_chain::{Data, Error, Options, Part, Request, Response, Retention};
 use stepwise_engine::State;
+use stepwise_fixtures::chain::{CHAIN, LAST, Machine, advance, assert_state, honest, peer, peers, simulate};
 use stepwise_state::Disk;
 use stepwise_types::{Height, receipts_hash};
 

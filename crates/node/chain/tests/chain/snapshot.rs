@@ -1,8 +1,8 @@
 //! Snapshot folders.
 
-use crate::fixture::{CHAIN, MIGRATING, RUNTIMES, assert_state, genesis_folder, saved, unadopted};
 use std::{fs, path::Path};
 use stepwise_chain::{Disks, Error, Snapshot};
+use stepwise_fixtures::chain::{CHAIN, MIGRATING, RUNTIMES, assert_state, genesis_folder, saved, unadopted};
 use tempfile::TempDir;
 
 fn check(dir: &Path) -> Result<(), Error> {
