@@ -12,4 +12,5 @@ No checker of payments, roots, answers or votes failed. No fix was tried.
 
 A stalled run is not compared with the offline migration, so those four show nothing about their last migration's result.
 
-**Tests.** `crates/testing/sim/tests/overruns.rs` has one that is expected to fail for each of the first three rows. Any change to a node can shift them.
+**Tests.** `crates/testing/sim/tests/nodes/staging/expensive_steps.rs` has a scenario that is expected to fail for each of the first three rows.
+Seed 2000172 was traced later: a flipped byte had taken what the validator had staged and reported.

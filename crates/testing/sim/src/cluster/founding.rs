@@ -70,11 +70,14 @@ pub fn genesis_of(accounts: u64, block_weight: u64, step_weight: u64) -> (TempDi
     (dir, snapshot)
 }
 
-/// The usual seeds, or those that `variable` gives as FIRST..END.
-pub fn seeds(variable: &str, usual: std::ops::Range<u64>) -> std::ops::Range<u64> {
-    let Ok(range) = std::env::var(variable) else { return usual };
-    let (first, end) = range.split_once("..").expect("seeds are given as FIRST..END");
-    first.parse().unwrap()..end.parse().unwrap()
+/// The seeds of test number `test` of so many `tests`. That is its own number, or its share of those
+/// that `variable` gives as FIRST..END.
+pub fn seeds(variable: &str, test: u64, tests: u64) -> impl Iterator<Item = u64> {
+    let range = std::env::var(variable).map_or(0..tests, |range| {
+        let (first, end) = range.split_once("..").expect("seeds are given as FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    range.filter(move |seed| seed % tests == test)
 }
 
 /// Runs a test on four serving validators, and checks at the end that nothing went wrong.

@@ -106,9 +106,12 @@ impl Run {
             let file = file.clone();
             let apply =
                 world.endpoints[site].request(async move |node: Node| node.recover(file).await.map(drop));
-            if let Some(Some(Err(refusal))) = world.host.timeout(world.block_time(), apply).await {
-                tracing::info!(site, %refusal, "REFUSED");
-                self.operators.obstacle = Some(format!("node {site} refused the recovery: {refusal}"));
+            match world.host.timeout(world.block_time(), apply).await.flatten() {
+                Some(Ok(())) => world.count("recoveries that a validator took"),
+                refusal => {
+                    tracing::info!(site, ?refusal, "REFUSED");
+                    self.operators.obstacle = Some(format!("node {site} refused the recovery: {refusal:?}"));
+                }
             }
         }
         Ok(())

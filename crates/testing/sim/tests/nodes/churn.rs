@@ -2,10 +2,10 @@
 //!
 //! `STEPWISE_CHURN=FIRST..END` runs other seeds.
 
-use std::{ops::Range, time::Duration};
+use seq_macro::seq;
+use std::time::Duration;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, seeds, simulate_with};
 
-const SEEDS: Range<u64> = 0..6;
 const STEPS: usize = 4;
 
 /// A cluster, and the validators of its present epoch.
@@ -122,9 +122,15 @@ impl Churn<'_> {
     }
 }
 
-#[test]
-fn every_validator_votes_again_after_each_change_and_fault() {
-    for seed in seeds("STEPWISE_CHURN", SEEDS) {
+seq!(N in 0..6 {
+    #[test]
+    fn every_validator_votes_again_after_each_change_and_fault_~N() {
+        churn(seeds("STEPWISE_CHURN", N, 6));
+    }
+});
+
+fn churn(seeds: impl Iterator<Item = u64>) {
+    for seed in seeds {
         println!("seed {seed}");
         let founders = 4 + seed as usize % 4;
         simulate_with(founders, seed, async |cluster| {

@@ -4,14 +4,13 @@
 //!
 //! `STEPWISE_DISASTERS=FIRST..END` runs other seeds.
 
-use std::{collections::BTreeMap, ops::Range};
+use seq_macro::seq;
+use std::collections::BTreeMap;
 use stepwise_consensus::RecoveryFile;
 use stepwise_node::{Halt, recorded_halt};
 use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, seeds, simulate};
 use stepwise_types::{Hash, Height, faults};
 
-const SEEDS: Range<u64> = 0..12;
-const BRANCH_SEEDS: Range<u64> = 0..4;
 const DISASTERS: usize = 2;
 /// Operators slip in this many tries, and then take as many again with care.
 const SLIPS: usize = 3;
@@ -255,7 +254,7 @@ impl Story<'_> {
     }
 }
 
-fn tell(seeds: Range<u64>, plot: impl AsyncFn(&mut Story)) {
+fn tell(seeds: impl Iterator<Item = u64>, plot: impl AsyncFn(&mut Story)) {
     for seed in seeds {
         println!("seed {seed}");
         simulate(seed, async |cluster| {
@@ -267,40 +266,48 @@ fn tell(seeds: Range<u64>, plot: impl AsyncFn(&mut Story)) {
     }
 }
 
-#[test]
-fn no_final_block_is_replaced_unless_operators_signed_for_its_loss() {
-    tell(seeds("STEPWISE_DISASTERS", SEEDS), async |story| {
-        for _ in 0..DISASTERS {
-            story.live_through_a_disaster().await;
-        }
-    });
+seq!(N in 0..12 {
+    #[test]
+    fn no_final_block_is_replaced_unless_operators_signed_for_its_loss_~N() {
+        tell(seeds("STEPWISE_DISASTERS", N, 12), live_through_disasters);
+    }
+});
+
+async fn live_through_disasters(story: &mut Story<'_>) {
+    for _ in 0..DISASTERS {
+        story.live_through_a_disaster().await;
+    }
 }
 
-#[test]
-fn no_home_of_a_branch_that_was_given_up_harms_the_chain() {
-    tell(seeds("STEPWISE_DISASTERS", BRANCH_SEEDS), async |story| {
-        let founders = story.present.clone();
-        if story.cluster.below(2) == 0 {
-            story.cluster.keep_little_history().await;
+seq!(N in 0..4 {
+    #[test]
+    fn no_home_of_a_branch_that_was_given_up_harms_the_chain_~N() {
+        tell(seeds("STEPWISE_DISASTERS", N, 4), give_up_branches);
+    }
+});
+
+async fn give_up_branches(story: &mut Story<'_>) {
+    let founders = story.present.clone();
+    if story.cluster.below(2) == 0 {
+        story.cluster.keep_little_history().await;
+    }
+    let newcomer = story.cluster.newcomers(1, &founders).await[0];
+    story.cluster.crash(newcomer).await;
+    story.backups.extend(founders.iter().map(|&index| (index, story.cluster.back_up(index))));
+    let mut old = Vec::new();
+    // Later branches are mostly shorter, so that old homes are ahead.
+    for branch in (0..=DISASTERS as u64).rev() {
+        if story.cluster.below(3) > 0 {
+            story.admit(newcomer).await;
         }
-        let newcomer = story.cluster.newcomers(1, &founders).await[0];
-        story.cluster.crash(newcomer).await;
-        story.backups.extend(founders.iter().map(|&index| (index, story.cluster.back_up(index))));
-        let mut old = Vec::new();
-        // Later branches are mostly shorter, so that old homes are ahead.
-        for branch in (0..=DISASTERS as u64).rev() {
-            if story.cluster.below(3) > 0 {
-                story.admit(newcomer).await;
-            }
-            story.cluster.grow(1 + 10 * branch * story.cluster.below(8) as u64).await;
-            let seated = Vec::from_iter(old.iter().filter(|(index, _)| story.present.contains(index)));
-            for _ in 0..seated.len().min(2) {
-                let (index, home) = seated[story.cluster.below(seated.len())];
-                story.visit(*index, home).await;
-            }
-            if branch > 0 {
-                old.extend(story.go_back().await);
-            }
+        story.cluster.grow(1 + 10 * branch * story.cluster.below(8) as u64).await;
+        let seated = Vec::from_iter(old.iter().filter(|(index, _)| story.present.contains(index)));
+        for _ in 0..seated.len().min(2) {
+            let (index, home) = seated[story.cluster.below(seated.len())];
+            story.visit(*index, home).await;
         }
-    });
+        if branch > 0 {
+            old.extend(story.go_back().await);
+        }
+    }
 }

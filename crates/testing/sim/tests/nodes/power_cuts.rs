@@ -56,22 +56,25 @@ fn give_up_a_change_with(cut: Cut) -> bool {
     has_passed
 }
 
-fn give_up_a_change_with_each(cut: fn(u64) -> Cut) {
-    let steps = (0..).take_while(|&count| !give_up_a_change_with(cut(count))).count();
-    assert!(steps > 1);
+/// Cuts the power at every fifth point from `first`, until the recovery gets past one.
+fn give_up_a_change_with_each(cut: fn(u64) -> Cut, first: u64) {
+    let passed = (first..).step_by(5).find(|&count| give_up_a_change_with(cut(count)));
+    assert!(passed > Some(1));
 }
 
-#[test]
-fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_home() {
-    give_up_a_change_with_each(Cut::Home);
-}
+seq_macro::seq!(N in 0..5 {
+    #[test]
+    fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_home_~N() {
+        give_up_a_change_with_each(Cut::Home, N);
+    }
 
-#[test]
-fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_history() {
-    give_up_a_change_with_each(Cut::History);
-}
+    #[test]
+    fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_at_any_write_to_the_history_~N() {
+        give_up_a_change_with_each(Cut::History, N);
+    }
 
-#[test]
-fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_between_the_removals_of_its_journals() {
-    give_up_a_change_with_each(Cut::Consensus);
-}
+    #[test]
+    fn a_term_is_given_up_whole_or_not_at_all_after_a_power_cut_between_the_removals_of_its_journals_~N() {
+        give_up_a_change_with_each(Cut::Consensus, N);
+    }
+});

@@ -5,9 +5,10 @@ use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, TransactionStatus, Work};
 use stepwise_sim::{
-    Answer, Character, Costs, Final, Migration, Record, Said, Scenario, Stop, Workload, check::judge,
+    Answer, Character, Costs, Draft, Final, Migration, Record, Said, Scenario, Stop, Workload, check::judge,
     simulate,
 };
+use stepwise_trust::Recovery;
 use stepwise_types::{Hash, Outcome, Phase, governance::Ceiling};
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| migrate(false));
@@ -92,6 +93,26 @@ fn a_transaction_that_is_lost_repeated_or_denied() {
 fn a_second_root_at_one_height() {
     catches("roots", |record| record.held[9].1.ledger_root = Hash::default());
     catches("roots", |record| record.invalid.push("block 3".to_owned()));
+}
+
+#[test]
+fn a_recovery_that_denies_a_loss() {
+    catches("recoveries", |record| {
+        let [last, last_final] = [3, 4].map(|height| record.header(height).unwrap().clone());
+        let (chain_id, kept) = (*record.first.chain_id(), Vec::new());
+        let recovery =
+            Recovery { chain_id, epoch: 0, number: 1, last, kept, may_lose_payments: false, occasion: None };
+        record.drafts.push(Draft { recovery, admits_loss: false, follows_loss: false, last_final });
+    });
+}
+
+#[test]
+fn a_fork_on_a_branch_that_was_given_up_later() {
+    catches("roots", |record| {
+        let mut branch = record.clone();
+        branch.held[9].1.ledger_root = Hash::default();
+        record.abandoned.push(branch);
+    });
 }
 
 #[test]

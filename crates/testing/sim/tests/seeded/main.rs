@@ -1,17 +1,20 @@
 //! Seeded runs, and tests of the checkers that judge them.
 
 mod checkers;
+mod disasters;
+mod everything;
 mod migrations;
 
 use std::{ops::Range, thread};
 use stepwise_sim::{Counts, Scenario, run_seeds};
 
 /// Runs seeds side by side. Each must keep every promise, and each of `events` must occur in one.
-fn pass(scenario: impl Fn(u64) -> Scenario + Sync, seeds: Range<u64>, events: &[&str]) {
+fn pass(scenario: impl Fn(u64) -> Scenario + Sync, seeds: Range<u64>, events: &[&str]) -> Counts {
     let threads = thread::available_parallelism().unwrap().get().min(4);
     let summary = run_seeds(scenario, seeds, threads, |seed, failure| eprintln!("seed {seed}: {failure}"));
     assert!(summary.failures.is_empty(), "{summary}");
     assert_occurred(&summary.counts, events);
+    summary.counts
 }
 
 /// A fault or a lie that no longer fits the node would otherwise vanish unseen.

@@ -1,7 +1,7 @@
 //! Upgrades under ordinary faults.
 
 use crate::pass;
-use stepwise_sim::{Scenario, simulate};
+use stepwise_sim::{Scenario, Witnesses, simulate};
 
 #[test]
 fn a_few_seeds_keep_every_promise() {
@@ -15,6 +15,15 @@ fn a_few_seeds_keep_every_promise() {
     // Ten of them give v2 the ceiling, the faulty code and the pause. The others give those to v3.
     pass(Scenario::migration, 0..16, &[&lies[..], &events, &paced].concat());
 }
+
+seq_macro::seq!(N in 0..2 {
+    /// The same seeds, where a reboot erases the mark and operators may have to vouch.
+    #[test]
+    fn a_few_seeds_keep_every_promise_without_remote_witnesses_~N() {
+        let (scenario, half) = (|seed| Scenario { witnesses: Witnesses::Local, ..Scenario::migration(seed) }, N);
+        pass(scenario, 8 * half..8 * (half + 1), &["homes vouched for"]);
+    }
+});
 
 #[test]
 fn a_seed_replays_its_run() {
