@@ -3,15 +3,17 @@
 
 use super::Run;
 use crate::{Draft, cluster::Backup};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use stepwise_node::Node;
 use stepwise_trust::{Ending, RecoveryFile};
-use stepwise_types::{Height, faults};
+use stepwise_types::{Block, Hash, Height, faults};
 
 /// They step in after this many block times without a block, and wait as many after a recovery.
 const STALL_BLOCKS: u32 = 12;
 
-/// After so many drafts in a row have failed, they restore a snapshot into the homes that are behind.
+/// After so many drafts in a row have failed, they start former validators, since the homes may have gone back to
+/// an earlier roster. Later they restore a snapshot into the homes that are behind.
+const DRAFTS_BEFORE_RECALLING: u32 = 2;
 const DRAFTS_BEFORE_RESTORING: u32 = 4;
 
 #[derive(Default)]
@@ -19,6 +21,8 @@ pub struct Operators {
     next_visit: Duration,
     /// The validators that they have vouched for in this stall.
     vouched: Vec<usize>,
+    /// The kept blocks that validators have refused as invalid.
+    invalid: Vec<Hash>,
     failed_drafts: u32,
     /// Why the last one failed.
     pub obstacle: Option<String>,
@@ -39,6 +43,7 @@ impl Run {
         let (world, now) = (self.world.clone(), self.world.now());
         if now < *world.last_block.lock() + STALL_BLOCKS * world.block_time() {
             self.operators = Operators::default();
+            world.recalled.lock().clear();
             return;
         }
         if now < self.operators.next_visit || !self.needs_person() {
@@ -94,6 +99,8 @@ impl Run {
                 silence => return Err(format!("node {site} does not testify: {silence:?}")),
             }
         }
+        let is_invalid = |block: &Arc<Block>| self.operators.invalid.contains(&block.header.hash());
+        testimonies.retain(|testimony| !testimony.blocks.iter().any(is_invalid));
         let mut file =
             Ending::of(&testimonies).and_then(|it| it.draft()).map_err(|error| error.to_string())?;
         for key in &world.founding.operators {
@@ -102,6 +109,7 @@ impl Run {
             }
         }
         self.note_recovery(&file).await;
+        let kept = &file.signed.recovery.kept;
         for site in validators {
             let file = file.clone();
             let apply =
@@ -109,8 +117,12 @@ impl Run {
             match world.host.timeout(world.block_time(), apply).await.flatten() {
                 Some(Ok(())) => world.count("recoveries that a validator took"),
                 refusal => {
-                    tracing::info!(site, ?refusal, "REFUSED");
-                    self.operators.obstacle = Some(format!("node {site} refused the recovery: {refusal:?}"));
+                    let refusal = format!("node {site} refused the recovery: {refusal:?}");
+                    tracing::info!(refusal, "REFUSED");
+                    let is_named =
+                        |hash: &&Hash| refusal.contains("is invalid") && refusal.contains(&hash.to_string());
+                    self.operators.invalid.extend(kept.iter().filter(is_named));
+                    self.operators.obstacle = Some(refusal);
                 }
             }
         }
@@ -155,6 +167,10 @@ impl Run {
         tracing::info!(obstacle, "NO DRAFT");
         self.operators.obstacle = Some(obstacle);
         self.operators.failed_drafts += 1;
+        if self.operators.failed_drafts == DRAFTS_BEFORE_RECALLING {
+            let former = (0..self.watches.len()).filter(|&site| self.world.has_had_seat(site));
+            self.world.recalled.lock().extend(former);
+        }
         if self.operators.failed_drafts != DRAFTS_BEFORE_RESTORING {
             return 3;
         }
@@ -169,6 +185,7 @@ impl Run {
                 tracing::info!(site, height, "RESTORED A SNAPSHOT");
                 self.world.count("snapshots restored");
                 self.kill(site).await;
+                self.watches[site].had_damage |= best.is_some_and(|source| self.watches[source].had_damage);
                 let own = &mut self.cluster.sites[site].folders;
                 (own.state, own.history) = (folders.state.copy(), folders.history.copy());
             }

@@ -38,6 +38,8 @@ pub struct World {
     pub least: Mutex<Vec<Height>>,
     /// The spare validators that operators have started.
     pub invited: Mutex<BTreeSet<usize>>,
+    /// The former validators that they have started again for a recovery.
+    pub recalled: Mutex<BTreeSet<usize>>,
     /// Held while operators vote on a motion.
     pub agenda: tokio::sync::Mutex<()>,
     identities: Vec<PublicKey>,
@@ -65,6 +67,7 @@ impl World {
             addresses: sites.iter().map(|site| site.machine.address().to_string()).collect(),
             least: Mutex::new(vec![0; sites.len()]),
             invited: Mutex::default(),
+            recalled: Mutex::default(),
             agenda: tokio::sync::Mutex::default(),
             identities: sites.iter().map(|site| site.identity()).collect(),
             is_settling: AtomicBool::new(false),
@@ -168,12 +171,12 @@ impl World {
         epochs.into_iter().flatten().map(|epoch| self.members(epoch)).collect()
     }
 
-    /// The validators that operators keep running: those of these rosters, and those that wait for a seat.
+    /// The validators that operators keep running: those of these rosters, and those invited or recalled.
     pub fn validators(&self) -> Vec<usize> {
         let mut sites = BTreeSet::from_iter(self.rosters().concat());
         let mut invited = self.invited.lock();
         invited.retain(|site| !sites.contains(site));
-        sites.extend(invited.iter());
+        sites.extend(invited.iter().chain(&*self.recalled.lock()));
         Vec::from_iter(sites)
     }
 
