@@ -8,6 +8,7 @@ use std::{
 use stepwise_engine::{Rejection, State};
 use stepwise_host::sim::SignedVote;
 use stepwise_node::{Halt, TransactionStatus, Work};
+use stepwise_signer::Place;
 use stepwise_trust::Recovery;
 use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 
@@ -51,6 +52,8 @@ pub struct Record {
     pub stops: Vec<Stop>,
     /// Each machine that voted below the height that it had to catch up to, with that height.
     pub early_votes: Vec<(usize, Height)>,
+    /// Each vote that was above its validator's mark, with that mark.
+    pub unmarked_votes: Vec<(SignedVote, Place)>,
     /// Pairs of conflicting votes.
     pub double_votes: Vec<(SignedVote, SignedVote)>,
     /// The Byzantine validators, which alone may vote twice.
@@ -208,6 +211,7 @@ impl Record {
             lags: BTreeMap::new(),
             stops: Vec::new(),
             early_votes: Vec::new(),
+            unmarked_votes: Vec::new(),
             double_votes: Vec::new(),
             excused: Vec::new(),
             stall: None,

@@ -173,7 +173,12 @@ impl Sim {
         self.world.votes.lock().values().flatten().copied().collect()
     }
 
-    /// How many distinct votes a validator has sent.
+    /// Those of one validator.
+    pub fn votes_of(&self, signer: &PublicKey) -> Vec<SignedVote> {
+        self.world.votes.lock().get(signer).into_iter().flatten().copied().collect()
+    }
+
+    /// How many those are.
     pub fn count_votes(&self, signer: &PublicKey) -> usize {
         self.world.votes.lock().get(signer).map_or(0, BTreeSet::len)
     }

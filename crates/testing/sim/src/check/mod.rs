@@ -6,6 +6,7 @@ mod catching_up;
 mod code;
 mod counters;
 mod halts;
+mod marks;
 mod offline;
 mod once;
 mod pace;
@@ -27,7 +28,7 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 13] = [
+pub const ALL: [Checker; 14] = [
     Checker { name: "once", check: once::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },
@@ -36,6 +37,7 @@ pub const ALL: [Checker; 13] = [
     Checker { name: "budget", check: budget::check },
     Checker { name: "pace", check: pace::check },
     Checker { name: "votes", check: votes::check },
+    Checker { name: "marks", check: marks::check },
     Checker { name: "catching up", check: catching_up::check },
     Checker { name: "counters", check: counters::check },
     Checker { name: "halts", check: halts::check },

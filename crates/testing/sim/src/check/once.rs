@@ -33,6 +33,10 @@ pub fn check(record: &Record) -> Result<()> {
             Said::Rejected(_, Rejection::Expired { next }) => {
                 !must_know && truth.is_none_or(|(height, _)| height < *next)
             }
+            // It may have been signed at a height that operators then gave up.
+            Said::Rejected(_, Rejection::TooEarly { .. }) => {
+                record.drafts.iter().any(|draft| draft.admits_loss)
+            }
             _ => false,
         };
         ensure!(is_right, "the chain has {truth:?}, against {answer:?}");

@@ -11,6 +11,9 @@ use stepwise_chain::Data;
 use stepwise_state::Disk;
 use stepwise_types::quorum;
 
+/// How long it waits for the images to become old.
+const MOST_BLOCK_TIMES: u32 = 10;
+
 impl Run {
     /// The quorum runs on old homes while the rest are off, and must neither vote nor serve. Then the
     /// true disks are found, since nothing else would let the chain go on.
@@ -24,7 +27,14 @@ impl Run {
             false => self.cluster.back_up(site),
         };
         let images = Vec::from_iter(restored.iter().map(old));
+        let height = world.latest().height();
         self.pass(age).await;
+        // Images that lack no block are as good as the true disks, and the chain may go on from them.
+        for _ in 0..MOST_BLOCK_TIMES {
+            if world.latest().height() < height + 2 {
+                self.pass(world.block_time()).await;
+            }
+        }
 
         let time = world.scenario.restored_for;
         for site in world.validators().into_iter().filter(|site| !restored.contains(site)) {
@@ -40,6 +50,7 @@ impl Run {
             self.watches[site].height = height;
         }
         self.pass(time).await;
+        true_homes.retain(|(site, ..)| !self.watches[*site].has_latest_home());
         for (site, home, height) in true_homes {
             self.cut_power(site).await;
             self.return_to(site, home);

@@ -6,8 +6,9 @@ use crate::{
     cluster::{Backup, Site},
 };
 use std::sync::Arc;
+use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, Health, Node, Unavailable, Work};
-use stepwise_signer::Mark;
+use stepwise_signer::{Mark, Past, Place};
 use stepwise_state::Disk;
 use stepwise_types::Height;
 
@@ -181,8 +182,25 @@ impl Run {
     pub(super) fn observe(&mut self, number: usize) {
         let (world, watch) = (&self.world, &mut self.watches[number]);
         watch.health = world.endpoints[number].node().and_then(|node| watch.observe(world, &node));
-        watch.count_votes(world, self.cluster.sim.count_votes(&world.identity(number)));
+        let votes = self.cluster.sim.count_votes(&world.identity(number));
+        let has_voted = votes > watch.votes && watch.character.is_honest_validator();
+        watch.count_votes(world, votes);
         watch.check_mark(&self.cluster.sites[number]);
+        if has_voted {
+            world.record.lock().unmarked_votes.extend(self.unmarked_vote(number));
+        }
+    }
+
+    fn unmarked_vote(&self, number: usize) -> Option<(SignedVote, Place)> {
+        let site = &self.cluster.sites[number];
+        let Past::In(place) = site.witness().get()?.past else { return None };
+        let epochs = site.endpoint.node()?.epochs().ok()?;
+        let committee = Some(&epochs.latest().committee).filter(|committee| committee.id() == place.term)?;
+        let is_above = |vote: &SignedVote| {
+            let marked = if let Choice::Finalize(_) = vote.choice { place.finalized } else { place.voted };
+            vote.term == place.term && vote.view > committee.chain_view(marked.max(place.floor))
+        };
+        Some((self.cluster.sim.votes_of(&site.identity()).into_iter().find(is_above)?, place))
     }
 }
 

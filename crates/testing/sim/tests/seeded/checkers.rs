@@ -155,6 +155,15 @@ fn an_honest_double_vote() {
 }
 
 #[test]
+fn a_vote_above_its_mark() {
+    catches("marks", |record| {
+        let signer = record.first.genesis_document().validators[0].identity;
+        let vote = SignedVote { signer, view: 9, term: Hash::default(), choice: Choice::Nullify };
+        record.unmarked_votes.push((vote, Default::default()));
+    });
+}
+
+#[test]
 fn a_vote_or_an_answer_before_catching_up() {
     catches("catching up", |record| record.early_votes.push((1, 9)));
     catches("catching up", |record| record.answers[0].least = record.answers[0].height + 1);

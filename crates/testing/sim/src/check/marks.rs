@@ -1,0 +1,12 @@
+//! While an honest validator votes, its witness's mark covers every vote that its key has sent in that term.
+//!
+//! A fork through a mark that is too low takes several faults at the right moments, and this takes none.
+
+use crate::Record;
+use anyhow::{Result, ensure};
+
+pub fn check(record: &Record) -> Result<()> {
+    let unmarked = record.unmarked_votes.first();
+    ensure!(unmarked.is_none(), "a vote has left that the mark does not cover: {unmarked:?}");
+    Ok(())
+}
