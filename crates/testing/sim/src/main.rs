@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use std::{io, num::NonZeroUsize, ops::Range, panic, process::ExitCode, thread};
-use stepwise_sim::{Scenario, SimulatedTime, Witnesses, run_seeds};
+use stepwise_sim::{Fault, Scenario, SimulatedTime, Witnesses, run_seeds};
 
 /// Simulates whole clusters under faults. Exits with 1 if any seed breaks a promise.
 #[derive(Parser)]
@@ -17,6 +17,9 @@ struct Arguments {
     /// Where validators keep their marks [default: as the scenario says]
     #[arg(long, value_enum)]
     witnesses: Option<Witnesses>,
+    /// The kinds of fault that strike [default: those that the seed draws]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Option<Vec<Fault>>,
     /// How many seeds run at once [default: all cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -45,7 +48,7 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { seeds, family, witnesses, threads, log } = Arguments::parse();
+    let Arguments { seeds, family, witnesses, faults, threads, log } = Arguments::parse();
     match log {
         Some(filter) => tracing_subscriber::fmt()
             .with_env_filter(filter.parse::<tracing_subscriber::EnvFilter>()?)
@@ -63,7 +66,11 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Disasters => Scenario::disasters(seed),
             Family::Everything => Scenario::everything(seed),
         };
-        Scenario { witnesses: witnesses.unwrap_or(drawn.witnesses), ..drawn }
+        Scenario {
+            witnesses: witnesses.unwrap_or(drawn.witnesses),
+            faults: faults.clone().unwrap_or(drawn.faults),
+            ..drawn
+        }
     };
     let summary =
         run_seeds(scenario, seeds, threads.get(), |seed, failure| eprintln!("seed {seed}: {failure}"));
