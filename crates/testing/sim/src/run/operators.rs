@@ -171,7 +171,7 @@ impl Run {
             let former = (0..self.watches.len()).filter(|&site| self.world.has_had_seat(site));
             self.world.recalled.lock().extend(former);
         }
-        if self.operators.failed_drafts != DRAFTS_BEFORE_RESTORING {
+        if !self.operators.failed_drafts.is_multiple_of(DRAFTS_BEFORE_RESTORING) {
             return 3;
         }
         let validators = self.world.validators();
