@@ -275,6 +275,12 @@ impl Machine {
         self.0.clock_memory.clone()
     }
 
+    /// The same, and its operator accepts that time, so that a validator's steady clock follows.
+    pub fn move_clocks_ms(&self, milliseconds: i64) {
+        self.set_clock_offset_ms(milliseconds);
+        self.clock_memory().accept();
+    }
+
     /// A backup of its consensus storage.
     pub fn disk_image(&self) -> DiskImage {
         self.0.disk.image()

@@ -110,7 +110,7 @@ impl Run {
             Effect::Overloaded(site) => {
                 self.cluster.sites[site].machine.set_work_time(self.world.scenario.work_time)
             }
-            Effect::Skewed(site) => self.cluster.sites[site].machine.set_clock_offset_ms(0),
+            Effect::Skewed(site) => self.cluster.sites[site].machine.move_clocks_ms(0),
             Effect::Slow(site) => self.world.slowness.lock()[site] = Duration::ZERO,
             Effect::WitnessDown(site) => {
                 self.cluster.sites[site].remote_witness.iter().for_each(|witness| witness.set_down(false))

@@ -104,7 +104,7 @@ impl Run {
                 let others =
                     validators.into_iter().filter(|&other| other != site && is_shared && !world.one_in(4));
                 for site in Vec::from_iter(others.chain([site])) {
-                    self.cluster.sites[site].machine.set_clock_offset_ms(offset_ms);
+                    self.cluster.sites[site].machine.move_clocks_ms(offset_ms);
                     self.impose(NOW..time * world.pick(&[1, 2]), Effect::Skewed(site));
                 }
             }

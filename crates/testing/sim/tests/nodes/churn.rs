@@ -78,10 +78,10 @@ impl Churn<'_> {
             let offset_ms = [0, 0, -3_600_000][self.cluster.below(3)];
             println!("{index} moves to a machine whose clock is off by {offset_ms} ms");
             self.cluster.relocate(index).await;
-            self.cluster.sites[index].machine.set_clock_offset_ms(offset_ms);
+            self.cluster.sites[index].machine.move_clocks_ms(offset_ms);
             self.cluster.start(index).await;
             self.cluster.all_vote(&self.roster).await;
-            self.cluster.sites[index].machine.set_clock_offset_ms(0);
+            self.cluster.sites[index].machine.move_clocks_ms(0);
         }
     }
 
