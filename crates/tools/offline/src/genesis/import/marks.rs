@@ -33,6 +33,7 @@ pub enum Spelling {
 enum Convention {
     Backslashes,
     Entities,
+    Controls,
     Guard,
     NoQuoting,
     NullWord,
@@ -70,6 +71,9 @@ impl Marks {
         {
             weigh(Convention::Backslashes, fits_backslashes(text, spelling));
             weigh(Convention::Entities, fits_entities(text).filter(|_| is_table));
+            // Some readers of spreadsheets decode the entities, and leave these.
+            let has_control = ["_x000D_", "_x000A_", "_x0009_"].iter().any(|it| text.contains(it));
+            weigh(Convention::Controls, (is_table && has_control).then_some(true));
         }
         if is_table && !text.is_empty() {
             weigh(Convention::Guard, fits_guard(field, text));
@@ -78,8 +82,8 @@ impl Marks {
                 (spelling != Spelling::Bare).then_some(spelling == Spelling::MaybeQuoted),
             );
         }
-        if spelling == Spelling::Bare && field == Field::Memo && matches!(text, "" | "NULL") {
-            weigh(Convention::NullWord, Some(!text.is_empty()));
+        if spelling == Spelling::Bare && field == Field::Memo && text == "NULL" {
+            weigh(Convention::NullWord, Some(true));
         }
     }
 
@@ -100,7 +104,12 @@ impl Marks {
             };
             (!is_kept && !self.disproved.contains(&(convention, field))).then(|| {
                 let (name, cause) = (field.name(), convention.cause());
-                let rest = format!("or give {option} if the text is meant. Such values in the file: {count}");
+                let effect = if convention == Convention::NoQuoting {
+                    "to drop the quotes"
+                } else {
+                    "if the text is meant"
+                };
+                let rest = format!("or give {option} {effect}. Such values in the file: {count}");
                 (line, format!("`{name}` is {value}, which {cause}, {rest}"))
             })
         };
@@ -117,7 +126,9 @@ impl Convention {
                 "seems to hold a database's backslash escapes; export the file without them, as `COPY` does with \
                  `FORMAT csv`"
             }
-            Self::Entities => "seems to hold escapes of HTML or XML; export the file without them",
+            Self::Entities | Self::Controls => {
+                "seems to hold escapes of HTML or XML; export the file without them"
+            }
             Self::Guard => {
                 "seems to start with a guard against spreadsheets, such as an apostrophe; export the file without guards"
             }
@@ -156,9 +167,7 @@ fn fits_backslashes(text: &str, spelling: Spelling) -> Option<bool> {
 fn fits_entities(text: &str) -> Option<bool> {
     let is_entity =
         |(at, _)| ENTITIES.iter().any(|it| text[at..].starts_with(it)) && text[at..].contains(';');
-    let has_control = ["_x000D_", "_x000A_", "_x0009_"].iter().any(|it| text.contains(it));
-    let escapes_all = text.contains(['&', '<']).then(|| text.match_indices(['&', '<']).all(is_entity));
-    has_control.then_some(true).or(escapes_all)
+    text.contains(['&', '<']).then(|| text.match_indices(['&', '<']).all(is_entity))
 }
 
 /// Whether the text starts with a guard, or lacks one that any guarding program would have given it.

@@ -212,12 +212,19 @@ impl Table {
                 Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"))
             })?;
         }
+        // A number or a key in quotes shows that the file's writer adds them.
+        let adds_quotes = cells
+            .iter()
+            .zip(&self.columns)
+            .any(|(cell, column)| cell.quoted && matches!(column, Column::Field(field) if !field.is_text()));
         let (mut values, mut guarded) = (Values::default(), Cow::default());
         for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
                 Column::Field(field) => {
                     if field.is_text() && !is_export {
-                        note(field, &cell.text, self.spelling(&cell));
+                        let spelling =
+                            if adds_quotes && cell.quoted { Spelling::Quoted } else { self.spelling(&cell) };
+                        note(field, &cell.text, spelling);
                     }
                     values.0[field as usize] = self.value(field, cell, options)?;
                 }

@@ -331,6 +331,8 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
         (memo("M&amp;S"), "M&amp;S", "HTML"),
         (memo("one_x000D_"), "one_x000D_", "XML"),
         (memo("NULL"), "NULL", "no value"),
+        (format!("{HEADER}a,KEY,1,,,\na,,,1,1,NULL\n"), "NULL", "no value"),
+        (memo("one_x000D_\na,,,2,0,M&S"), "one_x000D_", "XML"),
         (memo("'=1+1"), "'=1+1", "guard"),
         (id("'0099"), "'0099", "guard"),
         (id("\"'0099\""), "'0099", "guard"),
@@ -354,16 +356,18 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
 
 #[test]
 fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
-    for (doubtful, proof) in [
-        (r"C:\new", r"N\ops"),
-        (r"C:\new", "\"two\nlines\""),
-        ("M&amp;S", "A&E"),
-        ("'=1", "=2"),
-        ("NULL", ""),
-    ] {
+    for (doubtful, proof) in
+        [(r"C:\new", r"N\ops"), (r"C:\new", "\"two\nlines\""), ("M&amp;S", "A&E"), ("'=1", "=2")]
+    {
         let rows = rows_of(filled(&format!("{HEADER}a,KEY,1\na,,,1,1,{doubtful}\na,,,2,1,{proof}\n")));
         assert_eq!(rows[1]["memo"], doubtful);
     }
+}
+
+#[test]
+fn a_file_with_tabs_whose_numbers_are_quoted_loses_its_quotes_without_doubt() {
+    let file = format!("{HEADER}\"a\",\"KEY\",\"1\",,,\n\"a\",,,\"1\",\"1\",\"urgent\"\n");
+    assert_eq!(rows_of(filled(&file.replace(',', "\t")))[1]["memo"], "urgent");
 }
 
 #[test]
