@@ -75,10 +75,13 @@ pub fn with_verdict(
         let (spare, not_voting) = (voting.saturating_sub(quorum), named(app, absent.into_iter()));
         Voters { validators, quorum, voting, spare, may_stop, not_voting }
     };
+    let present = count(false, &|key| absent.has(key));
     let leave = match reason {
         _ if health.identity.is_none() => Leave::yes("a follower does not vote"),
         Some(reason) if is_in_question(app, health, absent) => Leave { may_stop, reason },
         _ if !absent.is_known() => Leave::no("it cannot tell yet who votes"),
+        // No block comes, so the validators that are up cannot show that they apply one.
+        _ if !may_stop && present.voting < present.quorum => Leave::no(present.to_string()),
         _ => {
             let is_gone = |key: &PublicKey| {
                 if Some(*key) == health.identity { absent.has(key) } else { !voters.contains(key) }
