@@ -62,6 +62,10 @@ pub(crate) struct Planner<'a> {
     pub unstated: Vec<Problem>,
     /// The added fields that only an invariant describes.
     pub by_invariant: Vec<String>,
+    /// The fields that hold old ones in another form, such as an option in place of a number.
+    pub recoded: Vec<String>,
+    /// The numbers at which a declaration changes its course.
+    pub thresholds: BTreeSet<u128>,
     /// The declarations that were needed.
     used: BTreeSet<&'a str>,
     /// The old fields whose values are declared to have another place.
@@ -71,8 +75,21 @@ pub(crate) struct Planner<'a> {
 
 impl<'a> Planner<'a> {
     pub fn new(new: &'a Description, declared: &'a Conversion) -> Self {
-        let (lines, undeclared, unstated, by_invariant, used, moved, gone) = Default::default();
-        Self { new, declared, lines, undeclared, unstated, by_invariant, used, moved, gone }
+        let (lines, undeclared, unstated, by_invariant, recoded, thresholds, used, moved, gone) =
+            Default::default();
+        Self {
+            new,
+            declared,
+            lines,
+            undeclared,
+            unstated,
+            by_invariant,
+            recoded,
+            thresholds,
+            used,
+            moved,
+            gone,
+        }
     }
 
     /// The plan for each type of record.
@@ -100,6 +117,7 @@ impl<'a> Planner<'a> {
     /// A declared expression, or `None` and a problem.
     pub fn parse(&mut self, text: &str, names: &[&str]) -> Option<Expression> {
         Expression::parse(text, names)
+            .inspect(|parsed| self.thresholds.extend(parsed.thresholds()))
             .map_err(|reason| self.undeclared.push(Problem::new("conversion", reason)))
             .ok()
     }
@@ -111,6 +129,15 @@ impl<'a> Planner<'a> {
                 if old.is_some() { '~' } else { '+' },
                 value.text
             ));
+            let is_replaced = |from: &String| {
+                let from = format!("{}{from}", root.name());
+                is_within(&from, &path) && old != Some(new) && !matches!(new, Shape::Struct(_))
+                    || self.declared.dropped.iter().any(|outer| is_within(&from, outer))
+            };
+            let sources = value.paths_in("old");
+            if !sources.is_empty() && sources.iter().all(is_replaced) {
+                self.recoded.push(path.clone());
+            }
             return Plan { path, rule: Rule::Equal(value) };
         }
         let rule = match (old, new) {

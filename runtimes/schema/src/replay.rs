@@ -3,7 +3,9 @@
 use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
 use crate::probes::probes;
+use crate::vary::at_thresholds;
 use crate::{CORRECT, Problem, Records, Subject, Upgrade, is_within};
+use serde_json::Value as Json;
 use stepwise_abi::Block;
 
 pub(crate) struct Replay<'a> {
@@ -29,9 +31,13 @@ impl Replay<'_> {
         }
         for state in &shown.states {
             let own = shown.steps.iter().filter(|(before, ..)| before == state);
-            let own = Vec::from_iter(own.map(|(_, block, step)| (*block, (*step).clone())));
+            let own = Vec::from_iter(
+                own.flat_map(|(_, block, step)| self.forms(step).into_iter().map(|it| (*block, it))),
+            );
             let probes = probes(self.old.description, &shown, state);
-            let varied = self.old.sound_variations(state);
+            let mut edges = at_thresholds(&self.old.description.schema, state, &self.upgrade.thresholds);
+            edges.retain(|it| self.old.keeps_invariants(&it.records).is_ok());
+            let varied = self.old.sound_variations(state).chain(edges);
             let varied =
                 varied.map(|it| (format!(" with another `{}` in {:?}", it.path, it.account), it.records));
             for (how, records) in Vec::from_iter([(String::new(), state.clone())].into_iter().chain(varied)) {
@@ -58,6 +64,20 @@ impl Replay<'_> {
                 self.found.extend(found.into_iter().map(placed));
             }
         }
+    }
+
+    /// A step, and its copies that each leave out one optional argument.
+    fn forms(&self, step: &Step) -> Vec<Step> {
+        let request: Json = serde_json::from_str(step.request()).unwrap_or_default();
+        let arguments = self.old.description.schema.requests().into_iter().flat_map(|(_, paths)| paths);
+        let shorter = arguments.filter(|(_, sort)| sort.starts_with("optional ")).filter_map(|(path, _)| {
+            let (name, argument) = path.split_once('.')?;
+            let (mut request, mut step) = (request.clone(), step.clone());
+            request.get_mut(name)?.as_object_mut()?.remove(argument)?;
+            *step.call.as_mut().or(step.query.as_mut())? = request.to_string();
+            Some(step)
+        });
+        [step.clone()].into_iter().chain(shorter).collect()
     }
 
     /// Converts a ledger, and compares the result with it.
@@ -103,7 +123,7 @@ impl Replay<'_> {
         found.into_iter().map(|(kind, what)| Problem::new(kind, reason(what))).collect()
     }
 
-    /// The fields that the conversion carries over, and in which `new` differs from the converted `old`.
+    /// The fields that the conversion carries over or recodes, and in which `new` differs from the converted `old`.
     fn unlike(&self, old: &Records, new: &Records) -> Vec<String> {
         // A wrong conversion is reported by itself, and is not the call's fault.
         let mut wrong = Vec::new();
@@ -112,6 +132,7 @@ impl Replay<'_> {
         let differing =
             |(account, [was, is]): (_, [Vec<_>; 2])| self.new.description.differing(account, &was, &is);
         let fields = paired([&expected, new]).into_iter().flat_map(differing).map(|problem| problem.kind);
-        fields.filter(|field| self.upgrade.carries_over(field)).collect()
+        let is_recoded = |field: &str| self.upgrade.recoded.iter().any(|path| is_within(field, path));
+        fields.filter(|field| self.upgrade.carries_over(field) || is_recoded(field)).collect()
     }
 }

@@ -4,7 +4,7 @@ use crate::expectations::Conversion;
 use crate::expression::Expression;
 use crate::plan::{Plan, Planner};
 use crate::{CORRECT, Description, Problem, Root, is_within};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The step from one module to another.
 #[derive(Debug)]
@@ -21,6 +21,10 @@ pub struct Upgrade {
     pub(crate) unstated: Vec<Problem>,
     /// Those that only an invariant does.
     pub(crate) by_invariant: Vec<String>,
+    /// The fields that hold old ones in another form.
+    pub(crate) recoded: Vec<String>,
+    /// The numbers that the declarations compare with.
+    pub(crate) thresholds: BTreeSet<u128>,
     accepted: Vec<String>,
 }
 
@@ -69,10 +73,21 @@ impl Upgrade {
         };
         let changes = new.expectations.changes.as_ref().filter(|it| it.from.contains(&old.schema.name));
         let accepted = changes.map(|it| it.accept.clone()).unwrap_or_default();
-        let Planner { lines, undeclared, unstated, by_invariant, .. } = planner;
+        let Planner { lines, undeclared, unstated, by_invariant, recoded, thresholds, .. } = planner;
         let (old, new) = (old.clone(), new.clone());
-        let mut upgrade =
-            Self { old, new, plans, entries, lines, undeclared, unstated, by_invariant, accepted };
+        let mut upgrade = Self {
+            old,
+            new,
+            plans,
+            entries,
+            lines,
+            undeclared,
+            unstated,
+            by_invariant,
+            recoded,
+            thresholds,
+            accepted,
+        };
         if !converts {
             upgrade.demand_same_types();
         }

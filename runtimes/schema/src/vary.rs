@@ -4,6 +4,7 @@
 //! snapshot happens to have.
 
 use crate::{Records, Root, Schema, Shape};
+use std::collections::BTreeSet;
 
 /// A ledger with one value changed.
 pub(crate) struct Variation {
@@ -15,6 +16,41 @@ pub(crate) struct Variation {
 
 /// A few variations for each value in each record.
 pub(crate) fn variations(schema: &Schema, records: &Records) -> Vec<Variation> {
+    replaced(schema, records, others)
+}
+
+/// The variations in which a number is at a threshold, or next to one.
+pub(crate) fn at_thresholds(
+    schema: &Schema,
+    records: &Records,
+    thresholds: &BTreeSet<u128>,
+) -> Vec<Variation> {
+    let numbers =
+        BTreeSet::from_iter(thresholds.iter().flat_map(|it| it.saturating_sub(1)..=it.saturating_add(1)));
+    replaced(schema, records, |shape, _| numbers.iter().filter_map(|it| as_stored(shape, *it)).collect())
+}
+
+/// A number's bytes, if the type can hold it.
+fn as_stored(shape: &Shape, number: u128) -> Option<Vec<u8>> {
+    let bits = (u128::BITS - number.leading_zeros()) as usize;
+    match shape {
+        Shape::Unsigned(bytes) | Shape::Signed(bytes) => {
+            let (bytes, sign) = (*bytes as usize, usize::from(matches!(shape, Shape::Signed(_))));
+            Some(number.to_le_bytes().get(..bytes).filter(|_| bits + sign <= 8 * bytes)?.to_vec())
+        }
+        Shape::Integer => {
+            let group = |at: usize| (number >> at) as u8 & 0x7f | u8::from(at + 7 < bits) << 7;
+            Some((0..bits.max(1)).step_by(7).map(group).collect())
+        }
+        _ => None,
+    }
+}
+
+fn replaced(
+    schema: &Schema,
+    records: &Records,
+    others: impl Fn(&Shape, &[u8]) -> Vec<Vec<u8>>,
+) -> Vec<Variation> {
     let mut variations = Vec::new();
     for (place @ (account, key), body) in records {
         let Some(root) = Root::of(account, (!key.is_empty()).then_some(key)) else { continue };
@@ -53,7 +89,16 @@ fn others(shape: &Shape, stored: &[u8]) -> Vec<Vec<u8>> {
         Shape::List(None, _) if shape.is_bytes() => {
             vec![near(4), [&300u32.to_le_bytes()[..], &"Aé z".repeat(60).into_bytes()].concat(), vec![0; 4]]
         }
-        Shape::List(None, _) => vec![made_up(shape), vec![0; 4]],
+        Shape::List(None, element) => {
+            // A pair shows whether repeated elements stay, and whether the order does. But a list of structs is
+            // often a sorted map, in which no call could store such a pair.
+            let (other, two) = (made_up(element), &2u32.to_le_bytes()[..]);
+            let only =
+                stored.strip_prefix(&1u32.to_le_bytes()).filter(|_| !matches!(**element, Shape::Struct(_)));
+            let pairs =
+                only.into_iter().flat_map(|own| [[two, own, own], [two, own, &other], [two, &other, own]]);
+            [made_up(shape), vec![0; 4]].into_iter().chain(pairs.map(|pair| pair.concat())).collect()
+        }
         Shape::Enum(variants) => {
             variants.iter().map(|(tag, _, it)| [vec![*tag], made_up(it)].concat()).collect()
         }

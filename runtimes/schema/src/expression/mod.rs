@@ -53,11 +53,48 @@ impl Expression {
 
     /// If it is only `name` and some fields, those fields, as in `.original.held`.
     pub fn path_in(&self, name: &str) -> Option<String> {
-        let (mut term, mut path) = (&self.term, String::new());
+        self.term.path_in(name)
+    }
+
+    /// Each path that it reads in `name`.
+    pub fn paths_in(&self, name: &str) -> Vec<String> {
+        self.term.outermost(&|term| term.path_in(name))
+    }
+
+    /// The numbers that are written in its comparisons.
+    pub fn thresholds(&self) -> Vec<u128> {
+        let compares = |name: &str| ["<", "<=", ">", ">=", "==", "!=", "min", "max"].contains(&name);
+        let number = |term: &Term| if let Term::Number(it) = term { u128::try_from(*it).ok() } else { None };
+        let numbers = |term: &Term| {
+            matches!(term, Term::Apply(name, _) if compares(name)).then(|| term.outermost(&number))
+        };
+        self.term.outermost(&numbers).concat()
+    }
+}
+
+impl Term {
+    fn path_in(&self, name: &str) -> Option<String> {
+        let (mut term, mut path) = (self, String::new());
         while let Term::Field(outer, field) = term {
             (term, path) = (outer, format!(".{field}{path}"));
         }
         matches!(term, Term::Name(found) if found == name).then_some(path)
+    }
+
+    /// What `pick` makes of the outermost terms that it takes.
+    fn outermost<T>(&self, pick: &dyn Fn(&Self) -> Option<T>) -> Vec<T> {
+        if let Some(picked) = pick(self) {
+            return vec![picked];
+        }
+        let inner: Vec<&Self> = match self {
+            Self::Bool(_) | Self::Number(_) | Self::Text(_) | Self::Name(_) => Vec::new(),
+            Self::Field(term, _) | Self::Variant(_, term) => vec![term],
+            Self::List(terms) | Self::Apply(_, terms) => terms.iter().collect(),
+            Self::Struct(fields) => fields.iter().map(|(_, term)| term).collect(),
+            Self::If(terms) => terms.iter().collect(),
+            Self::Each { list, body, .. } => vec![list, body],
+        };
+        inner.into_iter().flat_map(|term| term.outermost(pick)).collect()
     }
 }
 
