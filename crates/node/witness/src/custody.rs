@@ -27,7 +27,8 @@ pub struct Custody {
     identity: SecretKey,
     local: Slot,
     word: Word,
-    is_remote: bool,
+    /// A witness that is a validator does not count, since a power cut on all validators hits it too.
+    is_remote: AtomicBool,
     /// Names this process to whoever brings the first mark.
     run: Hash,
     /// Whether this process has seen no mark yet. Only then may it take one from elsewhere.
@@ -83,7 +84,7 @@ impl Custody {
             identity,
             word: Word::new(memory.clone(), owner, home.dir()),
             local: Slot::own(memory, owner),
-            is_remote: remote.is_some(),
+            is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
             lacks_mark: AtomicBool::new(true),
             state: Mutex::new(State {
@@ -168,6 +169,10 @@ impl Custody {
         Ok(state.trail.insert(Trail { is_released: true, ..trail }.write(&self.home)?).receipt())
     }
 
+    pub(crate) fn chain_id(&self) -> Hash {
+        self.owner.chain_id
+    }
+
     pub(crate) fn greeting(&self) -> (Answer, SecretKey) {
         let (chain_id, lacks_mark) = (self.owner.chain_id, self.lacks_mark.load(SeqCst));
         (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.identity.clone())
@@ -212,6 +217,7 @@ impl Custody {
             self.lacks_mark.store(false, SeqCst);
         }
         let held = remote.read().await?;
+        self.is_remote.store(!remote.is_peer, SeqCst);
         if state.is_settled || bounds_votes(held.as_ref()) {
             return Ok(held);
         }
@@ -275,6 +281,6 @@ impl Witness for Custody {
     }
 
     fn is_remote(&self) -> bool {
-        self.is_remote
+        self.is_remote.load(SeqCst)
     }
 }

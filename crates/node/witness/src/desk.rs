@@ -119,7 +119,8 @@ impl Desk {
                 Outcome::Swapped
             }
         };
-        Ok((Answer::Kept { outcome, challenge }, keeper.key.clone()))
+        let is_peer = self.custody.as_ref().is_some_and(|own| own.chain_id() == keep.owner.chain_id);
+        Ok((Answer::Kept { outcome, challenge, is_peer }, keeper.key.clone()))
     }
 
     fn slot(&self, name: &str) -> Slot {

@@ -12,11 +12,19 @@ use crate::{
 use std::path::Path;
 use stepwise_client::Client;
 use stepwise_home::Home;
-use stepwise_signer::{Mark, WitnessError};
+use stepwise_signer::{Mark, Past, Place, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
 
 fn ticket(identity: PublicKey) -> String {
     format!("new-{identity}")
+}
+
+fn has_ticket(memory: &Memory, identity: PublicKey) -> bool {
+    memory.with(|folder| folder.read(&ticket(identity))).is_ok_and(|it| it.is_some())
+}
+
+fn spent(owner: Owner) -> String {
+    format!("spent-{owner}")
 }
 
 /// Notes that this key has only just been made.
@@ -29,7 +37,7 @@ pub fn note_new_key(memory: &Memory, identity: &SecretKey) -> Result<(), Witness
 
 /// Gives the first mark for a chain to `run`, unless another has had it. The same run may ask again.
 pub(crate) fn spend(memory: &Memory, owner: Owner, run: Hash) -> Result<Option<Deed>, WitnessError> {
-    let (ticket, spent) = (ticket(owner.identity), format!("spent-{owner}"));
+    let (ticket, spent) = (ticket(owner.identity), spent(owner));
     let Some(bytes) = memory.with(|folder| folder.read(&ticket)).map_err(unusable)? else { return Ok(None) };
     let (seed, appointment): ([u8; 32], Signature) = borsh::from_slice(&bytes).map_err(unusable)?;
     let is_first = memory.locked(&ticket, |folder| match folder.read(&spent)? {
@@ -55,14 +63,27 @@ pub(crate) fn redeem(from: &Memory, owner: Owner, slot: &Slot) -> Result<(), Wit
 pub fn pass_first_mark(keys: &Path, home: &Home) -> Result<bool, WitnessError> {
     let Some(identity) = home.identity() else { return Ok(false) };
     let owner = Owner { chain_id: home.genesis().chain_id(), identity };
-    let has_ticket =
-        |memory: &Memory| memory.with(|it| it.read(&ticket(identity))).is_ok_and(|it| it.is_some());
     let maker = Memory::of(keys).map_err(unusable)?;
     let slot = Slot::own(Memory::of(home.dir()).map_err(unusable)?, owner);
-    if maker.user() != slot.memory.user() && has_ticket(&maker) {
+    if maker.user() != slot.memory.user() && has_ticket(&maker, identity) {
         redeem(&maker, owner, &slot)?;
     }
-    Ok(has_ticket(&slot.memory) || slot.read().is_ok_and(|mark| mark.is_some()))
+    Ok(has_ticket(&slot.memory, identity) || slot.read().is_ok_and(|mark| mark.is_some()))
+}
+
+/// Returns a first mark to its ticket, if a node on this machine took it and did nothing under it.
+fn take_back(memory: &Memory, owner: Owner) -> Result<(), WitnessError> {
+    let is_unused = |mark: &Mark| {
+        let has_no_vote = match mark.past {
+            Past::In(place) => place == Place { term: place.term, ..Place::default() },
+            past => past == Past::Unused,
+        };
+        has_no_vote && mark.number == 0 && mark.joins == Default::default()
+    };
+    if has_ticket(memory, owner.identity) && Slot::own(memory.clone(), owner).take_if(is_unused)?.is_some() {
+        memory.with(|folder| folder.remove(&spent(owner))).map_err(unusable)?;
+    }
+    Ok(())
 }
 
 /// What became of an offer of the first mark.
@@ -86,7 +107,9 @@ pub async fn deliver_first_mark(memory: &Memory, client: &Client) -> Result<Deli
     if !lacks_mark {
         return Ok(Delivery::NotNeeded);
     }
-    match spend(memory, Owner { chain_id, identity: greeting.signer }, run)? {
+    let owner = Owner { chain_id, identity: greeting.signer };
+    take_back(memory, owner)?;
+    match spend(memory, owner, run)? {
         Some(deed) => wire::exchange(client, Ask::Found(deed)).await.map(|_| Delivery::Delivered),
         None => Ok(Delivery::Missing),
     }

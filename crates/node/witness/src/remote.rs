@@ -17,6 +17,8 @@ pub struct Remote {
     pub client: Client,
     /// The witness's key. Unless it is known beforehand, the first reply settles it.
     pub key: Option<PublicKey>,
+    /// Whether it last said that it is a validator of the same chain.
+    pub is_peer: bool,
     owner: Owner,
     identity: SecretKey,
     challenge: Hash,
@@ -30,7 +32,7 @@ impl Remote {
         identity: SecretKey,
     ) -> Result<Self, WitnessError> {
         let client = Client::new(url).map_err(unusable)?.with_timeout(TIMEOUT);
-        Ok(Self { client, key, owner, identity, challenge: Hash::default() })
+        Ok(Self { client, key, is_peer: false, owner, identity, challenge: Hash::default() })
     }
 
     pub async fn read(&mut self) -> Result<Option<Mark>, WitnessError> {
@@ -66,7 +68,7 @@ impl Remote {
         let keep = Keep { owner: self.owner, challenge: self.challenge, swap };
         let signature = Claim::Keep(&keep).sign(&self.identity);
         let reply = wire::exchange(&self.client, Ask::Keep(keep, signature)).await?;
-        let Answer::Kept { outcome, challenge } = reply.answer else {
+        let Answer::Kept { outcome, challenge, is_peer } = reply.answer else {
             return Err(wire::improper(&self.client));
         };
         if *self.key.get_or_insert(reply.signer) != reply.signer {
@@ -77,7 +79,7 @@ impl Remote {
                 reply.signer
             )));
         }
-        self.challenge = challenge;
+        (self.challenge, self.is_peer) = (challenge, is_peer);
         Ok(outcome)
     }
 }

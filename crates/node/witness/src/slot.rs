@@ -63,8 +63,14 @@ impl Slot {
 
     /// Erases the mark, and gives it. Of several callers, only one gets it.
     pub fn take(&self) -> Result<Option<Mark>, WitnessError> {
-        let take =
-            |folder: &Folder| self.read_in(folder).and_then(|mark| folder.remove(&self.name).map(|()| mark));
+        self.take_if(|_| true)
+    }
+
+    pub fn take_if(&self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
+        let take = |folder: &Folder| {
+            let wanted = self.read_in(folder)?.filter(is_wanted);
+            wanted.map(|mark| folder.remove(&self.name).map(|()| mark)).transpose()
+        };
         self.memory.locked(&self.name, take).map_err(unusable)
     }
 

@@ -196,6 +196,18 @@ async fn a_word_for_a_stopped_home_serves_once_and_not_for_a_backup() {
 }
 
 #[tokio::test]
+async fn a_validator_is_no_witness_against_a_power_cut_on_all() {
+    let (machine, folder) = (Machine::new(), tempdir().unwrap());
+    let home = machine.found();
+    let own = Desk::new(home.dir(), machine.memory(), Some(machine.run(&home)), |_, _| false);
+    for (desk, is_remote) in [(own, false), (machine.desk(&folder), true)] {
+        let custody = machine.run(&witnessed(home.clone(), &serve(desk).await.0));
+        custody.read().await.unwrap();
+        assert_eq!(custody.is_remote(), is_remote);
+    }
+}
+
+#[tokio::test]
 async fn neither_end_takes_a_replay_or_a_stranger() {
     let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
     let (client, address) = serve(far.desk(&folder)).await;
@@ -255,6 +267,8 @@ async fn the_first_mark_is_handed_over_once() {
             serve(Desk::new(home.dir(), machine.memory(), Some(custody.clone()), |_, _| false)).await;
         (custody, client, address)
     };
+    // It is started once where its key was made, and then moved.
+    assert_eq!(maker.run(&home).read().await, Ok(Some(Mark::first())));
     let (first, client, address) = start(&machines[0]).await;
     assert_eq!(deliver_first_mark(&machines[1].memory(), &client).await, Ok(Delivery::Missing));
     assert_eq!(deliver_first_mark(&memory, &client).await, Ok(Delivery::Delivered));
@@ -301,11 +315,11 @@ fn marks_messages_and_files_keep_their_format() {
     let requests = [Ask::Keep(keep.clone(), Claim::Keep(&keep).sign(&key)), Ask::Greet, Ask::Found(deed)]
         .map(|ask| Request { nonce: hash(8), ask });
     let kept = [Outcome::Holds(Some(held.clone())), Outcome::Swapped, Outcome::Conflict, Outcome::Outdated]
-        .map(|outcome| Reply::new(b"", Answer::Kept { outcome, challenge: hash(9) }, &key));
+        .map(|outcome| Reply::new(b"", Answer::Kept { outcome, challenge: hash(9), is_peer: true }, &key));
     let greeting = Answer::Validator { chain_id: hash(2), run: hash(7), lacks_mark: true };
     assert_eq!(
         Hash::of(&encode(&(requests, kept, greeting))).to_string(),
-        "f791ffd8f3313aa402225173012052be58159152077b26f1eeb3287c0d320f03"
+        "3b9b0cfacc7a96a6448d6c239943fdf43bd7be9a23b2a9fb7e75895c90e9b9be"
     );
 
     let (machine, home) = (Machine::new(), tempdir().unwrap());

@@ -56,16 +56,10 @@ pub struct Reply {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Answer {
-    Kept {
-        outcome: Outcome,
-        challenge: Hash,
-    },
+    /// `is_peer` says that the witness is itself a validator of the mark's chain.
+    Kept { outcome: Outcome, challenge: Hash, is_peer: bool },
     /// Signed by the validator itself. `run` is drawn when its process starts.
-    Validator {
-        chain_id: Hash,
-        run: Hash,
-        lacks_mark: bool,
-    },
+    Validator { chain_id: Hash, run: Hash, lacks_mark: bool },
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
