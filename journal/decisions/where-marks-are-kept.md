@@ -34,7 +34,7 @@ It signs with a key that lives only in the ticket, so that no private key of a v
 | Sign the stored mark instead of pinning a key? | No | An impostor could claim to be empty, be refilled, and later return an old mark |
 | Who may store a mark? | The first 64 keys, and the chain's validators | A witness that is syncing may not know the roster, and a newcomer is in none |
 | Only followers? | Also a node with no ledger | It needs no disk or state sync, and can run before the founding. Devnets use it, so witnesses do not double their work |
-| Changing the witness | The mark moves | A join would work for only f validators at a time, and not before the founding |
+| Changing the witness | A local or unused mark moves | A join would work for only f validators at a time, and not before the founding |
 
 A first draft of the witness read its files on each request, so clearing its folder lost marks that its process had just written. It now answers from the process, and writes the files for the next one.
 A first draft also gave `witness` a flag and a variable. `node vouch` would then have used another witness than the service, so it is only in `config.toml`.
@@ -42,6 +42,15 @@ A first draft also gave `witness` a flag and a variable. `node vouch` would then
 `node vouch` sets a flag in the mark, which the node acts on. That makes it one command for a running node.
 At first a stopped node got the same flag, and we judged a restore in between to be a false word. A model that wrote none of the code vouched truthfully for two homes, restored them, and got stale reads.
 So that word now waits in the machine's memory with a hash of the consensus data, and becomes the flag only if the node starts on the same data.
+
+## What an attack on the program found
+
+| Fault | Fix |
+|---|---|
+| A recovery gave new marks while an earlier witness held the old ones, and images then forked the chain | A recovery gives no mark until that witness is released, as with vouching |
+| Our first fix moved any mark from the old witness. A process that still ran there refilled it, and the two marks forked | Only an unused mark leaves a remote witness. Whoever takes a mark leaves a tombstone, which stops the old process |
+| `node ready` counted a witness that was itself a validator | The witness says so in its reply, and does not count |
+| A node that was started once and then moved had spent its first mark | `deploy found` takes back a mark under which nothing was done |
 
 ## What a witness adds to a block
 

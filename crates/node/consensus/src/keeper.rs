@@ -92,7 +92,9 @@ impl Keeper {
 
     async fn fetch(&self) {
         if let Some(mark) = self.ask(|| self.witness.read()).await {
-            self.signer.lock().found(mark);
+            let mut signer = self.signer.lock();
+            signer.set_unreleased(self.witness.unreleased());
+            signer.found(mark);
         }
     }
 

@@ -24,10 +24,14 @@ impl Home {
     /// Claims the home for a command that writes files which the node must then write too. So it refuses any user
     /// but the home's, even root.
     pub fn lock_as_owner(&self) -> Result<Lock, HomeError> {
+        self.check_owner().and_then(|()| self.lock())
+    }
+
+    /// Fails unless this process runs as the home's user.
+    pub fn check_owner(&self) -> Result<(), HomeError> {
         let path = self.dir.join(GENESIS);
         check_owner(fs::metadata(&path).map_err(at(&path))?.uid(), rustix::process::geteuid().as_raw())
-            .map_err(|reason| HomeError::new(&self.dir, reason))?;
-        self.lock()
+            .map_err(|reason| HomeError::new(&self.dir, reason))
     }
 
     /// Claims the home for this process.

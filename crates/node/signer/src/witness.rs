@@ -33,6 +33,11 @@ pub trait Witness: Send + Sync {
     fn is_remote(&self) -> bool {
         false
     }
+
+    /// Says so, with the remedy, if another witness had the home's mark last and may still hold it.
+    fn unreleased(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Says that the validator's home is its latest, and that no other witness holds its mark. Its node then makes a mark

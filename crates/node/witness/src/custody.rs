@@ -3,7 +3,7 @@
 use crate::{
     Memory, first,
     remote::Remote,
-    slot::{Owner, Slot, Swap},
+    slot::{Owner, Slot, Swap, bounds_votes, is_unused},
     trail::{Holder, Trail},
     unusable,
     wire::{Answer, Claim, Deed},
@@ -14,9 +14,8 @@ use std::{
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
-use stepwise_client::without_login;
 use stepwise_home::Home;
-use stepwise_signer::{Mark, Past, Witness, WitnessError};
+use stepwise_signer::{Mark, Witness, WitnessError};
 use stepwise_types::{Hash, SecretKey};
 use tokio::sync::Mutex;
 
@@ -33,6 +32,8 @@ pub struct Custody {
     run: Hash,
     /// Whether this process has seen no mark yet. Only then may it take one from elsewhere.
     lacks_mark: AtomicBool,
+    /// As of the last read.
+    unreleased: parking_lot::Mutex<Option<String>>,
     state: Mutex<State>,
 }
 
@@ -47,10 +48,6 @@ struct State {
     previous: Option<Remote>,
     /// Whether the next read is to pass on an operator's word.
     has_word: bool,
-}
-
-fn bounds_votes(mark: Option<&Mark>) -> bool {
-    mark.is_some_and(|mark| mark.past != Past::Unknown)
 }
 
 impl Custody {
@@ -86,6 +83,7 @@ impl Custody {
             local: Slot::own(memory, owner),
             is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
+            unreleased: Default::default(),
             lacks_mark: AtomicBool::new(true),
             state: Mutex::new(State {
                 remote,
@@ -131,33 +129,39 @@ impl Custody {
     /// Fails if an earlier witness may still hold the mark. `receipt` is from [`Custody::release`].
     pub async fn check_released(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
         self.read().await?;
-        let state = self.state.lock().await;
-        let is_elsewhere = |trail: &&Trail| !trail.is_released && !trail.holder.is(&self.holder(&state));
-        let Some(trail) = state.trail.as_ref().filter(is_elsewhere) else { return Ok(()) };
-        let (place, there) = match &trail.holder {
-            Holder::Machine(_) => {
-                ("in a machine's own memory".to_owned(), "on that machine, as the node's user")
-            }
-            Holder::Node { url, .. } => (format!("at {}", without_login(url)), "here"),
-        };
-        match receipt {
-            Some(receipt) if receipt == trail.receipt() => Ok(()),
-            Some(_) => Err(unusable("that receipt is not from this home's last witness")),
-            None => Err(unusable(format_args!(
-                "this home's mark was last kept by another witness, {place}, which may still hold it. Stop the \
-                 validator, run `stepwise node release` {there}, and give its --receipt. If that machine has \
-                 rebooted since, or is gone, give --last-witness-is-gone"
-            ))),
+        match self.earlier(&*self.state.lock().await) {
+            Some(trail) => trail.check_receipt(receipt),
+            None => Ok(()),
         }
     }
 
-    /// Erases a stopped validator's mark where it was last kept, whatever the settings say now. It gives a receipt.
+    /// Notes in the home that an earlier witness has let go of the mark: by its receipt, or else because it is gone.
+    pub async fn note_released(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
+        self.holds_mark().await?;
+        let Some(trail) = self.earlier(&*self.state.lock().await) else { return Ok(()) };
+        if receipt.is_some() {
+            trail.check_receipt(receipt)?;
+        }
+        Trail { is_released: true, ..trail }.write(&self.home).map(drop)
+    }
+
+    /// Whether the last witness is another than the settings name, so that no running node uses it.
+    pub async fn has_changed_witness(&self) -> bool {
+        self.holds_mark().await.is_ok() && self.earlier(&*self.state.lock().await).is_some()
+    }
+
+    /// The trail, if it leads to another witness that may still hold the mark.
+    fn earlier(&self, state: &State) -> Option<Trail> {
+        state.trail.clone().filter(|trail| !trail.is_released && !trail.holder.is(&self.holder(state)))
+    }
+
+    /// Erases the validator's mark where it was last kept, whatever the settings say now. It gives a receipt.
     pub async fn release(&self) -> Result<String, WitnessError> {
         let mut state = self.state.lock().await;
         let trail = state.trail.clone().ok_or_else(|| unusable("this home has never had a mark"))?;
         match &trail.holder {
             Holder::Node { url, key } => {
-                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take().await?;
+                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take_if(|_| true).await?;
             }
             holder if *holder == Holder::this_machine(self.memory().user()) => drop(self.local.take()?),
             _ => {
@@ -200,17 +204,18 @@ impl Custody {
         state.remote.as_ref().map_or_else(|| Holder::this_machine(self.memory().user()), node)
     }
 
-    /// Reads the mark. A witness that has none is first given any that this machine or the last witness has.
+    /// Reads the mark. A witness that has none is first given any that this machine has, or an unused one from the last witness.
     async fn fetch(&self, state: &mut State) -> Result<Option<Mark>, WitnessError> {
         if !state.is_settled {
             first::redeem(self.memory(), self.owner, &self.local)?;
         }
         if let Some(mut previous) = state.previous.take()
-            && self.local.read()?.is_none()
-            // If that witness is gone, the validator joins.
-            && let Ok(Some(mark)) = previous.take().await
+            && let held = self.local.read()?
+            && !bounds_votes(held.as_ref())
+            // A validator that has voted can join instead.
+            && let Ok(Some(mark)) = previous.take_if(is_unused).await
         {
-            self.local.swap(&Swap::new(None, Some(&mark)))?;
+            self.local.swap(&Swap::new(held.as_ref(), Some(&mark)))?;
         }
         let Some(remote) = &mut state.remote else { return self.local.read() };
         if !state.is_settled && bounds_votes(self.local.read()?.as_ref()) {
@@ -257,6 +262,11 @@ impl Witness for Custody {
                 self.lacks_mark.store(false, SeqCst);
                 state.carried = None;
             }
+            if self.earlier(state).is_some() {
+                // `node release` may have run since.
+                state.trail = Trail::read(&self.home)?;
+            }
+            *self.unreleased.lock() = self.earlier(state).map(|trail| trail.remedy());
             Ok(mark)
         })
     }
@@ -282,5 +292,9 @@ impl Witness for Custody {
 
     fn is_remote(&self) -> bool {
         self.is_remote.load(SeqCst)
+    }
+
+    fn unreleased(&self) -> Option<String> {
+        self.unreleased.lock().clone()
     }
 }

@@ -5,14 +5,14 @@
 
 use crate::{
     Memory,
-    slot::{Owner, Slot, Swap},
+    slot::{Owner, Slot, Swap, bounds_votes, is_unused},
     unusable,
     wire::{self, Answer, Ask, Claim, Deed},
 };
 use std::path::Path;
 use stepwise_client::Client;
 use stepwise_home::Home;
-use stepwise_signer::{Mark, Past, Place, WitnessError};
+use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
 
 fn ticket(identity: PublicKey) -> String {
@@ -51,9 +51,9 @@ pub(crate) fn spend(memory: &Memory, owner: Owner, run: Hash) -> Result<Option<D
 
 /// Moves the first mark from the memory that has the ticket to a slot on the same machine, if that is empty.
 pub(crate) fn redeem(from: &Memory, owner: Owner, slot: &Slot) -> Result<(), WitnessError> {
-    let is_empty = slot.read()?.is_none();
+    let held = slot.read()?;
     match spend(from, owner, Hash(rand::random()))? {
-        Some(_) if is_empty => slot.swap(&Swap::new(None, Some(&Mark::first()))),
+        Some(_) if !bounds_votes(held.as_ref()) => slot.swap(&Swap::new(held.as_ref(), Some(&Mark::first()))),
         _ => Ok(()),
     }
 }
@@ -68,18 +68,11 @@ pub fn pass_first_mark(keys: &Path, home: &Home) -> Result<bool, WitnessError> {
     if maker.user() != slot.memory.user() && has_ticket(&maker, identity) {
         redeem(&maker, owner, &slot)?;
     }
-    Ok(has_ticket(&slot.memory, identity) || slot.read().is_ok_and(|mark| mark.is_some()))
+    Ok(has_ticket(&slot.memory, identity) || slot.read().is_ok_and(|mark| bounds_votes(mark.as_ref())))
 }
 
 /// Returns a first mark to its ticket, if a node on this machine took it and did nothing under it.
 fn take_back(memory: &Memory, owner: Owner) -> Result<(), WitnessError> {
-    let is_unused = |mark: &Mark| {
-        let has_no_vote = match mark.past {
-            Past::In(place) => place == Place { term: place.term, ..Place::default() },
-            past => past == Past::Unused,
-        };
-        has_no_vote && mark.number == 0 && mark.joins == Default::default()
-    };
     if has_ticket(memory, owner.identity) && Slot::own(memory.clone(), owner).take_if(is_unused)?.is_some() {
         memory.with(|folder| folder.remove(&spent(owner))).map_err(unusable)?;
     }

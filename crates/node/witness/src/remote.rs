@@ -1,7 +1,7 @@
 //! A validator's end of the talk with a remote witness.
 
 use crate::{
-    slot::{Owner, Swap},
+    slot::{Owner, Swap, tombstone},
     unusable,
     wire::{self, Answer, Ask, Claim, Keep, Outcome},
 };
@@ -56,9 +56,9 @@ impl Remote {
     }
 
     /// Erases the mark, and gives it. The write is not repeated, so of several callers only one gets it.
-    pub async fn take(&mut self) -> Result<Option<Mark>, WitnessError> {
-        let Some(held) = self.read().await? else { return Ok(None) };
-        match self.ask(Some(Swap::new(Some(&held), None))).await? {
+    pub async fn take_if(&mut self, is_wanted: fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
+        let Some(held) = self.read().await?.filter(is_wanted) else { return Ok(None) };
+        match self.ask(Some(Swap::new(Some(&held), Some(&tombstone())))).await? {
             Outcome::Swapped => Ok(Some(held)),
             _ => Err(WitnessError::Conflict),
         }

@@ -3,7 +3,7 @@
 use crate::{Memory, memory::Folder, unusable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{fmt, io};
-use stepwise_signer::{Mark, WitnessError};
+use stepwise_signer::{MARGIN, Mark, Past, Place, WitnessError};
 use stepwise_types::{Hash, PublicKey, encode};
 
 /// Whose mark it is.
@@ -36,6 +36,27 @@ impl Swap {
     }
 }
 
+pub fn bounds_votes(mark: Option<&Mark>) -> bool {
+    mark.is_some_and(|mark| mark.past != Past::Unknown)
+}
+
+/// Whether this is a first mark under which nothing was done.
+pub fn is_unused(mark: &Mark) -> bool {
+    let has_no_vote = match mark.past {
+        // Nobody votes for a block in the first views of a term.
+        Past::In(place) => {
+            place == Place { term: place.term, voted: place.voted.min(MARGIN), ..Place::default() }
+        }
+        past => past == Past::Unused,
+    };
+    has_no_vote && mark.number == 0 && mark.joins == Default::default()
+}
+
+/// Stays where a mark was taken. A process that still runs would fill an empty witness again, but this stops it.
+pub fn tombstone() -> Mark {
+    Mark { token: rand::random(), past: Past::Unknown, ..Mark::first() }
+}
+
 /// The file for one mark.
 pub struct Slot {
     pub memory: Memory,
@@ -63,13 +84,13 @@ impl Slot {
 
     /// Erases the mark, and gives it. Of several callers, only one gets it.
     pub fn take(&self) -> Result<Option<Mark>, WitnessError> {
-        self.take_if(|_| true)
+        self.take_if(|mark| bounds_votes(Some(mark)))
     }
 
     pub fn take_if(&self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
         let take = |folder: &Folder| {
             let wanted = self.read_in(folder)?.filter(is_wanted);
-            wanted.map(|mark| folder.remove(&self.name).map(|()| mark)).transpose()
+            wanted.map(|mark| self.put_in(folder, Some(&tombstone())).map(|()| mark)).transpose()
         };
         self.memory.locked(&self.name, take).map_err(unusable)
     }

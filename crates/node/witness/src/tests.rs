@@ -101,6 +101,10 @@ async fn advance(custody: &Custody, number: u32) {
     custody.swap(held.as_ref(), Some(&mark(number))).await.unwrap();
 }
 
+async fn lacks_mark(custody: &Custody) -> bool {
+    !slot::bounds_votes(custody.read().await.unwrap().as_ref())
+}
+
 async fn refusal(custody: &Custody) -> String {
     custody.read().await.unwrap_err().to_string()
 }
@@ -116,7 +120,7 @@ async fn a_mark_outlasts_its_process_but_no_reboot_and_the_first_never_returns()
     let late = machine.run(&home).swap(Some(&Mark::first()), Some(&mark(2))).await;
     assert_eq!(late, Err(WitnessError::Conflict));
     machine.run(&home).release().await.unwrap();
-    assert_eq!(machine.run(&home).read().await, Ok(None));
+    assert!(lacks_mark(&machine.run(&home)).await);
 }
 
 #[tokio::test]
@@ -139,7 +143,7 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
     let home = witnessed(plain.clone(), &client);
     let running = machine.run(&home);
     assert_eq!(running.read().await, Ok(Some(mark(1))));
-    assert_eq!(machine.run(&plain).read().await, Ok(None), "no copy stays behind");
+    assert!(lacks_mark(&machine.run(&plain)).await, "no copy stays behind");
 
     address.lock().desk = far.desk(&folder);
     running.swap(Some(&mark(1)), Some(&mark(2))).await.unwrap();
@@ -152,31 +156,36 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
 
     let far = Machine::new();
     address.lock().desk = far.desk(&folder);
-    assert_eq!(machine.run(&home).read().await, Ok(None));
+    assert!(lacks_mark(&machine.run(&home)).await);
     running.swap(Some(&mark(3)), Some(&mark(4))).await.unwrap();
 
-    address.lock().forged = Some(Vec::new());
     let back = machine.run(&plain);
     assert!(back.check_released(None).await.unwrap_err().to_string().contains("node release"));
     let receipt = machine.run(&plain).release().await.unwrap();
-    assert_eq!(machine.run(&home).read().await, Ok(None));
+    assert!(lacks_mark(&machine.run(&home)).await);
     assert!(back.check_released(Some("00")).await.is_err());
     assert_eq!(back.check_released(Some(&receipt)).await, Ok(()));
     assert_eq!(machine.run(&plain).check_released(None).await, Ok(()));
 }
 
 #[tokio::test]
-async fn a_mark_follows_the_setting_from_one_witness_to_another_and_back() {
+async fn only_an_unused_mark_follows_to_another_witness_and_a_release_stops_the_old_process() {
     let (machine, far, folders) = (Machine::new(), Machine::new(), [tempdir().unwrap(), tempdir().unwrap()]);
     let plain = machine.found();
     let first = witnessed(plain.clone(), &serve(far.desk(&folders[0])).await.0);
     let second = witnessed(plain.clone(), &serve(far.desk(&folders[1])).await.0);
-    advance(&machine.run(&first), 1).await;
-    for (old, new) in [(&first, &second), (&second, &plain)] {
-        assert_eq!(machine.run(new).read().await, Ok(Some(mark(1))));
-        assert_eq!(machine.run(old).holds_mark().await, Ok(false));
-        advance(&machine.run(new), 1).await;
-    }
+    let old = machine.run(&first);
+    advance(&old, 0).await;
+    let new = machine.run(&second);
+    assert_eq!(new.read().await, Ok(Some(mark(0))));
+    assert_eq!(old.swap(Some(&mark(0)), Some(&mark(1))).await, Err(WitnessError::Conflict));
+
+    advance(&new, 1).await;
+    let moved = machine.run(&plain);
+    assert!(lacks_mark(&moved).await && moved.unreleased().unwrap().contains("node release"));
+    machine.run(&plain).release().await.unwrap();
+    assert!(lacks_mark(&moved).await && moved.unreleased().is_none());
+    assert_eq!(new.swap(Some(&mark(1)), Some(&mark(2))).await, Err(WitnessError::Conflict));
 }
 
 #[tokio::test]
@@ -221,7 +230,7 @@ async fn neither_end_takes_a_replay_or_a_stranger() {
         }
         for (request, reply) in &seen {
             address.lock().desk.answer(request).unwrap();
-            assert_eq!(machine.run(&home).read().await, Ok(None));
+            assert!(lacks_mark(&machine.run(&home)).await);
             address.lock().forged = Some(reply.clone());
             assert!(refusal(&machine.run(&home)).await.contains("not made for the request"));
             let mut altered = request.to_vec();
@@ -234,7 +243,7 @@ async fn neither_end_takes_a_replay_or_a_stranger() {
     assert!(refusal(&machine.run(&home)).await.contains("witness_key"));
     let (mut home, key) = (home, stepwise_home::witness_key(other.path()).unwrap().public());
     home.configure(Config { witness_key: Some(key), ..home.config().clone() }).unwrap();
-    assert_eq!(machine.run(&home).read().await, Ok(None));
+    assert!(lacks_mark(&machine.run(&home)).await);
 }
 
 #[tokio::test]
@@ -282,7 +291,7 @@ async fn the_first_mark_is_handed_over_once() {
     let (second, client, address) = start(&machines[1]).await;
     assert_eq!(deliver_first_mark(&memory, &client).await, Ok(Delivery::Missing));
     assert!(address.lock().desk.answer(&deed).is_err());
-    assert_eq!((second.read().await, maker.run(&home).read().await), (Ok(None), Ok(None)));
+    assert!(lacks_mark(&second).await && lacks_mark(&maker.run(&home)).await);
 }
 
 /// A mark outlasts an update of its validator or its witness, and those may run different releases.

@@ -64,6 +64,29 @@ impl Trail {
         OsDisk::new(home).replace(FILE, &text).map(|()| self).map_err(|error| named(home, error))
     }
 
+    pub fn check_receipt(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
+        match receipt {
+            Some(receipt) if receipt == self.receipt() => Ok(()),
+            Some(_) => Err(unusable("that receipt is not from this home's last witness")),
+            None => Err(unusable(self.remedy())),
+        }
+    }
+
+    pub fn remedy(&self) -> String {
+        let (place, how) = match &self.holder {
+            Holder::Machine(_) => (
+                "in a machine's own memory".to_owned(),
+                "on that machine, as the node's user, and then here with the --receipt that it prints",
+            ),
+            Holder::Node { url, .. } => (format!("at {}", stepwise_client::without_login(url)), "here"),
+        };
+        format!(
+            "this home's mark was last kept by another witness, {place}, which may still hold it. Run `stepwise node \
+             release` {how}. If that witness's machine has rebooted since, or is gone for good, run it here with \
+             --last-witness-is-gone"
+        )
+    }
+
     /// Shows a copy of the home that `node release` was run. It guards against a slip, and is no secret.
     pub fn receipt(&self) -> String {
         format!("{:.16}", Hash::of(&self.stay.0))

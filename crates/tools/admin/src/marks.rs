@@ -92,8 +92,13 @@ fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
     )
 }
 
-/// Erases a stopped validator's mark, and gives a receipt.
-pub async fn release(home: &Home) -> Result<String> {
-    let _lock = home.lock_as_owner()?;
-    Ok(Custody::open(home)?.release().await?)
+/// Erases a validator's mark from its last witness, and gives a receipt. With `last`, it only notes that this was done.
+pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> {
+    home.check_owner()?;
+    let custody = Custody::open(home)?;
+    if last.receipt.is_some() || last.last_witness_is_gone {
+        return Ok(custody.note_released(last.receipt.as_deref()).await.map(|()| None)?);
+    }
+    let _lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
+    Ok(Some(custody.release().await?))
 }

@@ -11,6 +11,9 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
     if let Some(trouble) = gate.keeper.read(|signer| signer.trouble().map(Wait::from)) {
         return Some(trouble);
     }
+    if let Some(remedy) = gate.keeper.read(|signer| signer.awaited_release()) {
+        return Some(Wait::Witness(remedy));
+    }
     let (timeouts, (view, idle), own) = (Timeouts::new(committee), pacer.view(), post.standing());
     let is_current = findings.serves_from.is_some();
     if is_current && (view == 0 || idle < timeouts.view() + timeouts.retry) {

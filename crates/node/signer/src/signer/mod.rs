@@ -36,6 +36,7 @@ pub struct Signer {
     joins: Joins,
     /// Whether a quorum has shown this process all that was final when it started.
     is_current: bool,
+    unreleased: Option<String>,
     sitting: Option<Sitting>,
 }
 
@@ -84,7 +85,7 @@ impl Signer {
     /// A signer that has yet to read its witness.
     pub fn new(keys: Keys, chain_id: Hash) -> Self {
         let (identity, custody, joins) = (keys.identity.public(), Custody::default(), Joins::default());
-        Self { keys, identity, chain_id, custody, joins, is_current: false, sitting: None }
+        Self { keys, identity, chain_id, custody, joins, is_current: false, unreleased: None, sitting: None }
     }
 
     /// Notes what the witness holds.
@@ -92,6 +93,17 @@ impl Signer {
         let joins = mark.as_ref().map(|mark| mark.joins.clone()).unwrap_or_default();
         self.custody.found(mark);
         joins.0.into_iter().for_each(|(validator, join)| self.raise(validator, join));
+    }
+
+    /// Notes the answer of [`crate::Witness::unreleased`].
+    pub fn set_unreleased(&mut self, remedy: Option<String>) {
+        self.unreleased = remedy;
+    }
+
+    /// That answer, if it keeps a recovery from giving this validator a mark.
+    pub fn awaited_release(&self) -> Option<String> {
+        let is_named = self.sitting.as_ref().is_some_and(|sitting| sitting.entry == Entry::Named);
+        self.unreleased.clone().filter(|_| is_named && self.place().is_none())
     }
 
     /// The write that the witness is to make next. No earlier one may have had the `token`.

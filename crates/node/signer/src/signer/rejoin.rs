@@ -124,7 +124,8 @@ impl Signer {
     fn join(&mut self, sight: &Sight, now_ms: u64) {
         let sitting = self.sitting();
         let start = Place::start(&sitting.committee);
-        if sitting.entry == Entry::Named && sight.shown == 0 {
+        // No quorum voids the earlier mark here, so it must be gone.
+        if sitting.entry == Entry::Named && sight.shown == 0 && self.unreleased.is_none() {
             let number = self.take_number(now_ms);
             return self.custody.want(Past::In(start), number);
         }

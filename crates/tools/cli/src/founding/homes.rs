@@ -48,6 +48,8 @@ pub enum Command {
         /// The node's folder
         #[arg(long, env = "STEPWISE_HOME", value_name = "DIR")]
         home: PathBuf,
+        #[command(flatten)]
+        last_witness: LastWitness,
     },
     /// Write the home of a node that is only a witness. It holds validators' marks, and no ledger
     Witness {
@@ -139,11 +141,11 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             return output
                 .print(&json!({ "chain_id": chain_id, "nodes": nodes, "had_mark": had_mark }), text);
         }
-        Command::Release { home } => {
-            let receipt = marks::release(&Home::open(&home)?).await?;
-            let text = format!(
-                "The mark is erased. To vouch for a copy of this home that was made earlier, give --receipt {receipt}"
-            );
+        Command::Release { home, last_witness } => {
+            let receipt = marks::release(&Home::open(&home)?, &last_witness).await?;
+            let text = receipt.as_ref().map_or("The last witness is noted as released.".to_owned(), |receipt| {
+                format!("The mark is erased. A copy of this home that was made earlier needs --receipt {receipt}")
+            });
             return output.print(&json!({ "receipt": receipt }), text);
         }
         Command::Witness { home, api } => {
