@@ -206,3 +206,25 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
     for api in apis:
         waits(api, "stepwise node vouch")
     assert not any(fetch(f"{api}/readyz") for api in apis)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, machines):
+    height, changed = goes_on(devnet.apis), devnet.homes[:2]
+    machines.cut_power(*changed)
+    for config in (home / "config.toml" for home in changed):
+        config.write_text(config.read_text().replace("witness =", "# witness ="))
+    machines.start(*changed)
+    nodes, chain = (
+        ",".join(devnet.apis),
+        json.loads((devnet.folder / "net/devnet.json").read_text())["chain_id"],
+    )
+    draft = ["recover", "draft", "--node", nodes, "--chain-id", chain, "--out=draft", "--accept-loss"]
+    eventually("a draft", lambda: attempt(*draft, cwd=devnet.folder).returncode == 0)
+    devnet.run("recover", "sign", "draft", "--key=net/operators", "--out=signed", "--accept-loss")
+    devnet.run("recover", "apply", "signed", "--node", nodes)
+    for api in devnet.apis[:2]:
+        waits(api, "stepwise node release")
+    for home in changed:
+        assert machines.node("release", home).returncode == 0
+    goes_on(devnet.apis, height)

@@ -47,7 +47,7 @@ So that word now waits in the machine's memory with a hash of the consensus data
 
 | Fault | Fix |
 |---|---|
-| A recovery gave new marks while an earlier witness held the old ones, and images then forked the chain | A recovery gives no mark until that witness is released, as with vouching |
+| A recovery gave new marks while an earlier witness held the old ones, and images then forked the chain | A recovery gives no mark until that witness is released, as with vouching. Homes that move between machines with one id still fork in this way, which is a stated limit |
 | Our first fix moved any mark from the old witness. A process that still ran there refilled it, and the two marks forked | Only an unused mark leaves a remote witness. Whoever takes a mark leaves a tombstone, which stops the old process |
 | `node ready` counted a witness that was itself a validator | The witness says so in its reply, and does not count |
 | A node that was started once and then moved had spent its first mark | `deploy found` takes back a mark under which nothing was done |

@@ -161,11 +161,14 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
 
     let back = machine.run(&plain);
     assert!(back.check_released(None).await.unwrap_err().to_string().contains("node release"));
+    let trail = plain.dir().join("witness.json");
+    let earlier_copy = fs::read(&trail).unwrap();
     let receipt = machine.run(&plain).release().await.unwrap();
     assert!(lacks_mark(&machine.run(&home)).await);
+    assert_eq!(machine.run(&plain).check_released(None).await, Ok(()));
+    fs::write(trail, earlier_copy).unwrap();
     assert!(back.check_released(Some("00")).await.is_err());
     assert_eq!(back.check_released(Some(&receipt)).await, Ok(()));
-    assert_eq!(machine.run(&plain).check_released(None).await, Ok(()));
 }
 
 #[tokio::test]
