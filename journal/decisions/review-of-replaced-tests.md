@@ -8,7 +8,7 @@ A model that wrote none of the code compared the name and body of every Rust and
 | Tests | What was lost | Now |
 |---|---|---|
 | `clocks_are_thirty_seconds_off`, `a_leader_whose_clock_is_ahead_keeps_its_turn_and_the_slot` | Their text was unchanged, but setting a wall clock no longer moves a running validator's time | They accept the clocks too, and pass |
-| The clock faults of the seeded runs and of `churn.rs` | The same | Reported to the simulator's author |
+| The clock faults of the seeded runs and of `churn.rs` | The same | The simulator's author changed them to move the steady clocks too. This review did not run them |
 | `the_whole_cluster_loses_power`, `validators_that_have_all_moved_meet_again_after_a_loss_of_power`, `after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget` | The harness gave them remote witnesses, and they had no twins | Each has a twin with the same steps and no marks, which demands silence until a quorum is vouched for |
 | `power_may_fail_again_at_any_point_of_the_restart`, `power_may_fail_on_all_at_any_point_of_a_change_and_one_disk_come_back_old_or_empty` | The test that was listed beside them keeps its marks | The twins are `all_may_reboot_...` in `reboots.rs`. The first starts after the founding, since a home that never voted cannot be vouched for |
 | `a_restored_quorum_waits_for_the_rest_takes_their_blocks_...` | The assertion that the restored know no tip | It is back |
@@ -34,8 +34,8 @@ Four tests in `void.rs` run only on a recovery as 0.6.0 drafts it. Also, the scr
 
 | Finding | Evidence |
 |---|---|
-| A Byzantine testimony could make a recovery keep a block with an early timestamp or a void transaction. All validators took the recovery, and none would vote for the block | Simulated on whole nodes, with a control: no block in 300 s. Reported |
-| The same testimony could bring back approvals from lost blocks, since the blocks of every recovery were exempt from the check of the branch | Simulated: they decided a motion. Reported |
+| A Byzantine testimony could make a recovery keep a block with an early timestamp or a void transaction. All validators took the recovery, and none would vote for the block | Simulated on whole nodes, with a control: no block in 300 s. Fixed: in the same runs all four now refuse the recovery |
+| The same testimony could bring back approvals from lost blocks, since the blocks of every recovery were exempt from the check of the branch | Simulated: they decided a motion. Fixed and checked likewise |
 | If two of four boot with wrong clocks after a power cut on all, the other two can take that time, and keep it once every wall clock is right | Simulated: timestamps were still an hour wrong 30 blocks later. Reported |
 | The argument said that a node serves nothing older than its start. If only an absent validator holds the last seal, restarted ones serve the block before | Simulated: for 60 ms. The argument now says so |
 | An old home that joins a running quorum of an abandoned branch replaces its mark of the live one. Vouching forgets a new mark's bound on later epochs. Votes under 0.6.0 do not reach a mark that exists | Read only. The argument's limits now have all three |
@@ -43,4 +43,4 @@ Four tests in `void.rs` run only on a recovery as 0.6.0 drafts it. Also, the scr
 No path was found on which a vote leaves before the witness has it. The library publishes votes only after it syncs its journal, where the barrier holds it. The exception is a repeated vote to nullify, which the signer holds back itself.
 No fault was found in the bound of V + 2.
 
-The replaced tests on real processes were judged only by their lists and changed helpers, and were not run.
+Of the replaced tests on real processes, `restores.rs` and `test_rolling.py` were read and are as strict, but for the cases that their lists drop. The rest were judged by their lists. None was run.
