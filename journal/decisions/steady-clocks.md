@@ -23,6 +23,7 @@ Only the chosen ones were built. The others were rejected by reasoning.
 
 Every vote to notarize now waits until the block has been rebuilt from its shards, as it already did in a migration. A correction of more than a few seconds needs a command, or takes a day for each 43 s.
 The founding, and an outage in which more than f machines reboot, still take their time from wall clocks.
+Such an error no longer ends when the wall clocks are corrected. In a simulated power cut on all four validators, two booted with clocks that were one and two hours off. All wall clocks were right 12 s later, and 30 blocks later the timestamps were still an hour off.
 
 ## Replaced tests
 
