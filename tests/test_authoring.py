@@ -238,7 +238,9 @@ def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed
     code, options = tmp_path / "dist/slip.wasm", ["--rate=20", "--block-time=60s"]
     ended = attempt("--json", "rehearse", "--snapshot", rekeyed.parent / "v2", "--code", code, *options)
     kinds = [kind for kind in json.loads(ended.stdout)["changes"] if not kind.startswith("example.")]
-    assert (ended.returncode, kinds) == (3, ["header.holds-diverges", "invariant.header.holds"]), ended
+    calls = ["call.release_hold-breaks-invariant"] if file == "layout" else []
+    expected = [*calls, "header.holds-diverges", "invariant.header.holds"]
+    assert (ended.returncode, kinds) == (3, expected), ended
 
 
 def diffs(*chapters):
