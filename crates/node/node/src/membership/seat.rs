@@ -83,6 +83,10 @@ impl Seating {
 
     async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<()> {
         let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
+        // The wait ends with the old term, and the new one has yet to show how far the chain got.
+        if self.life.status().wait().is_some() {
+            self.life.tell(Event::Unseated);
+        }
         self.voting.rereads_record();
         self.files.forget_given_up_votes(network, data.epochs()).await?;
         if tenure.recovery().is_some() {

@@ -137,3 +137,31 @@ fn a_halt_over_a_field_of_the_header_names_the_field() {
         }
     });
 }
+
+#[test]
+fn a_restored_validator_that_waits_serves_nothing_on_its_way_into_the_next_epoch() {
+    simulate(7, async |cluster| {
+        let new = cluster.newcomers(3, ALL).await;
+        let last = cluster.schedule(0, &new, &ALL[1..]).await;
+        cluster.reach(last - 2, ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        cluster.until("the epoch ended", || cluster.held(3) >= last).await;
+        cluster.crash(3).await;
+        let at_the_end = cluster.back_up(3);
+        cluster.reach(last + 4, &[0]).await;
+        cluster.crash_all(&[OTHERS, &new].concat()).await;
+
+        // All of the old epoch answer each other, and none has a mark.
+        ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+        cluster.start_all(ALL).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        cluster.crash(3).await;
+        cluster.put_back(3, &at_the_end);
+        cluster.start(3).await;
+        for _ in 0..400 {
+            cluster.pass(BLOCK_TIME / 40).await;
+            assert_eq!(cluster.height(0), None, "block {} is final", last + 4);
+        }
+        assert_eq!(cluster.held(0), last);
+    });
+}
