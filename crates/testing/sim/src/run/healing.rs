@@ -66,6 +66,8 @@ impl Run {
     }
 
     async fn finish_workloads(&mut self, in_background: bool) -> Result<(), String> {
+        // The last block may have begun a branch, on which workloads start over.
+        self.tend().await;
         while let Some(workload) = self.unfinished(in_background) {
             let (goal, end) = (workload.goal(), self.world.now() + PATIENCE);
             while self.unfinished(in_background).is_some_and(|first| first.goal() == goal) {

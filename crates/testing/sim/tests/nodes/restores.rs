@@ -165,3 +165,34 @@ fn a_restored_validator_that_waits_serves_nothing_on_its_way_into_the_next_epoch
         assert_eq!(cluster.held(0), last);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: follower-keeps-lost-term")]
+fn known_issue_a_follower_that_knows_only_the_term_of_a_lost_recovery_follows_the_next() {
+    simulate(8, async |cluster| {
+        let follower = cluster.add(Folders::default());
+        cluster.start(follower).await;
+        cluster.reach(4, &[follower]).await;
+        cluster.crash(follower).await;
+        cluster.reach(6, ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        for is_lost_later in [true, false] {
+            cluster.crash_all(ALL).await;
+            ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+            cluster.start_all(ALL).await;
+            let file = cluster.draft(ALL).await;
+            for &index in ALL {
+                cluster.node(index).recover(file.clone()).await.unwrap();
+            }
+            cluster.all_vote(ALL).await;
+            if is_lost_later {
+                let handovers = Vec::from_iter(cluster.node(0).epochs().unwrap().handovers().cloned());
+                cluster.open(follower).learn(&handovers).unwrap();
+            }
+        }
+        cluster.start(follower).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert_eq!(recorded_halt(&cluster.sites[follower].folders.home), None);
+        assert!(cluster.height(follower).is_some(), "known issue: follower-keeps-lost-term");
+    });
+}
