@@ -60,6 +60,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [signer.md](decisions/signer.md) | The right to sign rests on a mark in memory |
 | [two-urls.md](decisions/two-urls.md) | With two URLs both nodes decide, and the feed needs witnesses |
 | [what-a-draft-can-prove.md](decisions/what-a-draft-can-prove.md) | A draft says "none lost" only if that holds against f liars |
+| [checks-know-a-networks-rules.md](decisions/checks-know-a-networks-rules.md) | One comparison for every network's records, calls and queries |
+| [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |
 
 | File | Findings of |
 |---|---|
@@ -85,6 +87,14 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-clients.md](decisions/replaced-tests-clients.md) | Tests that were replaced or deleted with the clients' and the dashboard's fixes |
 | [replaced-tests-marks.md](decisions/replaced-tests-marks.md) | Tests that were replaced when marks took the place of birthmarks |
 | [replaced-tests-recovery.md](decisions/replaced-tests-recovery.md) | Tests that changed with the rules of recovery |
+| [replaced-tests-authoring.md](decisions/replaced-tests-authoring.md) | Authoring tests that changed with schemas |
+| [replaced-tests-offline.md](decisions/replaced-tests-offline.md) | Tests of the offline tools that changed with schemas |
+| [replaced-tests-simulation.md](decisions/replaced-tests-simulation.md) | Tests that were replaced when the simulators became one |
+| [replaced-tests-witness.md](decisions/replaced-tests-witness.md) | Tests that were replaced when witnesses took the place of birthmarks |
+| [review-of-replaced-tests.md](decisions/review-of-replaced-tests.md) | Review of the replaced tests and the safety argument |
+| [trial-of-authoring.md](decisions/trial-of-authoring.md) | A trial of the authoring guide |
+| [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
+| [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
 
 ## Bugs
 
@@ -160,6 +170,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-mixes-migrations.md](bugs/checks/load-mixes-migrations.md) | `load` reported one migration's heights beside another's items |
 | [load-passes-skipping-node.md](bugs/checks/load-passes-skipping-node.md) | No fault: `load` was said to pass a node that skipped blocks or never caught up |
 | [erased-field-passes.md](bugs/checks/erased-field-passes.md) | An upgrade that erased a stored field, or removed a call, passed every check |
+| [chaos-misses-last-step.md](bugs/checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
+| [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
 
 ### Clients
 
@@ -250,6 +262,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [former-quorum-halts-follower.md](bugs/followers/former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
 | [one-upstream-erases-follower.md](bugs/followers/one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [slow-disk-serves-far-behind.md](bugs/followers/slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
+| [follower-keeps-lost-term.md](bugs/followers/follower-keeps-lost-term.md) | A follower keeps the term of a recovery that was lost (open) |
 
 ### Governance
 
@@ -413,6 +426,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
 | [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
+| [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
 
 ### Restarts
 
@@ -442,6 +456,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
 | [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
 | [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
+| [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
 
 ### Storage
 
