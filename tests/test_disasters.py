@@ -143,6 +143,9 @@ def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
     site.run("devnet", "up", "--dir=net")
     work()
     site.run("devnet", "down", "--dir=net")
+    # With their marks, the backups would show whether any block was lost at all.
+    for home in site.homes:
+        site.run("node", "release", "--home", home)
     site.start(*(site.folder / "backup" / home.name for home in site.homes))
     eventually("a recovery", site.recover)
     site.go_on(0)

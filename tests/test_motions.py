@@ -93,7 +93,7 @@ def scripted(answer):
             status, body = answer(self.path.split("?")[0])
             self.send_response(status)
             self.end_headers()
-            self.wfile.write(json.dumps(body).encode())
+            self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
 
         do_POST = do_GET
 
@@ -132,6 +132,8 @@ def lying(net, change=lambda view: None, refusal=None, tip=None):
         if path == "/v1/governance":
             problem = {"type": f"urn:stepwise:{refusal}", "title": "No", "status": 400, "detail": "a lie"}
             return (400, problem) if refusal else (202, {"id": "00" * 32})
+        if path.startswith("/v1/code/"):
+            return 200, (RUNTIMES / "marrow-v1.wasm").read_bytes()
         if path == "/v1/tip" and tip is not None:
             return 200, {"height": tip}
         body = get(net, path)

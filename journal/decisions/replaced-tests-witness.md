@@ -12,3 +12,6 @@ These ran on real processes or real files. Each demanded that a disk alone be be
 | The other unit tests of `birthmarks.rs` and `provenance.rs`, `birthmarks_of_0_5_0_still_tell_a_copy_from_a_home_that_may_be_an_original`, half of `names_and_birthmarks_keep_their_format`, and two assertions in `cli/tests/devnet/roster.rs` | The format and meaning of birthmark files | Deleted with the code. Nothing reads those files, and homes that have them still open |
 | The released networks in `cli/tests/released` | They resume, after `node vouch` if they have birthmarks | All resume after `devnet up --vouch`. The checks are unchanged |
 | `test_a_released_network_is_rolled_and_takes_the_new_protocols` | 0.4.0 and 0.5.0 roll under load and reach protocol 3. A motion lapses behind a leader of 0.5.0 | 0.6.0 rolls under the same load and reaches protocol 4. The check that needs 0.5.0 as a peer is gone |
+
+Three more set-ups now release the marks of the homes that they destroy or restore, and keep every assertion. With the marks alive the chain needs no recovery, or knows exactly what was lost.
+They are `a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block`, `operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes`, and `lose_the_blocks_of` in `tests/test_disasters.py`.

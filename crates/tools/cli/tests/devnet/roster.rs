@@ -176,7 +176,11 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         let before = network.status_when(3, "some blocks", |status| status.height > height + 3);
         network.run("devnet down --dir net");
         let may_lose_payments = lost.len() == 3;
-        lost.for_each(|node| fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap());
+        for node in lost {
+            // With their marks, these validators would catch up and need no recovery.
+            network.run(&format!("node release --home net/node{node}"));
+            fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap();
+        }
         let mut command = "devnet recover --dir net".to_owned();
         if may_lose_payments {
             let refusal = network.start(&command).wait().stderr;
@@ -233,6 +237,7 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     refusal(&draft);
     network.run("devnet down --dir net");
     (1..4).for_each(|node| {
+        network.run(&format!("node release --home net/node{node}"));
         fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap()
     });
     let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
