@@ -38,4 +38,4 @@ It came from reading only. These parts changed:
 ## Do the tests bite?
 
 They use the new testimonies, so they cannot run on 0.5.0. Six parts of the fix were switched off instead, one at a time: the owed blocks, the names of processes, the check of a validator's own vote,
-the rule for a peer's recovery, forgetting lost heights, and testifying without the library. Each failed at least one test of `node/tests/node/recoveries.rs`.
+the rule for a peer's recovery, forgetting lost heights, and testifying without the library. Each failed at least one test of `sim/tests/nodes/recoveries.rs`.

@@ -7,10 +7,10 @@ bug should also have a test that sets it up on purpose.
 
 | Seed | Symptom | Cause | Fix and test |
 |---|---|---|---|
-| 38, 519, 889 and 890 of the first 1,000, at b7c2595 | The chain stops for good. A validator that has no state waits for an offer one block above the tip | It restarted a few blocks behind. While it asked peers for them, consensus delivered them. The peers' answer, "pruned", came later, and it gave up a current state to sync a newer one. The chain needed its vote to make one | It gives up its state only if it still lacks that block, checked under the commit's lock. `node/tests/node/races.rs` |
+| 38, 519, 889 and 890 of the first 1,000, at b7c2595 | The chain stops for good. A validator that has no state waits for an offer one block above the tip | It restarted a few blocks behind. While it asked peers for them, consensus delivered them. The peers' answer, "pruned", came later, and it gave up a current state to sync a newer one. The chain needed its vote to make one | It gives up its state only if it still lacks that block, checked under the commit's lock. `sim/tests/nodes/races.rs` |
 | 12, before b7c2595 | One seed gave two different runs | tokio's `watch` wakes its receivers in an order drawn from an unseeded generator, and the scheduler's choices follow from that order | The simulator collects the wakes that a task causes, and passes them on in a fixed order. `host/src/sim/wake.rs` |
-| 15457 and 19239 of 12,000, at 730903c and 81a1a49 | The chain stops for good, with one validator a view behind | It was running a proposal's ancestors when a commit dropped the state that it had found. It took that for "no result", and never gave a verdict | It looks again. CI replayed both seeds until they were found to pass without the fix: other changes had moved them off the race. `node/tests/node/races.rs` now forces it |
-| 1117 of 400, at ce54b93 | A validator answered from height 81 while the chain was at 110 | It took a quorum's tip, and then spent 35 s in a fetch that hung. It declared itself caught up as of then, on that old tip | Its answers now age from when it asked, and it asks again if a fetch outlasts that. The seed passes on that commit with the fix alone. Two tests in `node/tests/node/races.rs` now force it, one for each half of the fix. Both fail on 0.1.0 |
+| 15457 and 19239 of 12,000, at 730903c and 81a1a49 | The chain stops for good, with one validator a view behind | It was running a proposal's ancestors when a commit dropped the state that it had found. It took that for "no result", and never gave a verdict | It looks again. CI replayed both seeds until they were found to pass without the fix: other changes had moved them off the race. `sim/tests/nodes/races.rs` now forces it |
+| 1117 of 400, at ce54b93 | A validator answered from height 81 while the chain was at 110 | It took a quorum's tip, and then spent 35 s in a fetch that hung. It declared itself caught up as of then, on that old tip | Its answers now age from when it asked, and it asks again if a fetch outlasts that. The seed passes on that commit with the fix alone. Two tests in `sim/tests/nodes/races.rs` now force it, one for each half of the fix. Both fail on 0.1.0 |
 | 826 of 1,000, shortly after f74af32 | A validator waited 50 s for one block's staging, and was still behind after its ten blocks | After a restart in a fold, the stager did every giant before the steps that the waiting block needed | Those steps go first while a block waits. `the_steps_that_a_block_waits_for_go_before_a_giant` |
 | 900 of the same | A needless halt, from which the node recovered by itself | After a crash, consensus held an epoch's last block without its seal, and the node had no other evidence of the handover | The node waits, and fetches both from its peers. `an_epochs_last_block_that_comes_without_its_seal_waits_for_the_peers_and_halts_nothing` |
 | 944 of the same | A block took one step where two were left, and both fitted a quarter of the floor | The bound for an unheard validator was a quarter of what the migration had left | It is at least a quarter of the floor. `an_unheard_validator_cuts_the_last_steps_only_to_a_quarter_of_the_floor` |

@@ -1,7 +1,7 @@
 # A seeded test for changes of roster
 
 Eight bugs took a change of roster or a move, and then an ordinary fault. The simulation never changes validators, so it met none.
-`crates/node/node/tests/node/churn.rs` does, on the node tests' simulated cluster. It is apart from `crates/testing/sim`, whose liars and checkers assume a fixed cast.
+`crates/testing/sim/tests/nodes/churn.rs` does, on the node tests' simulated cluster. It is apart from `crates/testing/sim`, whose liars and checkers assume a fixed cast.
 
 To see what it finds, fixes were switched off one at a time:
 

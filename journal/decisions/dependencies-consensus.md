@@ -29,7 +29,7 @@ simulation now runs it, and also runs it after failed writes.
 
 On a devnet with 1 s blocks, a validator with every consensus file spoilt went through both cures and signed after 32 s (one run).
 
-Tests: `node/tests/node/faults.rs`, `a_failure_of_consensus_on_every_validator_makes_none_discard_its_storage` and the next.
+Tests: `sim/tests/nodes/faults.rs`, `a_failure_of_consensus_on_every_validator_makes_none_discard_its_storage` and the next.
 
 ### A verdict could be lost
 
@@ -37,7 +37,7 @@ The library asks for a verdict once (consensus, `lib.rs`, `certify`). The node f
 a second call. With five rival blocks open, one more could push the parent out in between, and the request stayed pending.
 The block now goes through the loop that runs its ancestors, which looks again.
 
-Test: `node/tests/node/races.rs`, `a_rival_that_pushes_out_the_parent_at_any_point_leaves_the_verdict`.
+Test: `sim/tests/nodes/races.rs`, `a_rival_that_pushes_out_the_parent_at_any_point_leaves_the_verdict`.
 
 ### A wrong clock at the start kept a validator out
 

@@ -79,7 +79,7 @@ The goal of 45 is not met. The wide library at the door would save about 4 with 
 ## Accepted, and then expired
 
 Among 60 validators with faults, 3,456 accepted payments expired in an overload. A node measures its share from its own backlog, and one that has restarted has none. It then has room
-for almost four whole blocks, and every refused client finds it. That this was the cause there is our reading. `node/tests/node/overload.rs` lets clients reach half of 16 nodes only late: 173 of 2,661 expired, and now none.
+for almost four whole blocks, and every refused client finds it. That this was the cause there is our reading. `sim/tests/nodes/overload.rs` lets clients reach half of 16 nodes only late: 173 of 2,661 expired, and now none.
 
 The signal is that most of a block's transactions are old. Whether a block is full would be simpler, but a node that is catching up knows only its own capacity. We first also required a block of a
 quarter of that capacity, and the test's blocks, of 23%, showed that too strict. It is now an eighth. A client that always signs near expiries looks the same, and costs idle nodes a slow start of a few blocks.

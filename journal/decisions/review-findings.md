@@ -19,7 +19,7 @@ answered at height 3 while the chain was at 23.
 A follower now takes a tip only from an upstream node that is ready. Having every node withhold its tip until it serves
 would have been shorter, but then validators could not restart together, and `verify` could not read a stalled chain.
 
-Test: `node/tests/node/followers.rs`, `an_upstream_node_that_is_behind_cannot_vouch_for_the_tip`.
+Test: `sim/tests/nodes/followers.rs`, `an_upstream_node_that_is_behind_cannot_vouch_for_the_tip`.
 
 ### 2. A slow follower never learnt that it was behind
 
@@ -48,7 +48,7 @@ forwarded a flood dated at height 0 filled every honest leader's block. An hones
 What one node sends past 1/(f+1) of a block now goes behind everyone else's. Bounding the claimed age would not do: the
 flood would tie with every honest transaction that had waited as long, and it arrives first.
 
-Test: `node/tests/node/serving.rs`, `a_validator_that_back_dates_a_flood_cannot_keep_others_out`.
+Test: `sim/tests/nodes/serving.rs`, `a_validator_that_back_dates_a_flood_cannot_keep_others_out`.
 
 ### 5. Removing a flooding member stopped payments
 
@@ -72,7 +72,7 @@ Peers keep a state for two blocks and the node's own result was never stored, so
 Replaying the later blocks in the command was the other option. Its memory grows with the operator's delay, and it cannot
 see a fault that does not repeat. So the node compares its result with its peers' as it halts, and keeps the list.
 
-Test: `node/tests/node/followers.rs`, `a_node_that_disagrees_records_only_the_keys_that_differ_at_that_height`.
+Test: `sim/tests/nodes/followers.rs`, `a_node_that_disagrees_records_only_the_keys_that_differ_at_that_height`.
 
 ### Slow anonymous senders could keep an upload out
 
@@ -87,7 +87,7 @@ A node forwards in arrival order, and one member may hold 84 MiB of its pool: ab
 A node now offers 7 MiB of a member's large transactions at a time. Refusing the rest at the door was shorter, but would
 turn away a bank that places many large holds on an idle chain.
 
-Test: `node/tests/node/serving.rs`, `a_members_large_calls_hold_nobody_up`.
+Test: `sim/tests/nodes/serving.rs`, `a_members_large_calls_hold_nobody_up`.
 
 ### One peer could fill a link's inbox
 
@@ -102,7 +102,7 @@ Each could cost a node its data, or keep it out, under default settings. Each te
 | Weakness | Now | Test |
 |---|---|---|
 | A peer that was ahead of all others was the only source of a sync | The latest height that over a third of those asked will serve. The lone offer is the last resort | `chain/tests/chain/download.rs` |
-| Validators that all reported damage, as a bug could make them, waited for each other even after the fix | After a minute each opens its own data again. Dropping it was never safe, and reading it is: the damage halts the node again | `node/tests/node/faults.rs` |
+| Validators that all reported damage, as a bug could make them, waited for each other even after the fix | After a minute each opens its own data again. Dropping it was never safe, and reading it is: the damage halts the node again | `sim/tests/nodes/faults.rs` |
 | Damage found while opening was recorded at height 0, so peers from old backups could make a node drop the only copy of later blocks | It takes the height from whichever of its history and state still opens. If neither does, there is nothing to keep | The same file |
 | One bad record in old history, which any client could read, cost a node its state and all its history | A record that no state needs counts as pruned, with an error in the log | `chain/tests/chain/history.rs` |
 
@@ -151,7 +151,7 @@ Test: `consensus/tests/network/coming_back.rs`, `a_block_that_only_a_lost_peer_k
 
 | Test | Judgement |
 |---|---|
-| The forced race in `node/tests/node/races.rs` | Stricter than the two seeds. With the fix taken out it fails, after 5 polls |
+| The forced race in `sim/tests/nodes/races.rs` | Stricter than the two seeds. With the fix taken out it fails, after 5 polls |
 | A half-speed validator at every load, in `node/src/pace/tests.rs` | Its limit of 96% of the budget allowed the 95% overload that was fixed afterwards. It is now 81% for a full block and 93% otherwise, and fails without that fix. That is still weaker than 0.1.0's 80% at 30,000 calls, by [choice](pace.md) |
 | The author's guide, in `tests/test_authoring.py` | It excuses only the budget. A report lists problems for each check separately, so those cannot hide another |
 

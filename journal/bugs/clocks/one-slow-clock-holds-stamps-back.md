@@ -8,7 +8,7 @@
 
 **Fix.** The f slowest and the f fastest of the clocks heard are left out, however many are silent. With every validator heard, nothing changes. Stamps are not checked on replay, so every protocol gets this.
 
-**Test.** `stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_down`, in `crates/node/node/tests/node/clocks.rs`, and a table in `clock/rules.rs`.
+**Test.** `stamps_make_up_for_a_stall_while_one_clock_is_slow_and_another_validator_is_down`, in `crates/testing/sim/tests/nodes/clocks.rs`, and a table in `clock/rules.rs`.
 
 **Cost.** While validators are down, f + 1 clocks that are wrong alike can move the stamps, where it took a quorum. No node can tell that case from this one.
 

@@ -10,4 +10,4 @@ A stamp that is ahead must then either step back or stay wrong. Protocol 2 steps
 A lying leader's stamp can also become final once its view has outlasted every timeout. By then its block has a quorum's first votes, cast before anybody saw the header.
 A validator that has voted to finalize it cannot give up the view, so refusing it for ever can stop the chain. [clocks.md](../../decisions/clocks.md) has the options.
 
-**Test.** `known_issue_stamps_stay_right_while_a_quorum_of_clocks_is_wrong`, in `crates/node/node/tests/node/clocks.rs`. The lying leader has none.
+**Test.** `known_issue_stamps_stay_right_while_a_quorum_of_clocks_is_wrong`, in `crates/testing/sim/tests/nodes/clocks.rs`. The lying leader has none.

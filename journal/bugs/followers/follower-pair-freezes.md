@@ -9,7 +9,7 @@ So the validator was never asked again, and never lost its mark.
 
 **Fix.** A follower with several upstream nodes asks each for its tip once a block, and seeks blocks on all of them up to the highest. A node that lacked what another gave is asked after that one from then on.
 
-**Test.** `two_followers_that_list_each_other_keep_up_with_a_validator_that_was_away`, in `crates/node/node/tests/node/followers.rs`. It passed on the faulty code until the validator was made the slower to answer.
+**Test.** `two_followers_that_list_each_other_keep_up_with_a_validator_that_was_away`, in `crates/testing/sim/tests/nodes/followers.rs`. It passed on the faulty code until the validator was made the slower to answer.
 
 **Cost.** Two small requests and one check of a seal, for each upstream node and block.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The rule of [slow-disk-serves-far-behind](slow-disk-serves-far-behind.md): a node serves only while it has reached a tip that was vouched for lately.
 
-**Test.** `a_follower_stops_answering_while_its_upstream_nodes_give_blocks_and_vouch_for_none`, in `crates/node/node/tests/node/followers.rs`.
+**Test.** `a_follower_stops_answering_while_its_upstream_nodes_give_blocks_and_vouch_for_none`, in `crates/testing/sim/tests/nodes/followers.rs`.
 
 **Cost.** A follower refuses clients after 20 s, or 6⅔ block times, without a ready upstream node.

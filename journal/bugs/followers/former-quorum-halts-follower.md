@@ -9,7 +9,7 @@
 **Fix.** A tip from an epoch that has ended is ignored, and does not vouch for a follower. No node counts as caught up below the latest handover that it knows.
 A node that is still inside the ended epoch takes its headers only from peers that show the same handover.
 
-**Test.** `validators_that_have_left_cannot_halt_a_follower_that_knows_it`, in `crates/node/node/tests/node/rosters.rs`, for a follower past the handover and for one short of it.
+**Test.** `validators_that_have_left_cannot_halt_a_follower_that_knows_it`, in `crates/testing/sim/tests/nodes/rosters.rs`, for a follower past the handover and for one short of it.
 
 **Cost.** One more request for each run of headers in an ended epoch. A rival history of an ended epoch no longer halts a node that is past it.
 

@@ -11,7 +11,7 @@ ready.
 **Under protocol 2.** Nodes report ready only within the window, so the status shows nobody ready until then.
 
 **Test.** `a_change_of_roster_counts_only_those_who_confirm_shortly_before_it_locks_in` in `engine/tests/engine/brakes.rs`, and
-`a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_ready` in `node/tests/node/motions.rs`.
+`a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_ready` in `sim/tests/nodes/motions.rs`.
 
 **Cost.** A second report from each validator. A newcomer that is away for those 20 blocks makes the change lapse. One that fails after confirming
 still counts, as it would just after the change.

@@ -6,7 +6,7 @@
 
 **Fix.** The limit is gone. A peer that forwards a bad signature is still ignored.
 
-**Test.** `a_validator_that_forwards_a_former_members_transactions_is_heard_but_not_a_forger`, in `crates/node/node/tests/node/serving.rs`. It replaces a test that demanded the opposite.
+**Test.** `a_validator_that_forwards_a_former_members_transactions_is_heard_but_not_a_forger`, in `crates/testing/sim/tests/nodes/serving.rs`. It replaces a test that demanded the opposite.
 
 **Cost.** None beyond the link's quota.
 

@@ -8,6 +8,6 @@
 
 **Fix.** While the node has not taken a block that came without a seal, delivery asks the library again each second, and offers the block with the seal once there is one.
 
-**Test.** `a_crash_of_all_between_an_epochs_last_block_and_its_seal_stops_nothing`, in `crates/node/node/tests/node/rosters.rs`, which stalls the seals' partition.
+**Test.** `a_crash_of_all_between_an_epochs_last_block_and_its_seal_stops_nothing`, in `crates/testing/sim/tests/nodes/rosters.rs`, which stalls the seals' partition.
 
 **Cost.** None for a block that has its seal.

@@ -8,7 +8,7 @@
 
 **Fix.** It also connects to the epoch before the latest. Earlier ones are not needed, since a quorum of that epoch ran all their blocks. The handover's last block counts as final, so it is sought on every peer.
 
-**Test.** `the_next_roster_fetches_an_epochs_last_blocks_from_those_who_left`, in `crates/node/node/tests/node/rosters.rs`. The script is a race, and held once on 0.5.0; the test stores the handover first.
+**Test.** `the_next_roster_fetches_an_epochs_last_blocks_from_those_who_left`, in `crates/testing/sim/tests/nodes/rosters.rs`. The script is a race, and held once on 0.5.0; the test stores the handover first.
 
 **Cost.** A node that is catching up dials validators that may be gone.
 

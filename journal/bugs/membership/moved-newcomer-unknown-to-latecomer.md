@@ -9,7 +9,7 @@
 **Fix.** A validator remembers who sent it a stranger's announcement, and asks them again, with an empty list, when its own peers change. It also asks each peer once after a start, since a peer that missed a quick restart counts it as told.
 0.5.0 ignores that question, but a mover also dials whoever it lacks.
 
-**Test.** `a_founder_that_lost_its_disks_learns_where_a_newcomer_has_moved`, in `crates/node/node/tests/node/moves.rs`.
+**Test.** `a_founder_that_lost_its_disks_learns_where_a_newcomer_has_moved`, in `crates/testing/sim/tests/nodes/moves.rs`.
 
 **Cost.** None.
 

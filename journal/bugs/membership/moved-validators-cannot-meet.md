@@ -8,6 +8,6 @@
 
 **Fix.** Each validator stores the announcements in the file `moves`. A mover that lacks a peer dials everybody for 3 s in every 6: without the pause, dials from both ends can collide for ever.
 
-**Test.** `validators_that_have_all_moved_meet_again_after_a_loss_of_power` and `a_validator_that_missed_two_moves_is_found_while_the_only_one_that_stayed_is_down`, in `crates/node/node/tests/node/moves.rs`.
+**Test.** `validators_that_have_all_moved_meet_again_after_a_loss_of_power` and `a_validator_that_missed_two_moves_is_found_while_the_only_one_that_stayed_is_down`, in `crates/testing/sim/tests/nodes/moves.rs`.
 
 **Cost.** A new file in the home, written whenever a mover starts. A restart no longer forgets an announcement, so a validator that drops its `address` setting is warned, and dials its peers itself.

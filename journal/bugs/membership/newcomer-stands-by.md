@@ -13,7 +13,7 @@ and gave itself birthmarks and a whole vote record. The new roster then began it
 **That was f + 1 at first,** which left no spare. A second such model replaced two 0.5.0 validators of four, and one crash then stopped the chain until that validator returned.
 The test that demanded this change now demands that it lapses, and that one newcomer joins. In the finder's script the change lapses, and the chain goes on. [A twin](../restarts/joined-again-from-safe.md) of the first bug was fixed later.
 
-**Tests.** `old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer`, with one newcomer and with two, and the three after it in `node/tests/node/originals.rs`.
+**Tests.** `old_blocks_from_a_late_peer_make_no_original_of_a_remade_newcomer`, with one newcomer and with two, and the three after it in `sim/tests/nodes/originals.rs`.
 
 **Cost.** Two new messages on the roll call's channel. Without a quorum on 0.6.0, a change lapses if the newcomers' homes are no originals and at most 2f validators stay. And a newcomer then has no record until its term begins,
 so a change at which a validator is off waits 2 s for it, or the muster's full time if at most f stay.

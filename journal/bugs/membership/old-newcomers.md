@@ -12,6 +12,6 @@
 
 No block's validity changes, so this protects chains on protocol 2.
 
-**Tests.** In `crates/node/node/tests/node/motions.rs`: `a_protocol_does_not_start_while_the_newcomers_of_a_pending_roster_lack_it` and the three after it. On real processes with 0.5.0 the chain goes on in both orders, and with updated newcomers both changes take effect.
+**Tests.** In `crates/testing/sim/tests/nodes/motions.rs`: `a_protocol_does_not_start_while_the_newcomers_of_a_pending_roster_lack_it` and the three after it. On real processes with 0.5.0 the chain goes on in both orders, and with updated newcomers both changes take effect.
 
 **Cost.** A newcomer that is not connected holds up a motion for a protocol. If both motions are decided before either has its reports, both lapse, though one could have stood. On a chain that has changed its protocol, a validator is ready for a roster only once it has a link to every newcomer.

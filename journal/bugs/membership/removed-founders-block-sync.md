@@ -8,6 +8,6 @@
 
 **Fix.** Among validators, witnesses are more than a third of the latest term, and only its members' words count. Others are still asked for what they can prove. Peers that have left and are off no longer make an offered state look rare.
 
-**Test.** `founders_that_have_left_do_not_keep_a_validator_from_fetching_the_state`, in `crates/node/node/tests/node/rosters.rs`.
+**Test.** `founders_that_have_left_do_not_keep_a_validator_from_fetching_the_state`, in `crates/testing/sim/tests/nodes/rosters.rs`.
 
 **Cost.** None.

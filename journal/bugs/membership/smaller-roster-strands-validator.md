@@ -8,6 +8,6 @@
 
 **Fix.** Each round takes the quorum from the latest proven term, and counts only that term's validators. The wait returns to fetching blocks, and a `waiting:` line says whom the node needs.
 
-**Test.** `a_validator_that_missed_a_removal_waits_only_for_a_quorum_of_those_who_stay`, in `crates/node/node/tests/node/rosters.rs`.
+**Test.** `a_validator_that_missed_a_removal_waits_only_for_a_quorum_of_those_who_stay`, in `crates/testing/sim/tests/nodes/rosters.rs`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** While a peer is not connected, a validator tries its announced address and its given one in turns. A link that is up is left alone. The given address may also be the one on chain, for a validator that was added again.
 
-**Test.** `corrected_peers_are_found_though_older_addresses_were_announced`, in `crates/node/node/tests/node/moves.rs`. On real processes the chain resumed after 15 s.
+**Test.** `corrected_peers_are_found_though_older_addresses_were_announced`, in `crates/testing/sim/tests/nodes/moves.rs`. On real processes the chain resumed after 15 s.
 
 **Cost.** The corrected address is first tried 12 s after each start. A mover that stays away is dialed at its old address half of the time.
 

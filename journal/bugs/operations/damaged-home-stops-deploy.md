@@ -6,6 +6,6 @@
 
 **Fix.** A home with damaged data counts as begun. It is started with the others, and fetches what is damaged from its peers.
 
-**Test.** `a_home_with_a_damaged_state_has_begun_and_needs_no_seed`, in `crates/node/node/tests/node/home.rs`.
+**Test.** `a_home_with_a_damaged_state_has_begun_and_needs_no_seed`, in `crates/testing/sim/tests/nodes/home.rs`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@
 **Fix.** Once the node is further behind than the blocks that peers keep (30 s, and 8 to 64 blocks), the library is given no votes and no certificates. To it that is a partition, which heals when the node has come near again.
 It still hands over the blocks that it holds, and gives them to peers. The node fetches the rest by itself.
 
-**Tests.** `consensus_keeps_only_a_few_of_the_blocks_that_a_slow_validator_has_not_run` and `validators_that_were_left_behind_vote_again_even_if_the_chain_has_stopped_for_them`, in `crates/node/node/tests/node/backlog.rs`.
+**Tests.** `consensus_keeps_only_a_few_of_the_blocks_that_a_slow_validator_has_not_run` and `validators_that_were_left_behind_vote_again_even_if_the_chain_has_stopped_for_them`, in `crates/testing/sim/tests/nodes/backlog.rs`.
 
 **Cost.** A validator that far behind no longer helps to end a view. It could not vote to finalize before either.
 

@@ -9,7 +9,7 @@
 **Fix.** A validator asks each connected one for its latest block (`life/laggards.rs`). It counts as a voter only one whose last answer was within 5 blocks of its own.
 `may-stop`, `node ready`, the notices and the metrics all read that count. Every release answers the question.
 
-**Tests.** `a_validator_that_wakes_far_behind_counts_only_once_it_has_caught_up` and `a_validator_that_signs_but_has_fallen_behind_is_not_counted_among_the_voters`, in `crates/node/node/tests/node/serving.rs`.
+**Tests.** `a_validator_that_wakes_far_behind_counts_only_once_it_has_caught_up` and `a_validator_that_signs_but_has_fallen_behind_is_not_counted_among_the_voters`, in `crates/testing/sim/tests/nodes/serving.rs`.
 
 **Cost.** One small request to each validator every 5 s, or less often with long blocks or over 250 validators. One that stops applying blocks still counts for 5 blocks and one such period.
 

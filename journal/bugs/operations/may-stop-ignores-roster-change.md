@@ -9,7 +9,7 @@
 - Leave that was given before the motion: a node that has leave reports that as an obstacle, to a roster and to a protocol.
 - A pending protocol with `--leave-behind`: validators that lack it do not count towards the quorum that stays.
 
-**Tests.** In `crates/node/node/tests/node/leave.rs`: `leave_before_a_change_of_roster_spares_a_quorum_of_the_next_one` and the three after it. On real processes the second to ask now gets a no, and the chain goes on.
+**Tests.** In `crates/testing/sim/tests/nodes/leave.rs`: `leave_before_a_change_of_roster_spares_a_quorum_of_the_next_one` and the three after it. On real processes the second to ask now gets a no, and the chain goes on.
 
 **Cost.** The next roster counts from the motion on, however far off its height is. So while a newcomer is still catching up, a small network may give no leave. A yes that is not used can make a change lapse within its 120 s.
 

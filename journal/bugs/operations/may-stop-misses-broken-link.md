@@ -8,6 +8,6 @@
 
 **Fix.** Each peer's answer to [the question for leave](may-stop-reserves-nothing.md) lists its links. Only those count that have links to a quorum among those that count. `node ready` asks the same for its `margin`.
 
-**Test.** `two_validators_that_cannot_reach_each_other_leave_no_margin`, in `crates/node/node/tests/node/leave.rs`.
+**Test.** `two_validators_that_cannot_reach_each_other_leave_no_margin`, in `crates/testing/sim/tests/nodes/leave.rs`.
 
 **Cost.** 32 bytes for each validator in each answer. A peer on 0.5.0 cannot list its links, and is taken to have all.

@@ -7,7 +7,7 @@
 **Fix.** The command asks such a node for leave. It gets it if neither its state, nor the latest handover, nor a pending change gives it a seat, and its epoch has a block. Until that block, those who left may be the only holders of the last ones.
 The answer is in the new field `leave` of `POST /v1/node/leave`.
 
-**Test.** `one_that_has_left_may_stop_once_the_new_roster_has_made_a_block` in `crates/node/node/tests/node/leave.rs`.
+**Test.** `one_that_has_left_may_stop_once_the_new_roster_has_made_a_block` in `crates/testing/sim/tests/nodes/leave.rs`.
 
 ## One that was off at its removal
 

@@ -12,7 +12,7 @@ not report ready while one of them lacks the protocol. It then lapses.
 **Under protocol 2.** The same, since no rule is involved. Nodes on 0.5.0 keep the crash.
 
 **Test.** `a_module_is_tried_although_an_unknown_protocol_has_its_height` in `engine/tests/engine/brakes.rs`,
-`a_later_protocol_is_refused_while_a_validator_lacks_it` in `node/tests/node/motions.rs`, and the roll from 0.5.0 in `tests/test_rolling.py`, where
+`a_later_protocol_is_refused_while_a_validator_lacks_it` in `sim/tests/nodes/motions.rs`, and the roll from 0.5.0 in `tests/test_rolling.py`, where
 the old leader decides the motion.
 
 **Cost.** A validator that is down blocks the motion short of `--leave-behind`. A follower refuses

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Fix and cost.** Those of [the same bug before anything is parked](calls-on-failing-item-shut-out-others.md): the node asks its state.
 
-**Test.** `a_burst_on_a_parked_item_keeps_nobody_out` in `crates/node/node/tests/node/overload/blocked.rs`. Its first form passed without the fix, since one member sent everything, and so nothing went to the front.
+**Test.** `a_burst_on_a_parked_item_keeps_nobody_out` in `crates/testing/sim/tests/nodes/overload/blocked.rs`. Its first form passed without the fix, since one member sent everything, and so nothing went to the front.
 
 **On real nodes.** All 500 were taken in three runs of three, where 0.5.0 took 120.
 

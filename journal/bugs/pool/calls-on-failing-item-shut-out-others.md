@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Fix.** In a migration, a node tries its late calls on the finalized state before they count as a backlog, and keeps back those that meet an item which cannot be converted, until new code starts, fewer items are parked or the migration ends. It runs them, and does not go by the accounts that they name, since a call may fail before it reads one, or read one that it did not name. That also covers large accounts in a fold for which no leader has asked yet. It stops at the first call that could run: leaders keep a node's order, so blocked calls gather at the front, and behind a late one that could run there is a true backlog.
 
-**Test.** `calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out` in `crates/node/node/tests/node/overload/blocked.rs`.
+**Test.** `calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out` in `crates/testing/sim/tests/nodes/overload/blocked.rs`.
 
 **On real nodes.** All 500 were taken in three runs of three, where 0.5.0 took 95.
 

@@ -11,7 +11,7 @@ New payments went to whichever node had the relay's turn. A readiness check that
 
 **Fix.** The parts go to one node, one after another. Other nodes than the first are tried only until 3.5 s have passed in all. New payments stay with a node that takes them, and a failed check ends the wait.
 
-**Tests.** `a_large_array_reaches_one_upstream_node_in_its_order`, `new_payments_stay_with_the_upstream_node_that_takes_them` and `followers_that_all_list_each_other_say_promptly_that_their_validator_is_off`, in `crates/node/node/tests/node/overload/relay.rs`. The failed check has no test.
+**Tests.** `a_large_array_reaches_one_upstream_node_in_its_order`, `new_payments_stay_with_the_upstream_node_that_takes_them` and `followers_that_all_list_each_other_say_promptly_that_their_validator_is_off`, in `crates/testing/sim/tests/nodes/overload/relay.rs`. The failed check has no test.
 
 **On real nodes.** The finder's scripts held in one run each. The five followers answer in 3.8 s.
 

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, by reading.
 
 **Fix.** A refusal or a failure passes the turn to the next upstream node, and the round goes on. Refused batches are offered again, one at each tick.
 
-**Test.** `refused_transactions_hold_up_no_later_ones_and_are_offered_again` in `crates/node/node/tests/node/overload/relay.rs`. The governance and HTTP parts have no test.
+**Test.** `refused_transactions_hold_up_no_later_ones_and_are_offered_again` in `crates/testing/sim/tests/nodes/overload/relay.rs`. The governance and HTTP parts have no test.
 
 Since [a follower asks upstream first](lasting-overload-expires-accepted.md#on-followers), the client hears of the refusal, and the test is `refused_transactions_hold_up_no_later_ones_and_run_only_if_they_are_sent_again`.
 

@@ -18,7 +18,7 @@ In full blocks, even the front can wait longer. In one run they had 8 to 16 left
 **Fix.** It asks an upstream node before it answers (`crates/node/node/src/pool/confirm.rs`), through the route that every release has. It says `pool-full` only if no node can have taken this copy, and otherwise `answer-lost`.
 It drops what it did not accept, so it never sends that later. Refused batches are no longer offered again at each tick, since a validator holds them already.
 
-**Tests.** All of `crates/node/node/tests/node/overload/relay.rs`. `a_follower_accepts_nothing_that_its_upstream_nodes_keep_refusing` was the known issue's test.
+**Tests.** All of `crates/testing/sim/tests/nodes/overload/relay.rs`. `a_follower_accepts_nothing_that_its_upstream_nodes_keep_refusing` was the known issue's test.
 The test of [the relay](known37-relay-starts-over.md) demanded that a follower accept what upstream refused. It now demands the refusal, and that those calls run only if the client sends them again.
 
 **On real nodes.** In the finder's case with a payroll through one follower, on a very busy machine, 550 of the follower's accepted payments expired in one run before the fix, and none in three runs after it.

@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Fix.** The room for large calls follows the weight of the common calls that the pace allows. Before a backlog shows, a node takes an even share of a block, or what it has been getting, for about two thirds of the blocks that the call has left.
 
-**Tests.** `nothing_accepted_expires_in_a_sudden_overload` in `crates/node/node/tests/node/overload.rs`, where 780 of 2,480 expired without the fix. `nothing_that_is_accepted_before_an_overload_shows_expires` in `crates/node/node/src/pool/queue/tests/`. Seven older tests there fill an idle node among 20, which is what the fix refuses, so they run among fewer, and an eighth expects the smaller room. Two tests in `serving.rs` had nodes accept 300 calls where a block runs one and they expire in 90. They have larger blocks, and four times the flood.
+**Tests.** `nothing_accepted_expires_in_a_sudden_overload` in `crates/testing/sim/tests/nodes/overload.rs`, where 780 of 2,480 expired without the fix. `nothing_that_is_accepted_before_an_overload_shows_expires` in `crates/node/node/src/pool/queue/tests/`. Seven older tests there fill an idle node among 20, which is what the fix refuses, so they run among fewer, and an eighth expects the smaller room. Two tests in `serving.rs` had nodes accept 300 calls where a block runs one and they expire in 90. They have larger blocks, and four times the flood.
 
 **On real nodes.** In one flood of 20 s each on a busy machine, none of 11,107 accepted calls expired, and on 0.5.0 23,548 of 49,299. The first tester flooded for 120 s.
 

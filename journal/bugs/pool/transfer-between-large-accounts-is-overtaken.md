@@ -8,7 +8,7 @@ Found by a model that wrote none of the code, on 0.5.0.
 
 **Fix.** `node/src/pool/waits.rs` remembers which large accounts each call has waited for, and keeps it back while an earlier call that waited for one of them cannot run. Asking for all accounts at once is not enough, since the receiver's job may be longer.
 
-**Test.** `a_transfer_to_a_larger_account_is_not_overtaken` in `crates/node/node/tests/node/fold.rs`, under protocols 2 and 3.
+**Test.** `a_transfer_to_a_larger_account_is_not_overtaken` in `crates/testing/sim/tests/nodes/fold.rs`, under protocols 2 and 3.
 
 **Cost.** A waiting call can wait for the job of an account that it does not name. For each waiting call, the pool converts its other old accounts once to see whether they are large.
 

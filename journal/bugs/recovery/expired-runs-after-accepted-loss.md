@@ -16,7 +16,7 @@ That was only documented, as something that no fix could reach. Reading showed o
 - **Fix.** Stamps are a block time apart, so the lost blocks reached no higher than the chain would be had it missed no slot. A transaction that expires by then, or 100 blocks later, is *void*: nodes refuse it, leaders skip it, and voters refuse a block with it.
   A new transaction escapes by ending its nonce in four bytes of the recovery's hash. The bound follows from the recovery and a block's own height and stamp, so nothing is stored and voters agree. Only 0.6.0 can vote on a branch, so it holds on every protocol.
 - **Lost payments.** Their old bytes are void too, so a member signs them afresh at once. Before, it had to wait until the chain was near their expiry again.
-- **Tests.** `node/tests/node/void.rs`. Each of the four fails with its part of the rule taken out.
+- **Tests.** `sim/tests/nodes/void.rs`. Each of the four fails with its part of the rule taken out.
 - **Cost.** A client that knows no tag is refused for as long as the lost blocks and the outage took, and about 60 blocks more; for good, if the loss goes back to the genesis, which has no stamp. No fix avoids that: its new bytes look like old ones.
   After a loss a nonce of `tx send` has 32 random bits, and a node that lies about the tag can make a payment expire.
 - **Not covered.** A loss that 0.5.0 signed. Stamps that were ahead of the true time. A transaction that was signed to expire over 100 blocks ahead, which no node ever took.

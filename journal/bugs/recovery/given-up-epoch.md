@@ -7,7 +7,7 @@ Found by a model that wrote none of the code, on real processes.
 - **Cause.** An epoch signed under the chain id and its number alone, so the given-up epoch's seals held in the new one.
 - **Fix.** Such a recovery begins a branch, and every later epoch signs and sends under its hash. That depends on the recovery's format and not on the protocol, so it protects chains on protocol 2 too. [The argument](../../../crates/node/signer/src/argument.md) has the rules.
 - **Twins.** A draft counted an old home as a witness. A machine that remembered a vote of the given-up epoch kept its newcomer from voting. An old home waited for ever, or halted and still gave its blocks to new nodes. Now it halts, and gives peers nothing.
-- **Tests.** `node/tests/node/branches.rs`, the seeded `no_home_of_a_branch_that_was_given_up_harms_the_chain`, and `no_seal_and_no_recovery_of_one_branch_holds_on_another`. With drafts in the old format, the seeded test and both stories of an old home fail.
+- **Tests.** `sim/tests/nodes/branches.rs`, the seeded `no_home_of_a_branch_that_was_given_up_harms_the_chain`, and `no_seal_and_no_recovery_of_one_branch_holds_on_another`. With drafts in the old format, the seeded test and both stories of an old home fail.
 - **Cost.** 0.5.0 cannot follow a chain past a recovery of 0.6.0. A home that passed the epoch's end without the recovery must be made again, even if it holds no lost block. No snapshot can be saved from a halted old home.
 - **Wrong guesses.** Signing under the handover's hash fails if the recovery keeps the epoch's last block, since both epochs then follow one block. Signing under every recovery would split the chain when one node passes that block without hearing of a recovery that lost nothing.
 

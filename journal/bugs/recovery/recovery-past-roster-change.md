@@ -14,10 +14,10 @@ Found by a model that wrote none of the code, as a race. The tests force it.
   Now a home that is no original signs nothing once the term's last block may be notarized, and starts the next term as a copy.
 - A newcomer got its record from the tip that backups of the old roster showed. Now it must first see a new block.
 
-**Tests.** In `node/tests/node/recoveries.rs`: `the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one`, `a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next` and
+**Tests.** In `sim/tests/nodes/recoveries.rs`: `the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one`, `a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next` and
 `a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch`. All three failed before. `survivors_that_the_next_epoch_needs_show_that_it_has_no_block` shows that no loss is claimed needlessly.
 
-**The seeded test.** `node/tests/node/disasters.rs` runs whole nodes through lost and restored homes, changes of roster, and careless, repeated and stale recoveries. It posts files to nodes directly, so it leaves out the checks of `recover apply`.
+**The seeded test.** `sim/tests/nodes/disasters.rs` runs whole nodes through lost and restored homes, changes of roster, and careless, repeated and stale recoveries. It posts files to nodes directly, so it leaves out the checks of `recover apply`.
 Before these fixes 2 of 40 seeds replaced a final block: one by this bug, and one by its first twin. With them, seeds 0 to 99 passed. It was then aimed more at changes, and with only the next roster taken out of the testimonies, one of the 12 seeds that CI runs failed.
 
 **Costs.** A copied or remade home that starts within a block or two of a change votes only in the new epoch. If the chain needs it at that moment, operators vouch or recover. A newcomer reports one block later.

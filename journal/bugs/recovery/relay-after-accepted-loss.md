@@ -12,7 +12,7 @@
 
 **Fix.** Before each request of the relay, it reads that very node's handovers from the first term on. It sends nothing unless it knows every loss there, and has reached the last term. Only a node's own `malformed` counts as 0.4.0. The same holds for waiting approvals.
 
-**Tests.** `crates/node/node/tests/node/relayed_loss.rs` has one for each cause, and a control. The three failed before. The answer of 0.4.0 has no test, and was tried on real processes.
+**Tests.** `crates/testing/sim/tests/nodes/relayed_loss.rs` has one for each cause, and a control. The three failed before. The answer of 0.4.0 has no test, and was tried on real processes.
 
 **On real processes.** The same case then relayed nothing, in one run.
 

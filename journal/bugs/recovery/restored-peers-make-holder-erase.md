@@ -9,4 +9,4 @@
 **Fix.** [The blocks stay](../../decisions/no-block-is-erased.md) in any case. That alone left a deadlock: the peers needed its blocks, and it needed their state. So it gives up its state only once over a third of the peers
 offer one at its height, and it hands out its blocks while it waits, and while it has no state.
 
-**Tests.** `the_only_holder_of_some_blocks_keeps_its_damaged_state_and_hands_them_out` in `crates/node/node/tests/node/restores.rs`, and `a_node_without_a_state_serves_its_blocks_and_vouches_for_nothing_else` in `crates/node/chain/tests/chain/mending.rs`.
+**Tests.** `the_only_holder_of_some_blocks_keeps_its_damaged_state_and_hands_them_out` in `crates/testing/sim/tests/nodes/restores.rs`, and `a_node_without_a_state_serves_its_blocks_and_vouches_for_nothing_else` in `crates/node/chain/tests/chain/mending.rs`.

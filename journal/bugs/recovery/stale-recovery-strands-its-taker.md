@@ -11,6 +11,6 @@ The node then restarts, drops the recovery and its vote record, and returns as a
 
 One later seal is not enough. An old home can show a block that operators gave up, while the new term is alive.
 
-**Test.** `a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself`, in `node/tests/node/recoveries.rs`.
+**Test.** `a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself`, in `sim/tests/nodes/recoveries.rs`.
 
 **Cost.** It logs one halt, and is one of the f until it votes again. It must reach a quorum of its own epoch, so one that sleeps until most of those have left is still replaced by hand.

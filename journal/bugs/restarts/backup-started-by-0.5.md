@@ -11,7 +11,7 @@ Found by a model that wrote none of the code, before 0.6.0 was released.
 - The home is not intact for a draft or for `genesis from-snapshot`, which name the cause.
 - It is a copy in the muster too, if its lasting mark is younger than its last block. 0.5.0 made that mark anew in a folder that had been copied.
 
-**Tests.** `marks_of_0_5_0_stay_known_as_such_until_a_vote_or_an_operators_word` in `home/src/provenance.rs`, and the last four of `node/tests/node/originals.rs`.
+**Tests.** `marks_of_0_5_0_stay_known_as_such_until_a_vote_or_an_operators_word` in `home/src/provenance.rs`, and the last four of `sim/tests/nodes/originals.rs`.
 
 **Cost.** To recover a chain that stopped under 0.5.0 with no loss, operators must vouch for f + 1 true originals. A home that was moved or vouched for under 0.5.0 needs that again if no block has been made since.
 

@@ -8,6 +8,6 @@
 
 **Fix.** While it waits, it reads its stored handovers, asks peers for later ones, connects to the validators that they name, and takes the quorum from the latest term. If it gives up, it says what was missing.
 
-**Test.** `damage_heals_in_a_roster_that_is_smaller_than_the_founders_quorum` and `a_damaged_validator_that_missed_replacements_finds_its_new_peers`, in `crates/node/node/tests/node/rosters.rs`.
+**Test.** `damage_heals_in_a_roster_that_is_smaller_than_the_founders_quorum` and `a_damaged_validator_that_missed_replacements_finds_its_new_peers`, in `crates/testing/sim/tests/nodes/rosters.rs`.
 
 **Cost.** A damaged node checks its handovers twice.

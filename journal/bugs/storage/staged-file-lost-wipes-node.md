@@ -9,6 +9,6 @@
 **Fix.** It gives `Fault::Unstaged`, which is no damage, so the node starts again and replays the block. A staged file that is cut or overwritten can fail a read before that check, in the block or in the commit.
 So the node takes no fault for damage while the store knows of a staged file that something else has changed. Real damage shows again after the restart, when nothing is staged.
 
-**Test.** `a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage`, in `crates/node/node/tests/node/staging.rs`.
+**Test.** `a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage`, in `crates/testing/sim/tests/nodes/staging.rs`.
 
 **Not covered.** A bit that flips in a staged file, unseen by the file system, still counts as damage to the state.

@@ -8,4 +8,4 @@
 
 **Fix.** Giving up the state has the owner drop it, and waits for that.
 
-**Test.** `a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_stay`, in `crates/node/node/tests/node/backlog.rs`. The simulated disk now counts files that are removed but open.
+**Test.** `a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_stay`, in `crates/testing/sim/tests/nodes/backlog.rs`. The simulated disk now counts files that are removed but open.
