@@ -62,6 +62,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-a-draft-can-prove.md](decisions/what-a-draft-can-prove.md) | A draft says "none lost" only if that holds against f liars |
 | [checks-know-a-networks-rules.md](decisions/checks-know-a-networks-rules.md) | One comparison for every network's records, calls and queries |
 | [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |
+| [one-simulator.md](decisions/one-simulator.md) | One simulator, and seeded disasters on whole nodes |
 
 | File | Findings of |
 |---|---|
