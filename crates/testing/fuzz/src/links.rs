@@ -197,6 +197,7 @@ static ROLL_CALL: LazyLock<Session> = LazyLock::new(|| {
         cluster.crash(1).await;
 
         cluster.sites[1].machine.wipe_disk();
+        cluster.lose_mark(1);
         let (network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
         let seat = Seat::new(network.committee().clone(), StartingPoint::Anchor(first.unwrap().unwrap()));
         let voter = network.vote(Arc::new(Idle), seat).await.unwrap().unwrap();
@@ -220,7 +221,7 @@ pub fn answers() -> Vec<Vec<u8>> {
     ROLL_CALL.seeds.clone()
 }
 
-/// An answer, with the right nonce, to a validator that comes back to a stalled chain with an empty disk.
+/// An answer, with the right nonce, to a validator that comes back to a stalled chain with an empty disk and no mark.
 pub fn answer(input: &[u8]) {
     ROLL_CALL.run(input);
 }
