@@ -15,3 +15,4 @@ These ran on real processes or real files. Each demanded that a disk alone be be
 
 Three more set-ups now release the marks of the homes that they destroy or restore, and keep every assertion. With the marks alive the chain needs no recovery, or knows exactly what was lost.
 They are `a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block`, `operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes`, and `lose_the_blocks_of` in `tests/test_disasters.py`.
+The fuzz target `roll-call` erases the mark together with the disk, for the same reason.

@@ -37,7 +37,7 @@ Four tests in `void.rs` run only on a recovery as 0.6.0 drafts it. Also, the scr
 | A Byzantine testimony could make a recovery keep a block with an early timestamp or a void transaction. All validators took the recovery, and none would vote for the block | Simulated on whole nodes, with a control: no block in 300 s. Fixed: in the same runs all four now refuse the recovery |
 | The same testimony could bring back approvals from lost blocks, since the blocks of every recovery were exempt from the check of the branch | Simulated: they decided a motion. Fixed and checked likewise |
 | If two of four boot with wrong clocks after a power cut on all, the other two can take that time, and keep it once every wall clock is right | Simulated: timestamps were still an hour wrong 30 blocks later. It is not fixed, and the README now states it |
-| The argument said that a node serves nothing older than its start. If only an absent validator holds the last seal, restarted ones serve the block before | Simulated: for 60 ms. The argument now says so |
+| The argument said that a node serves nothing older than its start. If only an absent validator holds the last seal, restarted ones serve the block before | Simulated: for six polls, 50 ms apart. The argument now says so |
 | An old home that joins a running quorum of an abandoned branch replaces its mark of the live one. Vouching forgets a new mark's bound on later epochs. Votes under 0.6.0 do not reach a mark that exists | Read only. The argument's limits now have all three |
 
 No path was found on which a vote leaves before the witness has it. The library publishes votes only after it syncs its journal, where the barrier holds it. The exception is a repeated vote to nullify, which the signer holds back itself.
