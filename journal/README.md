@@ -96,6 +96,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-authoring.md](decisions/trial-of-authoring.md) | A trial of the authoring guide |
 | [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
 | [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
+| [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
 
 ## Bugs
 
@@ -458,6 +459,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
 | [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
+| [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
 
 ### Storage
 

@@ -228,3 +228,16 @@ def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, 
     for home in changed:
         assert machines.node("release", home).returncode == 0
     goes_on(devnet.apis, height)
+
+
+def test_all_resume_although_their_stored_join_numbers_are_damaged(devnet):
+    height = devnet.status_when("a block", lambda status: status["height"])["height"]
+    devnet.run("devnet", "down", "--dir=net")
+    files = list(devnet.folder.glob("net/node*/consensus/*-joins/*"))
+    assert len(files) >= len(devnet.homes)
+    for file in files:
+        content = bytearray(file.read_bytes())
+        content[len(content) // 2] ^= 1
+        file.write_bytes(content)
+    devnet.run("devnet", "up", "--dir=net")
+    devnet.status_when("more blocks", lambda status: status["height"] > height + 5)

@@ -120,14 +120,26 @@ impl Store {
         let config = metadata::Config { partition: format!("{}{RECORD}", self.prefix), codec_config: () };
         let views =
             Metadata::init(self.context.child("record"), config).await.expect("cannot open the vote record");
-        let config = metadata::Config {
-            partition: format!("{}{JOINS}", self.prefix),
-            codec_config: ((..).into(), ()),
-        };
-        let stored_joins: Metadata<_, _, Vec<u8>> =
-            Metadata::init(self.context.child("joins"), config).await.expect("cannot open the join numbers");
+        let stored_joins = self.open_joins().await.expect("cannot open the join numbers");
         let joins = stored_joins.get(&JOIN_NUMBERS).and_then(|bytes| borsh::from_slice(bytes).ok());
         Record { views, stored_joins, joins: joins.unwrap_or_default(), _turn }
+    }
+
+    /// Damaged join numbers count as none, as on an empty disk. The mark and the peers have them too.
+    async fn open_joins(&self) -> Result<Metadata<Context, U64, Vec<u8>>, metadata::Error> {
+        let partition = format!("{}{JOINS}", self.prefix);
+        let open = || {
+            let config = metadata::Config { partition: partition.clone(), codec_config: ((..).into(), ()) };
+            Metadata::init(self.context.child("joins"), config)
+        };
+        match open().await {
+            Err(metadata::Error::Runtime(damage @ commonware_runtime::Error::BlobCorrupt(..))) => {
+                tracing::warn!(%damage, "discarding the stored join numbers");
+                self.context.remove(&partition, None).await?;
+                open().await
+            }
+            opened => opened,
+        }
     }
 
     /// Opens the record for a term. One of an earlier term shows that this home has cast no vote in this
