@@ -63,6 +63,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [checks-know-a-networks-rules.md](decisions/checks-know-a-networks-rules.md) | One comparison for every network's records, calls and queries |
 | [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |
 | [one-simulator.md](decisions/one-simulator.md) | One simulator, and seeded disasters on whole nodes |
+| [ci-in-lanes.md](decisions/ci-in-lanes.md) | CI in lanes |
+| [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 
 | File | Findings of |
 |---|---|

@@ -41,7 +41,7 @@ def test_migrate_holds_a_large_account_only_as_it_was_and_as_it_becomes(excess):
     assert excess < 3 * 125_000
 
 
-@pytest.mark.xfail(strict=True, raises=MemoryError, reason="journal/tools-memory.md")
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="journal/bugs/checks/tools-memory.md")
 def test_known_issue_a_fold_needs_no_more_memory_for_one_large_account(excess):
     if excess > 64 << 10:
         raise MemoryError(f"{excess} KiB more for one account than for many")

@@ -29,7 +29,8 @@ None forked, and no honest validator voted twice. Eight failed:
 | 1419 | Seven homes that had been left behind were started together, with their marks. One voted in the old epoch before it had that epoch's last block, which others had sealed. It served nothing old, and no vote conflicted | Open, and not traced further. A quorum that has lost a seal probably must vote to make it again, but the checker was left as it is |
 | 982, 1142, 1776 | The simulator sent its last payment to a validator that had been retired after a loss | Fixed in the simulator |
 
-The 2,000 were not run again after these fixes, which shift seeds.
+The 2,000 ran again on fdedb4c1, with no fork, stale read or honest double vote. Six failed. One is 1419 again.
+In 126, 649, 765, 1659 and 1939 a node halted because a recovery had given up a branch that it had met, and the checker found no cause for that. They were not traced.
 
 ## Planted bugs
 

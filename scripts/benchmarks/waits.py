@@ -1,4 +1,4 @@
-"""Times the commands and requests that a user waits for. journal/tool-times.md explains the columns."""
+"""Times the commands and requests that a user waits for. journal/decisions/tool-times.md explains the columns."""
 
 import http.client
 import json
