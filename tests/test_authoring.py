@@ -45,7 +45,7 @@ KEEP_LOAD_REPORT = """stepwise() {
 
 def test_the_guide_works_as_written(tmp_path, env):
     folder, printed = tmp_path, ""
-    guide = (ROOT / "docs/authoring.md").read_text()
+    guide = (ROOT / "docs/upgrade/authoring.md").read_text()
     try:
         for kind, block in re.findall(r"```(sh|diff)\n(.*?)```", guide, re.DOTALL):
             if kind == "diff":
@@ -245,7 +245,7 @@ def test_an_added_count_that_is_wrong_fails_its_rehearsal(tmp_path, env, rekeyed
 
 def diffs(*chapters):
     """The diffs of these chapters of the guide."""
-    parts = (ROOT / "docs/authoring.md").read_text().split("\n## ")
+    parts = (ROOT / "docs/upgrade/authoring.md").read_text().split("\n## ")
     text = "".join(part for part in parts if part.startswith(tuple(f"{number}. " for number in chapters)))
     return re.findall(r"```diff\n(.*?)```", text, re.DOTALL)
 

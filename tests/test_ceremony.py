@@ -1,4 +1,4 @@
-"""The genesis ceremony of docs/deploy.md, and the privacy of its keys."""
+"""The genesis ceremony of docs/operate/deploy.md, and the privacy of its keys."""
 
 import json
 import os

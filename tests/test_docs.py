@@ -82,18 +82,18 @@ def test_the_readme_lists_every_page_and_the_journal_every_entry():
         assert [name for name in names if not re.search(rf"[(/]{name}\)", text)] == []
 
 
-def test_the_readme_lists_exactly_the_tests_that_are_expected_to_fail():
+def test_the_known_issues_are_exactly_the_tests_that_are_expected_to_fail():
     sources = [(ROOT / name).read_text() for name in TRACKED if name.endswith((".rs", ".py"))]
     expected = {name for text in sources for name in re.findall(r"(?:fn |def test_)known_issue_(\w+)", text)}
-    issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    issues = (ROOT / "docs/concepts/known-issues.md").read_text()
     rows = [line.rsplit("|", 2)[1] for line in issues.splitlines() if line.startswith("|")]
     assert {name for row in rows for name in re.findall(r"`(\w+)`", row)} == expected
 
 
 def test_planted_mistakes_are_caught():
     page = ROOT / "README.md"
-    links = "[a](gone.md) [b](#gone) [c](docs/api.md#gone) [d](docs/api.md#the-feed)"
-    assert list(dead_links(page, links)) == ["gone.md", "#gone", "docs/api.md#gone"]
+    links = "[a](gone.md) [b](#gone) [c](docs/integrate/api.md#gone) [d](docs/integrate/api.md#the-feed)"
+    assert list(dead_links(page, links)) == ["gone.md", "#gone", "docs/integrate/api.md#gone"]
     assert list(dead_paths(page, "`engine/src/gone.rs` `engine/src/lib.rs`")) == ["engine/src/gone.rs"]
     commands = "`stepwise devnet gone`, `stepwise load --rat 1` and `stepwise load --rate 1`"
     assert list(dead_commands(page, commands)) == ["devnet gone", "load --rat"]

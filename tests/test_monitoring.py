@@ -21,11 +21,13 @@ def test_promtool_accepts_the_rules_and_each_fires_only_when_it_should():
 
 def test_each_alert_has_a_test_and_a_runbook_entry():
     alerts = [rule["alert"] for rule in RULES]
-    assert re.findall(r"^## (\w+)$", (ROOT / "docs/alerts.md").read_text(), re.MULTILINE) == alerts
+    assert re.findall(r"^## (\w+)$", (ROOT / "docs/operate/alerts.md").read_text(), re.MULTILINE) == alerts
     assert (
         re.findall(r'expr: ALERTS\{alertname="(\w+)"', (ROOT / "tests/alerts_test.yml").read_text()) == alerts
     )
-    assert all(it["annotations"]["runbook"] == f"docs/alerts.md#{it['alert'].lower()}" for it in RULES)
+    assert all(
+        it["annotations"]["runbook"] == f"docs/operate/alerts.md#{it['alert'].lower()}" for it in RULES
+    )
 
 
 def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
@@ -65,5 +67,5 @@ def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
     names = {
         re.sub("^stepwise_|_(bucket|sum|count)$", "", name) for name in served if name.startswith("stepwise_")
     }
-    manual = (ROOT / "docs/monitoring.md").read_text()
+    manual = (ROOT / "docs/operate/monitoring.md").read_text()
     assert {name for name in names if not re.search(rf"`{name}[`{{]", manual)} == set()

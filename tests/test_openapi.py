@@ -116,7 +116,7 @@ def test_no_body_or_field_is_described_as_holding_nothing():
 
     document = json.loads((ROOT / "docs/openapi.json").read_text())
     assert list(empty(document, [])) == []
-    manual = (ROOT / "docs/marrow.md").read_text().split("## Queries")[1].split("\n## ")[0]
+    manual = (ROOT / "docs/reference/marrow.md").read_text().split("## Queries")[1].split("\n## ")[0]
     documented = {
         name: set(re.findall(r"\w+", fields)) for name, fields in re.findall(r'`{"(\w+)": {(.*?)}}`', manual)
     }

@@ -1,4 +1,4 @@
-"""The recipe of docs/install.md, with its commands as they stand and a real nginx at each end."""
+"""The recipe of docs/operate/install.md, with its commands as they stand and a real nginx at each end."""
 
 import json
 import re
@@ -12,7 +12,7 @@ from harness import HANG_SECONDS, ROOT, RUNTIMES, eventually, fetch, own_ports, 
 def test_only_a_client_with_a_certificate_gets_through(devnet, tmp_path):
     certificates = tmp_path / "stepwise"
     certificates.mkdir()
-    recipe = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/install.md").read_text(), re.DOTALL)[0]
+    recipe = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/operate/install.md").read_text(), re.DOTALL)[0]
     subprocess.run(["bash", "-ec", recipe], cwd=certificates, check=True)
     outer, inner = own_ports(2)
     sites = "".join((ROOT / "packaging/proxy" / name).read_text() for name in ["node.conf", "client.conf"])

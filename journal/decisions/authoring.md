@@ -1,7 +1,7 @@
 # What an author gets
 
 The first version's SDK worked only inside this checkout: its build was a shell script here, and its only conversion kept every
-key. The next upgrade has to come from somebody else's repository. [docs/authoring.md](../../docs/authoring.md) is the result.
+key. The next upgrade has to come from somebody else's repository. [docs/authoring.md](../../docs/upgrade/authoring.md) is the result.
 
 ## Getting the SDK to the author
 

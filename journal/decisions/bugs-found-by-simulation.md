@@ -1,6 +1,6 @@
 # Bugs found by simulation
 
-[The simulation](../../docs/simulation.md) runs whole clusters from a seed. A seed replays only on its own commit, so a
+[The simulation](../../docs/internals/simulation.md) runs whole clusters from a seed. A seed replays only on its own commit, so a
 bug should also have a test that sets it up on purpose.
 
 ## Found

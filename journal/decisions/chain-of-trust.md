@@ -24,7 +24,7 @@ A state at that height can also prove it again, which a download uses.
   run the last block. So catching up starts a new stream at each term, and `verify` checks each seal against the epoch that its own replay reached.
 - **A downloaded state must name the epoch that the handovers give.** A former quorum then has to forge a state too, not only a seal.
 
-What remains is the long-range attack of every such chain. [proofs.md](../../docs/proofs.md#changes-of-validators) lists the precautions. An expiry for trust, as light clients of
+What remains is the long-range attack of every such chain. [proofs.md](../../docs/integrate/proofs.md#changes-of-validators) lists the precautions. An expiry for trust, as light clients of
 proof-of-stake chains have, would make a saved proof worthless after a time, and there is no stake whose release would set that time.
 
 ## Cost

@@ -80,7 +80,7 @@ block. A client that waits on a slower node sees a little more.
 
 These runs had 4 validators, on a 32-core machine that was busy with other work, so their times are upper bounds. In each,
 the roots agreed, the offline root matched, and no answer was wrong or lost. The engine and the store have changed since;
-[performance.md](../../docs/performance.md) has the current figures.
+[performance.md](../../docs/reference/performance.md) has the current figures.
 
 | Run | Load average | Migration | Longest block | Over budget | Finality p99 before, during | Refused writes |
 |---|---|---|---|---|---|---|

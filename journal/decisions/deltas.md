@@ -1,7 +1,7 @@
 # Indexed branches and deltas
 
 **Decision.** Keep each branch that payments use in memory with an index and its inner hashes, and write only its changed children, as a delta on its last whole record.
-That is format 3. No root changes. [docs/storage.md](../../docs/storage.md) has the format.
+That is format 3. No root changes. [docs/storage.md](../../docs/internals/storage.md) has the format.
 
 **The store takes a third less processor time and writes under a third of the bytes. We aimed at half the time, and missed.**
 

@@ -1,6 +1,6 @@
 # Benchmarks of earlier versions
 
-[docs/performance.md](../../docs/performance.md) has the current figures and the method. These are the ones that they replaced.
+[docs/performance.md](../../docs/reference/performance.md) has the current figures and the method. These are the ones that they replaced.
 [first-version.md](first-version.md) and [sixty-validators.md](sixty-validators.md) have more. The machines were AMD EPYC virtual machines.
 Between separate ones, packets were up to 60,000 bytes and an fsync took under a millisecond, and both flatter latency.
 
@@ -317,7 +317,7 @@ used the machine's other cores and its disk. All passed: no block was over budge
 | `killed` | 4.0 million | 54 s | 1,680 ms | 7.1 s | 0 |
 | `restart` | 4.0 million | 48 s | 1,505 ms | 12.1 s | 5,282 |
 
-`fold` was not run, but [wide-area.md](../../docs/wide-area.md) has the same fold on separate machines.
+`fold` was not run, but [wide-area.md](../../docs/reference/wide-area.md) has the same fold on separate machines.
 [upgrade-day.md](upgrade-day.md#the-scenarios-before-020) has earlier runs.
 
 ## A runtime's entry points in 0.3.0
@@ -372,8 +372,8 @@ No block passed the budget and no answer was wrong. The last row is two runs, an
 | 1.4 million | 10 GB | 2.3 GiB | 1 GB/s | 72 s; 72 s | 1,170 ms; 938 ms | 7.3 s; 13.0 s, before H |
 
 - **All these headers fit in memory.** Among 120 million that do not, calls cost more and the sweep gets less. That was not measured on whole validators.
-- The conversion keeps each memo, so swept pages are [stored as patches](../../docs/storage.md). One that changes every byte writes about ten times as much.
-- With the faster disk, [the sweep's weight allowance](../../docs/migration.md#weight) is the limit, and not the machine.
+- The conversion keeps each memo, so swept pages are [stored as patches](../../docs/internals/storage.md). One that changes every byte writes about ten times as much.
+- With the faster disk, [the sweep's weight allowance](../../docs/concepts/migration.md#weight) is the limit, and not the machine.
 
 ### Payments
 

@@ -9,7 +9,7 @@ busiest account has 2 million. That is seconds of work, so it fits no block, and
 ## What we chose
 
 A small account converts at once. A large one builds its next generation of entries out of sight, over several blocks,
-and only its own operations wait. [migration.md](../../docs/migration.md#conversions-that-restructure-an-account) has the rules.
+and only its own operations wait. [migration.md](../../docs/concepts/migration.md#conversions-that-restructure-an-account) has the rules.
 
 **Every folded account moves to the next generation**, the small ones too. Otherwise the root would show which way an
 account took, and the offline migration would have to know the threshold.

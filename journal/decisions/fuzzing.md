@@ -1,6 +1,6 @@
 # Fuzzing: what it found, and what it missed
 
-[docs/testing.md](../../docs/testing.md#fuzzing) lists the targets. This page has the runs, and how we tested the fuzzer.
+[docs/testing.md](../../docs/internals/testing.md#fuzzing) lists the targets. This page has the runs, and how we tested the fuzzer.
 
 ## Choices
 

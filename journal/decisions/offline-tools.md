@@ -3,7 +3,7 @@
 ## The rehearsal's own leader
 
 `rehearse` had 300 lines that planned blocks as the node once did. Every rehearsal of 0.4.0 was 9 to 22% shorter than its live run, with `--real-time`.
-It now gives the node's producer a clock, a disk and calls, and decides nothing about a block. [audit.md](../../docs/audit.md#how-close-a-rehearsal-comes) has the result.
+It now gives the node's producer a clock, a disk and calls, and decides nothing about a block. [audit.md](../../docs/upgrade/audit.md#how-close-a-rehearsal-comes) has the result.
 
 - **Signatures.** A rehearsal has no member's key, so it can only lead, and a leader checks none. Its machine checks signed stand-ins when the producer
   reports a block's roots, so the pace learns a voter's cost. A second producer as a voter would have staged everything twice.

@@ -220,7 +220,7 @@ spells, in which neighbouring blocks are alike. At its limit a full block holds 
 
 0.3.0 sized a block for those that had reported, so a slow one that was away could pass the budget as it replayed. Its last report is about other
 data, but how it compared with its peers still holds. So a leader now gives it their present median, scaled by that.
-[pace.md](../../docs/pace.md) has the rule, and `pace/tests/silence.rs` the cases.
+[pace.md](../../docs/internals/pace.md) has the rule, and `pace/tests/silence.rs` the cases.
 
 At first the comparison was always the median of four reports, also for a validator that was only a block late. But the one that has just slowed down is the one
 that reports late. In the model, one that became 1.9 times slower took 2.3 s for two blocks that 0.3.0's rule kept at 1.9 s. A fresh report now counts alone if it is

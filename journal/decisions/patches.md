@@ -1,7 +1,7 @@
 # Patches, and states larger than memory
 
 **Decision.** A page that changes little stays where it is, and its parent's record holds the difference. That is format 2. No
-root changes. [docs/storage.md](../../docs/storage.md) has the format and the current figures.
+root changes. [docs/storage.md](../../docs/internals/storage.md) has the format and the current figures.
 
 ## The problem
 

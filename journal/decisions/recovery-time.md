@@ -1,6 +1,6 @@
 # Getting level sooner, and within the budget
 
-[The fault check on 60 machines](../../docs/wide-area.md) found no wrong answer, but several slow recoveries. Local figures are from
+[The fault check on 60 machines](../../docs/reference/wide-area.md) found no wrong answer, but several slow recoveries. Local figures are from
 [experiments/recovery](../../experiments/recovery), on a 32-core machine whose load average was 50 to 150. They are single runs, and processor times are from `perf`.
 
 ## An old disk

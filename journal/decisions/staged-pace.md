@@ -1,6 +1,6 @@
 # The pace over staging
 
-[pace.md](pace.md) is the history of the controller that this one replaced. [docs/pace.md](../../docs/pace.md) has today's rules.
+[pace.md](pace.md) is the history of the controller that this one replaced. [docs/pace.md](../../docs/internals/pace.md) has today's rules.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Staging ahead of the cursor
 
 **Decision.** Each validator converts, hashes and writes pages in its idle time, and a block's steps adopt them. The rule of a step is unchanged,
-so staging changes no root under either protocol. [migration.md](../../docs/migration.md#staging) has the rules and the current figures.
+so staging changes no root under either protocol. [migration.md](../../docs/concepts/migration.md#staging) has the rules and the current figures.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # State root and store
 
 **Decision.** The root is a path-compressed binary Merkle trie with fat leaves. It is stored as copy-on-write
-records in our own append-only files, with no key-value database. [docs/storage.md](../../docs/storage.md) has
+records in our own append-only files, with no key-value database. [docs/storage.md](../../docs/internals/storage.md) has
 the format and the current figures.
 
 ## The problem

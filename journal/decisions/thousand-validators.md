@@ -4,7 +4,7 @@
 
 The product had run on 56 validators, and the consensus library alone on 1,000. A run that large is expensive, so we first read our
 own code and worked out each cost at n = 1,000, where f = 333 and a quorum is 667. Sizes below are arithmetic unless they say
-"measured". [docs/scale.md](../../docs/scale.md) has the current figures.
+"measured". [docs/scale.md](../../docs/reference/scale.md) has the current figures.
 
 ## What would have broken
 
@@ -93,7 +93,7 @@ nobody answers, and sees none before a quorum is connected. No test covers the s
 ## 1,000 validators on a small state
 
 One run of `22b3eb0`, on 55 two-core AMD EPYC virtual machines with 8 GiB each: **nine validators to a core**, so blocks were 18 s
-and the budget 6 s. The machines were in the four regions of [wide-area.md](../../docs/wide-area.md#method), with its delays and 60,000-byte
+and the budget 6 s. The machines were in the four regions of [wide-area.md](../../docs/reference/wide-area.md#method), with its delays and 60,000-byte
 packets. The state was 20,000 accounts, and the migration was held to 2,000
 items a block. `load` sent 17 transfers a second through 112 of the validators.
 
@@ -217,8 +217,8 @@ medians. The last two are 4 and 10 blocks of [the run below](#the-run-of-1000), 
 
 One run, from authorization to the verified finish. **Every promise held at 6 s blocks, but at 500 transfers a
 second and not 3,000.** Each validator was its own process with its own copy of the 20 million `standin` accounts. Five shared each of
-200 AMD EPYC virtual machines with 6 cores and 24 GiB, set up as in [deploy.md](../../docs/deploy.md) with `--cores 2`. The machines were in the four regions of
-[wide-area.md](../../docs/wide-area.md), with its delays and 60,000-byte packets, which flatter latency. `load` used 100 of the validators.
+200 AMD EPYC virtual machines with 6 cores and 24 GiB, set up as in [deploy.md](../../docs/operate/deploy.md) with `--cores 2`. The machines were in the four regions of
+[wide-area.md](../../docs/reference/wide-area.md), with its delays and 60,000-byte packets, which flatter latency. `load` used 100 of the validators.
 
 | Measure | Result |
 |---|---|
@@ -245,7 +245,7 @@ With 20 validators on like machines it took about 35 µs, and they carried about
 
 ## 250 validators on 0.5.0
 
-[docs/scale.md](../../docs/scale.md#250-validators) has the run. A call cost as much as among 60 for each core, so nothing in the block grew with the network.
+[docs/scale.md](../../docs/reference/scale.md#250-validators) has the run. A call cost as much as among 60 for each core, so nothing in the block grew with the network.
 The blocks were smaller than the traffic because the lowest of 250 noisy reports sets them: the median validator used 41% of its budget, and the slowest of each block about 65%.
 The sweep ran at the bound for a full block, an eighth of what the others staged, and they threw away about 100 ms of adopted steps in each block.
 

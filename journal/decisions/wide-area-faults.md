@@ -3,7 +3,7 @@
 ## The problem
 
 The simulation has no bandwidth, CPU time or paused processes, and `chaos` has one disk, one clock and no delay. Neither can
-show a real power loss under load, or how long recovery takes. [docs/wide-area.md](../../docs/wide-area.md) has the method.
+show a real power loss under load, or how long recovery takes. [docs/wide-area.md](../../docs/reference/wide-area.md) has the method.
 
 ## Why there is a watcher
 
@@ -413,7 +413,7 @@ A validator among the four took at most 2.3 GB of memory and 5.4 GB of disk. `ve
 ## The eighth run
 
 The first with staging: 60 two-core validators at commit `d22bbe0`, through v2 (blocks 18 to 47, 193 s) and the fold to v3 (58 to 175). The faults and the
-method were those that [docs/wide-area.md](../../docs/wide-area.md) now describes. A model that wrote none of the code ran it. No answer was wrong: `load` checked
+method were those that [docs/wide-area.md](../../docs/reference/wide-area.md) now describes. A model that wrote none of the code ran it. No answer was wrong: `load` checked
 2,865,813 final transactions and 911,582 reads, and the outside checker 3,985 and 232,793. Roots agreed, and nobody answered or voted before catching up.
 
 | Found | Evidence |
@@ -448,7 +448,7 @@ Four damaged staged files, 12 wrong clocks and a change of validator delayed no 
 
 ## The run of 65b8b9e
 
-It had 60,000-byte packets, and otherwise the method of [docs/wide-area.md](../../docs/wide-area.md).
+It had 60,000-byte packets, and otherwise the method of [docs/wide-area.md](../../docs/reference/wide-area.md).
 
 **No answer was wrong, no final payment was lost, and no validator passed the budget unless a fault had just hit it.** Two checks failed:
 
@@ -503,7 +503,7 @@ The time runs from the repair, for the slowest of those that were hit. Payments 
 
 The validator whose staged file was overwritten took 2,147 ms on that block. Validators in region C passed the budget ten times around their cut, and the worst took 3,464 ms.
 `load` excuses neither, so it failed `budget`, besides `finality`. Returning validators also waited up to 6.4 s a block for staging, which is
-[outside the budget](../../docs/pace.md#what-counts-against-the-budget). The one with the old disk still did so after its 10 blocks, and the checker flags that twice.
+[outside the budget](../../docs/internals/pace.md#what-counts-against-the-budget). The one with the old disk still did so after its 10 blocks, and the checker flags that twice.
 
 ### The migrations
 
@@ -514,7 +514,7 @@ The validator whose staged file was overwritten took 2,147 ms on that block. Val
 | Calls in a block, of about 20,000 offered | 20,400 | 14,000, to block 145 |
 | Block time on a validator: median, 99th percentile | 753, 1,416 ms | 700, 1,457 ms, to block 145 |
 
-A validator took at most 2.0 GB of memory and 5.3 GB of disk. `verify` took 189 s on the clients' machine. [performance.md](../../docs/performance.md) has the times without faults.
+A validator took at most 2.0 GB of memory and 5.3 GB of disk. `verify` took 189 s on the clients' machine. [performance.md](../../docs/reference/performance.md) has the times without faults.
 
 ### With slow disks
 

@@ -1,4 +1,4 @@
-# Prometheus alert rules. docs/alerts.md says what to do about each.
+# Prometheus alert rules. docs/operate/alerts.md says what to do about each.
 groups:
   - name: stepwise
     rules:
@@ -8,34 +8,34 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The node does not answer
-          runbook: docs/alerts.md#stepwisedown
+          runbook: docs/operate/alerts.md#stepwisedown
       - alert: StepwiseHalted
         expr: stepwise_halted == 1
         labels: {severity: critical}
         annotations:
           summary: The node has stopped voting and serving
-          runbook: docs/alerts.md#stepwisehalted
+          runbook: docs/operate/alerts.md#stepwisehalted
       - alert: StepwiseStale
         expr: stepwise_stale == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: The node sees no new block
-          runbook: docs/alerts.md#stepwisestale
+          runbook: docs/operate/alerts.md#stepwisestale
       - alert: StepwiseSyncing
         expr: stepwise_ready + stepwise_halted + stepwise_stale == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: The node has been catching up for 15 minutes
-          runbook: docs/alerts.md#stepwisesyncing
+          runbook: docs/operate/alerts.md#stepwisesyncing
       - alert: StepwiseNotVoting
         expr: stepwise_validator * stepwise_ready > stepwise_voting
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: The validator serves but does not vote
-          runbook: docs/alerts.md#stepwisenotvoting
+          runbook: docs/operate/alerts.md#stepwisenotvoting
       - alert: StepwiseFewPeers
         expr: >-
           2 * (stepwise_peers + 1) < stepwise_validators + stepwise_quorum_validators
@@ -44,27 +44,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over half of the validators that the network can spare do not vote
-          runbook: docs/alerts.md#stepwisefewpeers
+          runbook: docs/operate/alerts.md#stepwisefewpeers
       - alert: StepwiseOverBudget
         expr: increase(stepwise_over_budget_blocks_total[10m]) > 3
         labels: {severity: warning}
         annotations:
           summary: Blocks take this node longer than the budget
-          runbook: docs/alerts.md#stepwiseoverbudget
+          runbook: docs/operate/alerts.md#stepwiseoverbudget
       - alert: StepwiseDiskLow
         expr: stepwise_disk_free_bytes < stepwise_disk_bytes / 2 + 2^30
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: The disk has too little room for a migration
-          runbook: docs/alerts.md#stepwisedisklow
+          runbook: docs/operate/alerts.md#stepwisedisklow
       - alert: StepwiseDiskFilling
         expr: predict_linear(stepwise_disk_free_bytes[30m], 2 * 3600) < 0
         for: 10m
         labels: {severity: critical}
         annotations:
           summary: The disk will be full within two hours
-          runbook: docs/alerts.md#stepwisediskfilling
+          runbook: docs/operate/alerts.md#stepwisediskfilling
       - alert: StepwiseRefusingClients
         expr: >-
           sum without (route, code) (rate(stepwise_http_requests_total{code="429"}[5m]))
@@ -73,28 +73,28 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 5% of requests are refused as too many
-          runbook: docs/alerts.md#stepwiserefusingclients
+          runbook: docs/operate/alerts.md#stepwiserefusingclients
       - alert: StepwiseNotReadyForUpgrade
         expr: stepwise_upgrade_ready == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: This validator has not reported ready for the pending upgrade
-          runbook: docs/alerts.md#stepwisenotreadyforupgrade
+          runbook: docs/operate/alerts.md#stepwisenotreadyforupgrade
       - alert: StepwiseUpgradeLacksQuorum
         expr: stepwise_upgrade_ready_validators < stepwise_upgrade_needed_validators
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Too few validators are ready, so the upgrade will lapse
-          runbook: docs/alerts.md#stepwiseupgradelacksquorum
+          runbook: docs/operate/alerts.md#stepwiseupgradelacksquorum
       - alert: StepwiseMigrationPaused
         expr: max without (phase) (stepwise_migration_phase{phase="paused"}) == 1
         for: 15m
         labels: {severity: info}
         annotations:
           summary: The sweep is paused
-          runbook: docs/alerts.md#stepwisemigrationpaused
+          runbook: docs/operate/alerts.md#stepwisemigrationpaused
       - alert: StepwiseMigrationStuck
         expr: >-
           max without (state) (changes(stepwise_migration_items{state="swept"}[10m])) == 0
@@ -103,52 +103,52 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Nobody paused the sweep, and it has converted nothing for 10 minutes
-          runbook: docs/alerts.md#stepwisemigrationstuck
+          runbook: docs/operate/alerts.md#stepwisemigrationstuck
       - alert: StepwiseItemsParked
         expr: max without (state) (stepwise_migration_items{state="parked"}) > 0
         labels: {severity: critical}
         annotations:
           summary: Some items did not convert, and their owners are refused
-          runbook: docs/alerts.md#stepwiseitemsparked
+          runbook: docs/operate/alerts.md#stepwiseitemsparked
       - alert: StepwiseNoMargin
         expr: max without (kind) (stepwise_notice{kind=~"no-margin|no-quorum"}) == 1
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: The network has no validator to spare
-          runbook: docs/alerts.md#stepwisenomargin
+          runbook: docs/operate/alerts.md#stepwisenomargin
       - alert: StepwisePaymentsSlowed
         expr: max without (kind) (stepwise_notice{kind=~"payments-slowed"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: Payments wait or are refused
-          runbook: docs/alerts.md#stepwisepaymentsslowed
+          runbook: docs/operate/alerts.md#stepwisepaymentsslowed
       - alert: StepwiseCallsFail
         expr: max without (kind) (stepwise_notice{kind=~"calls-fail"}) == 1
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Far more calls fail than before the upgrade
-          runbook: docs/alerts.md#stepwisecallsfail
+          runbook: docs/operate/alerts.md#stepwisecallsfail
       - alert: StepwiseCallsHeld
         expr: max without (kind) (stepwise_notice{kind=~"calls-held"}) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: The operators hold calls
-          runbook: docs/alerts.md#stepwisecallsheld
+          runbook: docs/operate/alerts.md#stepwisecallsheld
       - alert: StepwiseChangeLapsed
         expr: max without (kind) (stepwise_notice{kind=~".*-lapsed"}) == 1
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: An authorized change has lapsed
-          runbook: docs/alerts.md#stepwisechangelapsed
+          runbook: docs/operate/alerts.md#stepwisechangelapsed
       - alert: StepwiseWrongClocks
         expr: max without (kind) (stepwise_notice{kind=~"clocks"}) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: A clock is wrong
-          runbook: docs/alerts.md#stepwisewrongclocks
+          runbook: docs/operate/alerts.md#stepwisewrongclocks

@@ -1,6 +1,6 @@
 """Migrates a ledger of Marrow's density live, and projects the time to Marrow's size.
 
-docs/performance.md explains the figures.
+docs/reference/performance.md explains the figures.
 """
 
 import shutil

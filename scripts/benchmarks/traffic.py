@@ -1,6 +1,6 @@
 """Runs checked traffic on four validators, and measures its cost and latency.
 
-docs/performance.md explains the figures.
+docs/reference/performance.md explains the figures.
 """
 
 import contextlib

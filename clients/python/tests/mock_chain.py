@@ -1,4 +1,4 @@
-"""Nodes that share a pretended chain, follow docs/api.md, and misbehave on request."""
+"""Nodes that share a pretended chain, follow docs/integrate/api.md, and misbehave on request."""
 
 import json
 import threading

@@ -94,7 +94,7 @@ def test_a_refusal_can_be_passed_between_processes():
 
 
 def test_signatures_match_the_documented_vectors():
-    text = (ROOT / "docs/api.md").read_text().split("### Test vectors")[1].split("```")[1]
+    text = (ROOT / "docs/integrate/api.md").read_text().split("### Test vectors")[1].split("```")[1]
     given = dict(re.findall(r"^(\w+) +(.*)$", text, re.MULTILINE))
     vectors = re.findall(r"call +(.*)\nid +(.*)\nsignature +(.*)", text)
     assert len(vectors) >= 2

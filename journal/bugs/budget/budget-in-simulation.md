@@ -60,7 +60,7 @@ For 33 blocks its liar said that it was replaying, and each took one step. Later
 | Two steps in every other block | The budget is for each block. In the pace's model with this seed's costs, two steps take an absent validator at half speed 104% of it, and one 64% |
 | Trust a validator less once it has been silent for long | An honest one that is away looks the same, and [replays those blocks](long-absence.md) |
 
-So the checker's limit and [the pace](../../../docs/pace.md) contradict each other. The pace promises one step a block here, and the budget allows no more. The limit is 300 s, or 150 blocks of this seed, for over 176 steps.
+So the checker's limit and [the pace](../../../docs/internals/pace.md) contradict each other. The pace promises one step a block here, and the budget allows no more. The limit is 300 s, or 150 blocks of this seed, for over 176 steps.
 The limit was left as it is.
 
 ## A block stopped short of its floor

@@ -13,4 +13,4 @@ It takes no state from an ended epoch but the last one. `verify` and the other c
 
 **Cost.** One request for every 99 blocks up to the epoch's end, before the first is used, and 32 bytes of memory for each. Some peer in reach must hold the epoch's last block, and the headers before it.
 
-**What no fix can reach.** A node that has never seen the handover cannot tell the former quorum from the present one: see [proofs.md](../../../docs/proofs.md#changes-of-validators).
+**What no fix can reach.** A node that has never seen the handover cannot tell the former quorum from the present one: see [proofs.md](../../../docs/integrate/proofs.md#changes-of-validators).

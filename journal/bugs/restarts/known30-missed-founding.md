@@ -8,6 +8,6 @@ The simulation found this. Three of four found a chain, one of them lies or stop
 and was lost; then the original folder made this home. Its disk and every message are the same. The first world needs its vote to give up the view, and in the second that is a double vote, from a record that would also testify
 as intact. No rule serves both, and safety comes first.
 
-The chain goes on once the third founder is back, or by [a recovery](../../../docs/disaster-recovery.md). Starting every founder at once avoids it.
+The chain goes on once the third founder is back, or by [a recovery](../../../docs/operate/disaster-recovery.md). Starting every founder at once avoids it.
 
 `known_issue_a_validator_that_missed_the_founding_cannot_replace_one_that_stops` shows it.

@@ -1,4 +1,4 @@
-//! The constants and encodings that a node and a runtime share. `docs/runtime.md` describes them.
+//! The constants and encodings that a node and a runtime share. `docs/reference/runtime.md` describes them.
 //!
 //! Every entry point has the type `(address: i32, length: i32) -> i64`. The host puts the input at
 //! the top of the module's memory, and the result is a [`Reply`].

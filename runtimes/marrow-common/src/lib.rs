@@ -1,7 +1,7 @@
 //! The calls, queries and rules that every version of Marrow shares.
 //!
 //! They are written against a [`Book`], so a call in the original currency runs the same code, and
-//! fails with the same words, before and after an upgrade. `docs/marrow.md` is the reference.
+//! fails with the same words, before and after an upgrade. `docs/reference/marrow.md` is the reference.
 
 #![no_std]
 

@@ -2,7 +2,7 @@
 //!
 //! Describe the stored records with a [`Layout`] and the rules with a [`Runtime`]. If the layout is
 //! new, add an [`Upgrade`] or a [`Fold`]. [`export_runtime!`] turns them into a module, and `testing`
-//! runs them natively. `docs/authoring.md` is the guide.
+//! runs them natively. `docs/upgrade/authoring.md` is the guide.
 
 #![cfg_attr(target_arch = "wasm32", no_std)]
 

@@ -65,7 +65,7 @@ impl fmt::Display for Wait {
                 f,
                 "too many validators have old disks or no marks to tell how far the chain got, so it waits for \
                  those that may hold later blocks{}. Start them. If they are gone for good, see `stepwise node vouch` and \
-                 docs/disaster-recovery.md",
+                 docs/operate/disaster-recovery.md",
                 names(silent)
             ),
             Self::Unmarked(unmarked) => write!(
@@ -73,21 +73,21 @@ impl fmt::Display for Wait {
                 "the chain has stopped, because a third of the validators or more have lost their marks, as after a \
                  reboot, and cannot prove that their disks are the latest{}. For each of those whose home is its \
                  latest, and no backup or disk image, run `stepwise node vouch`. The chain goes on once a quorum has \
-                 marks. If too few homes are the latest, it needs a recovery: see docs/disaster-recovery.md",
+                 marks. If too few homes are the latest, it needs a recovery: see docs/operate/disaster-recovery.md",
                 names(unmarked)
             ),
             Self::Unfounded(unmarked) => write!(
                 f,
                 "the chain cannot begin, because a third of the validators or more lack their first marks{}. Run \
                  `stepwise deploy found` on the machine that made their keys. If this chain has had a block, their \
-                 vote records are lost, and it needs a recovery: see docs/disaster-recovery.md",
+                 vote records are lost, and it needs a recovery: see docs/operate/disaster-recovery.md",
                 names(unmarked)
             ),
             Self::LostRecords(lost) => write!(
                 f,
                 "the chain has stopped, because the vote records of a third of the validators or more are lost \
                  or old{}. It cannot resume without a recovery: run `stepwise recover draft`, and see \
-                 docs/disaster-recovery.md",
+                 docs/operate/disaster-recovery.md",
                 names(lost)
             ),
             Self::Needed(silent) => write!(
@@ -95,7 +95,7 @@ impl fmt::Display for Wait {
                 "this validator has lost its mark, as after a reboot or a move, and cannot prove that its disk is the \
                  latest. It signs once a quorum has gone on without it, so start those that are off{}. If this home \
                  is its latest, and no backup or disk image, run `stepwise node vouch`. Otherwise see \
-                 docs/disaster-recovery.md",
+                 docs/operate/disaster-recovery.md",
                 names(silent)
             ),
             Self::Witness(reason) => write!(f, "it does not vote until its witness can be used: {reason}"),

@@ -18,7 +18,7 @@ pub enum Unavailable {
     /// It may be on a fork.
     #[error(
         "the node has been shown a final block that it does not hold. If this lasts, the validators may have been \
-         restored from backups: vouch for none, and see docs/disaster-recovery.md"
+         restored from backups: vouch for none, and see docs/operate/disaster-recovery.md"
     )]
     Disputed,
     /// It cannot know yet how far the chain got, or the chain cannot go on.

@@ -201,9 +201,9 @@ impl Life {
                 finalized_root: evidence.state_root(),
                 our_root: None,
                 reason: match theirs {
-                    Some(_) => format!("{error}. Stop all payments, and follow docs/disaster-recovery.md"),
+                    Some(_) => format!("{error}. Stop all payments, and follow docs/operate/disaster-recovery.md"),
                     None => format!(
-                        "{error}. {GIVEN_UP}{doubt}: keep it, make a new one, and see docs/disaster-recovery.md"
+                        "{error}. {GIVEN_UP}{doubt}: keep it, make a new one, and see docs/operate/disaster-recovery.md"
                     ),
                 },
             }),

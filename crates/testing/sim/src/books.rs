@@ -9,7 +9,7 @@ pub const PAGE: usize = 2;
 
 /// What a client asks the ledger to do.
 #[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "the names are those of docs/marrow.md")]
+#[expect(missing_docs, reason = "the names are those of docs/reference/marrow.md")]
 pub enum Call {
     Open { account: String },
     Transfer { from: String, to: String, amount: u64 },
@@ -19,7 +19,7 @@ pub enum Call {
 
 /// What a client reads.
 #[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "the names are those of docs/marrow.md")]
+#[expect(missing_docs, reason = "the names are those of docs/reference/marrow.md")]
 pub enum Question {
     Account { account: String },
     Hold { account: String, hold: u64 },

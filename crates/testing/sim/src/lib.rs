@@ -2,7 +2,7 @@
 //!
 //! [`cluster`] has the machines, which a scripted test drives by itself. A [`Scenario`] drives them from a
 //! seed instead, with any [`Workload`]s, [`Fault`]s and checkers. [`simulate`] gives a [`Record`] of what
-//! happened, and [`check::judge`] says which promises it breaks. `docs/simulation.md` lists the parts.
+//! happened, and [`check::judge`] says which promises it breaks. `docs/internals/simulation.md` lists the parts.
 
 mod books;
 pub mod check;

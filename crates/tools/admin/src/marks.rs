@@ -88,7 +88,7 @@ async fn tell_node(custody: &Custody) -> Result<()> {
 fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
     anyhow::anyhow!(
         "{refusal}. It joins by itself once a quorum of the others runs. If too few can, see \
-         docs/disaster-recovery.md, or docs/deploy.md if the chain has not begun"
+         docs/operate/disaster-recovery.md, or docs/operate/deploy.md if the chain has not begun"
     )
 }
 

@@ -47,7 +47,7 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     ensure!(
         discard_newer || !has_met_fork,
         "nothing was restored: the node has halted on two histories, and may hold the only copy of final \
-             payments. Follow docs/disaster-recovery.md (--discard-newer gives them up)"
+             payments. Follow docs/operate/disaster-recovery.md (--discard-newer gives them up)"
     );
     let open =
         || Data::open(storage.disks.clone(), home.genesis(), Runtimes::default(), storage.options.clone());

@@ -1,4 +1,4 @@
-//! Makes, builds and checks an author's runtime. `docs/authoring.md` is the guide.
+//! Makes, builds and checks an author's runtime. `docs/upgrade/authoring.md` is the guide.
 
 mod build;
 mod errors;

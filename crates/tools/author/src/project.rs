@@ -119,7 +119,7 @@ impl Project {
             ("Cargo.lock".to_owned(), LOCK.to_owned()),
             (".gitignore".to_owned(), "/target/\n".to_owned()),
             ("rustfmt.toml".to_owned(), include_str!("../../../../rustfmt.toml").to_owned()),
-            ("GUIDE.md".to_owned(), include_str!("../../../../docs/authoring.md").to_owned()),
+            ("GUIDE.md".to_owned(), include_str!("../../../../docs/upgrade/authoring.md").to_owned()),
             (Expectations::FILE.to_owned(), fill("upgrade.toml.in")),
             ("src/lib.rs".to_owned(), fill("lib.rs.in")),
             ("src/layout.rs".to_owned(), self.layout(old_layout)),

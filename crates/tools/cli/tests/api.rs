@@ -282,7 +282,10 @@ fn the_document_describes_the_routes(net: &Net) {
         assert!(document.pointer(pointer).is_some(), "{pointer} is missing");
     }
     for (path, item) in document["paths"].as_object().unwrap() {
-        assert!(include_str!("../../../../docs/api.md").contains(path.split('{').next().unwrap()), "{path}");
+        assert!(
+            include_str!("../../../../docs/integrate/api.md").contains(path.split('{').next().unwrap()),
+            "{path}"
+        );
         if item.get("get").is_some() && !path.contains('{') {
             let required = if path == "/v1/feed" { "?from=1" } else { "" };
             assert_eq!(net.get(&format!("{path}{required}")).status, 200, "{path}");

@@ -1,9 +1,9 @@
-//! Holds the code to what `docs/api.md` tells the authors of other clients.
+//! Holds the code to what `docs/integrate/api.md` tells the authors of other clients.
 
 use std::collections::BTreeMap;
 use stepwise_types::{Transaction, api::Cause};
 
-const PAGE: &str = include_str!("../../../../docs/api.md");
+const PAGE: &str = include_str!("../../../../docs/integrate/api.md");
 
 #[test]
 fn the_test_vectors_hold() {

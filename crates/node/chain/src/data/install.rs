@@ -124,7 +124,7 @@ impl Data {
         match agreed.and_then(|()| theirs.iter().try_for_each(|header| self.check_agrees(header))) {
             Err(Error::Conflict { height, .. }) => Err(Error::Refused(format!(
                 "the snapshot is of a history that lacks the node's final block {height}, so the node may hold the \
-                 only copy of some payments: see docs/disaster-recovery.md"
+                 only copy of some payments: see docs/operate/disaster-recovery.md"
             ))),
             agreed => agreed.map(|()| theirs.is_some()),
         }

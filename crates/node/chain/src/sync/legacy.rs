@@ -88,7 +88,7 @@ impl Peers {
             Ok(relation) if relation.agrees() => Ok(()),
             Ok(_) | Err(Error::Pruned(_)) => Err(Error::Fault(format!(
                 "its peers' headers do not lead back to its block {}, and {UNLINKED}. Restore a snapshot of the live \
-                 chain: see docs/disaster-recovery.md",
+                 chain: see docs/operate/disaster-recovery.md",
                 ours.height
             ))),
             Err(error) => Err(error),

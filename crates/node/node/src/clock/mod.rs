@@ -1,7 +1,7 @@
 //! What time it is, for a node whose wall clock may be wrong, and whose peers' may be too.
 //!
 //! Validators show each other their steady clocks. A stamp moves by more than the block time only where a quorum's
-//! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/consensus.md` has the rules.
+//! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/internals/consensus.md` has the rules.
 
 mod rules;
 mod steady;

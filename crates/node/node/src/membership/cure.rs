@@ -74,7 +74,7 @@ impl Cure {
         self.testifier.set_recorded(Some(votes));
         tracing::warn!(
             "consensus keeps failing, and the chain does not move. It waits {} s for a recovery, and then tries \
-             again: see docs/disaster-recovery.md",
+             again: see docs/operate/disaster-recovery.md",
             wait.as_secs()
         );
         let new_term = async {

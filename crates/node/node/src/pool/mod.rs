@@ -1,4 +1,4 @@
-//! What waits for a block, and what became of it. `docs/pool.md` explains the design.
+//! What waits for a block, and what became of it. `docs/internals/pool.md` explains the design.
 //!
 //! One task, the `keeper`, holds the `owner` of the queue, and others reach it through a `handle`. It takes clients'
 //! transactions from the `intake` and peers' from `forwarded`, and follows the news of finalized blocks. Clients read

@@ -202,7 +202,7 @@ impl CatchUp {
                     if self.life.height() == fetched {
                         tracing::warn!(
                             "waiting: blocks {} to {tip} are final, but no peer in reach has them. Start a \
-                             node that does; if none is left, see docs/disaster-recovery.md",
+                             node that does; if none is left, see docs/operate/disaster-recovery.md",
                             fetched + 1
                         );
                     }

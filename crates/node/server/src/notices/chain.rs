@@ -10,7 +10,7 @@ use stepwise_types::{
 const JUDGED_BLOCKS: usize = 10;
 
 const REPAIR: &str = "Give the output of `stepwise upgrade parked` to the module's author, \
-    and enact the corrected module as a repair (docs/drill.md).";
+    and enact the corrected module as a repair (docs/upgrade/drill.md).";
 
 /// What a node that serves knows of its chain.
 pub struct Chain<'a> {
@@ -61,7 +61,7 @@ impl Chain<'_> {
         Some(match &correction.failure {
             Some(failure) => Kind::CorrectionStopped
                 .because(format!("{count}, and call {} failed: {}", failure.index, failure.reason))
-                .then("Enact a module that can run it, and send the calls again (docs/runbook.md)."),
+                .then("Enact a module that can run it, and send the calls again (docs/upgrade/runbook.md)."),
             None if correction.is_stopped => Kind::CorrectionStopped
                 .because(format!("{count}, and the operators have stopped it."))
                 .then("`stepwise correction propose` lets it go on. After a lift, prepare it again first."),
@@ -95,7 +95,7 @@ impl Chain<'_> {
         (now > 2.0 * before + 25.0).then(|| {
             Kind::CallsFail
                 .because(format!("{now:.0}% of calls fail, and {before:.0}% did before the upgrade."))
-                .then("Read their errors with `stepwise feed`. If the new code is at fault, hold them and repair it (docs/runbook.md).")
+                .then("Read their errors with `stepwise feed`. If the new code is at fault, hold them and repair it (docs/upgrade/runbook.md).")
         })
     }
 

@@ -16,7 +16,7 @@ pub fn findings(node: &NodeStatus, names: &Names) -> impl Iterator<Item = Findin
     let clocks = node
         .clock_trouble
         .as_deref()
-        .map(|it| Kind::Clocks.because(sentence(it)).then("See \"Clocks\" in docs/operations.md."));
+        .map(|it| Kind::Clocks.because(sentence(it)).then("See \"Clocks\" in docs/operate/operations.md."));
     [condition(node, names), clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()
 }
 
@@ -40,7 +40,7 @@ fn condition(node: &NodeStatus, names: &Names) -> Option<Finding> {
             .then("Check this node's network, and ask the other operators whether theirs see blocks."),
         Condition::Halted => Kind::Halted
             .because(reason)
-            .then("Delete nothing, and follow \"When a node halts\" in docs/operations.md."),
+            .then("Delete nothing, and follow \"When a node halts\" in docs/operate/operations.md."),
     })
 }
 

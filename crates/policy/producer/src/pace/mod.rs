@@ -2,7 +2,7 @@
 //!
 //! Each validator adopts the steps that it has staged before the proposal comes, and times them. So only calls
 //! and the commit are predicted. Its [`Pace`] turns that into a [`Capacity`], which it reports, and the leader's
-//! [`Peers`] choose a block that fits every report. `docs/pace.md` has the rules for operators.
+//! [`Peers`] choose a block that fits every report. `docs/internals/pace.md` has the rules for operators.
 
 mod cost;
 mod peers;

@@ -40,7 +40,7 @@ impl Survivor {
             false => Ok(()),
             true => Err(Error(format!(
                 "{} has halted on two histories, and may hold final payments that the others lack. If a recovery gave \
-                 up its branch, leave it out. Otherwise found a new chain: see docs/disaster-recovery.md",
+                 up its branch, leave it out. Otherwise found a new chain: see docs/operate/disaster-recovery.md",
                 self.name
             ))),
         }
@@ -76,7 +76,7 @@ impl Survivor {
             Relation::Unknown | Relation::Forked | Relation::Abandoned(_) => Err(Error(format!(
                 "{name} and block {end} are on two histories, so its block {height} and earlier ones may hold final \
                  payments that would be lost. Agree on one history and name only its nodes, as \
-                 docs/disaster-recovery.md says"
+                 docs/operate/disaster-recovery.md says"
             ))),
         }
     }

@@ -46,7 +46,7 @@ impl Devnet {
             ensure!(
                 self.key_backup(node).exists(),
                 "the keys of {} are gone: its home is lost, and {} has no copy, as on a devnet that only 0.4.0 has \
-                 started. Put back a copy of the home, or found a new chain as docs/disaster-recovery.md describes",
+                 started. Put back a copy of the home, or found a new chain as docs/operate/disaster-recovery.md describes",
                 node.home.display(),
                 self.key_backups().display()
             );
@@ -54,7 +54,7 @@ impl Devnet {
         ensure!(
             !kept.is_empty(),
             "every home is lost, so no node has a block to go on from. Put back a copy of a home, or found a new \
-             chain on a snapshot as docs/disaster-recovery.md describes"
+             chain on a snapshot as docs/operate/disaster-recovery.md describes"
         );
         try_join_all(kept.into_iter().map(check_awake)).await?;
         for node in lost {

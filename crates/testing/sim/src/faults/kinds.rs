@@ -2,7 +2,7 @@
 
 use crate::Character;
 
-/// A kind of fault. `docs/simulation.md` lists them.
+/// A kind of fault. `docs/internals/simulation.md` lists them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Fault {
     /// A process is killed.

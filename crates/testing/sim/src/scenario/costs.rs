@@ -14,7 +14,7 @@ const CALL_PART: Duration = Duration::from_micros(20);
 /// Adopting a step costs one part in so many of converting it.
 const ADOPTION_PARTS: u64 = 25;
 
-/// The machines of a run. They keep within `docs/pace.md`: none is under half as fast as another, and noise adds
+/// The machines of a run. They keep within `docs/internals/pace.md`: none is under half as fast as another, and noise adds
 /// under a third, which is what a block leaves free.
 #[derive(Clone, Debug)]
 pub struct Costs {

@@ -1,4 +1,4 @@
-//! Founding a new chain on what is left of one, as `docs/disaster-recovery.md` says.
+//! Founding a new chain on what is left of one, as `docs/operate/disaster-recovery.md` says.
 
 use crate::{
     harness::{Network, count, eventually, run, signal, start},
@@ -50,7 +50,7 @@ fn with_one_disk_left_the_page_needs_a_loss_to_be_accepted_and_still_loses_nothi
 
 /// Runs the page's commands, after `adapt` has had those between the setup and the founding.
 fn follow_the_page(adapt: impl FnOnce(String) -> String) -> Network {
-    let page = blocks(include_str!("../../../../../docs/disaster-recovery.md"));
+    let page = blocks(include_str!("../../../../../docs/operate/disaster-recovery.md"));
     let [setup, recovery @ .., founding] = &page[..] else { panic!("the page has no commands") };
     let network = Network::with_genesis(|dir| shell(dir, setup));
     let load = network.load();

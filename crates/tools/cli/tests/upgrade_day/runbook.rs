@@ -1,10 +1,10 @@
-//! Runs the commands of `docs/drill.md`, exactly as they are written.
+//! Runs the commands of `docs/upgrade/drill.md`, exactly as they are written.
 
 use crate::harness::{Network, count, is_of_speed, signal};
 use serde_json::Value;
 use std::{env, fs, path::Path, process::Command};
 
-const PAGE: &str = include_str!("../../../../../docs/drill.md");
+const PAGE: &str = include_str!("../../../../../docs/upgrade/drill.md");
 
 /// A busy machine may miss a rehearsal's budget. That alone is forgiven.
 const PRELUDE: &str = r#"
