@@ -30,7 +30,7 @@ It imported 252 files: 12 sets of memos, each written in 21 ways. PostgreSQL wro
 | `_x000D_` stayed in a memo that pandas had read from a workbook | A bare `&` elsewhere counted as proof, but that reader decodes only entities | Always refuse it |
 | `--keep-memos` dropped quotes that the message had offered to keep | One sentence served every mark | Say that it drops them |
 | PostgreSQL's tabs with `FORCE_QUOTE *` were refused in 7 of 12 files | Quoted numbers did not count as proof of quoting | Count them |
-| MySQL's commas without quoting lost the quotes of the memo `"urgent"` | That file is valid CSV for other text | Document it |
+| MySQL's commas without quoting lost the quotes of the memo `"urgent"` | That file is valid CSV for other text | At first only documented. [It is now refused](../bugs/import/import-split-hold-id-and-whole-quotes.md) |
 | `C:\temp\new`, `dir\`, and `"a, b"` between tabs were refused, though 0.6.0 read them rightly | Nothing else in those files shows how they were written | Keep the refusal, which names the option |
 
 ## Earlier reports and the runbook

@@ -7,4 +7,4 @@ Requiring `--expect-total` always lost, since a shorter file is a valid file.
 
 **Test.** `a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused` now has that row among the refused ones.
 
-**Limit.** A hold id that is split as in `1,250,5` still reads as hold 1 of 250 cents with the memo `5`, which is an ordinary row. Only the total shows it.
+A split hold id was still taken, until [a later fix](import-split-hold-id-and-whole-quotes.md).

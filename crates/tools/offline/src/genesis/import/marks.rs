@@ -18,6 +18,9 @@ const ENTITIES: [&str; 7] = ["&amp;", "&lt;", "&gt;", "&quot;", "&apos;", "&nbsp
 /// A spreadsheet runs a cell that starts with one of these.
 const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
 
+/// What MySQL writes for a missing memo.
+pub const NULL_MEMO: &str = "NULL";
+
 /// How the file spells a value.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Spelling {
@@ -25,7 +28,9 @@ pub enum Spelling {
     Json,
     Bare,
     Quoted,
-    /// In quotes that it does not need, in a kind of file that many programs write without quoting.
+    /// In quotes that this import asks for, and which so show nothing of the file's writer.
+    Insisted,
+    /// In quotes that it does not need, which a program that never quotes may have found in the text.
     MaybeQuoted,
 }
 
@@ -47,6 +52,8 @@ type Sign = (u64, String, u64);
 pub struct Marks {
     signs: BTreeMap<(Convention, Field), Sign>,
     disproved: BTreeSet<(Convention, Field)>,
+    /// If every id is in quotes, the file's writer added them.
+    has_bare_id: bool,
 }
 
 impl Marks {
@@ -77,12 +84,11 @@ impl Marks {
         }
         if is_table && !text.is_empty() {
             weigh(Convention::Guard, fits_guard(field, text));
-            weigh(
-                Convention::NoQuoting,
-                (spelling != Spelling::Bare).then_some(spelling == Spelling::MaybeQuoted),
-            );
+            let tells = matches!(spelling, Spelling::Quoted | Spelling::MaybeQuoted);
+            weigh(Convention::NoQuoting, tells.then_some(spelling == Spelling::MaybeQuoted));
+            self.has_bare_id |= field == Field::Account && spelling == Spelling::Bare;
         }
-        if spelling == Spelling::Bare && field == Field::Memo && text == "NULL" {
+        if spelling == Spelling::Bare && field == Field::Memo && text == NULL_MEMO {
             weigh(Convention::NullWord, Some(true));
         }
     }
@@ -90,6 +96,7 @@ impl Marks {
     /// Adds the evidence of later rows.
     pub fn merge(&mut self, later: Self) {
         self.disproved.extend(later.disproved);
+        self.has_bare_id |= later.has_bare_id;
         for (key, (line, value, count)) in later.signs {
             self.signs.entry(key).or_insert((line, value, 0)).2 += count;
         }
@@ -102,7 +109,9 @@ impl Marks {
                 Field::Account => (options.keep_ids, "--keep-ids"),
                 _ => (options.keep_memos, "--keep-memos"),
             };
-            (!is_kept && !self.disproved.contains(&(convention, field))).then(|| {
+            let is_disproved = self.disproved.contains(&(convention, field))
+                || convention == Convention::NoQuoting && !self.has_bare_id;
+            (!is_kept && !is_disproved).then(|| {
                 let (name, cause) = (field.name(), convention.cause());
                 let effect = if convention == Convention::NoQuoting {
                     "to drop the quotes"
@@ -133,8 +142,8 @@ impl Convention {
                 "seems to start with a guard against spreadsheets, such as an apostrophe; export the file without guards"
             }
             Self::NoQuoting => {
-                "stands in quotes that may be part of the text, as many programs never quote such files; export the \
-                 file with commas"
+                "stands in quotes that may be part of the text, as nothing else shows that the file's writer adds \
+                 any; export the file with every cell in quotes"
             }
             Self::NullWord => "may stand for no value; leave such a cell empty",
         }

@@ -47,7 +47,7 @@ pub struct ImportOptions {
     /// Take ids as they stand, even if they look padded, rounded, escaped or guarded against spreadsheets
     #[arg(long)]
     pub keep_ids: bool,
-    /// Take memos as they stand, even if they look escaped or guarded against spreadsheets
+    /// Take memos as they stand, even if they look escaped, guarded against spreadsheets, or like part of a hold's id
     #[arg(long)]
     pub keep_memos: bool,
 }

@@ -5,7 +5,7 @@
 
 use super::{
     ImportOptions, MAX_ROW_BYTES,
-    marks::Spelling,
+    marks::{NULL_MEMO, Spelling},
     row::{Field, Values, damage, shown, unknown},
 };
 use crate::{
@@ -36,7 +36,7 @@ pub struct Table {
     columns: Vec<Column>,
     /// The header has spaces around its names, so spaces around a text cell may be layout too.
     padded: bool,
-    /// Whether its writer is known to quote. Many write tabs or `|`, and leave every text as it is.
+    /// Whether its writer is known to quote. Many leave every text as it is, whatever the delimiter.
     quotes: bool,
 }
 
@@ -77,7 +77,7 @@ impl Table {
     fn from_header(line: &Line) -> Result<Option<Self>, Error> {
         for delimiter in DELIMITERS {
             let padded = line.text.split(delimiter).any(|name| name != name.trim());
-            let quotes = matches!(delimiter, ',' | ';') || line.text.contains('"');
+            let quotes = line.text.contains('"');
             let mut table = Self { delimiter, names: Vec::new(), columns: Vec::new(), padded, quotes };
             table.names = table.names_in(line);
             if table.names.iter().filter_map(|name| Field::named(name)).count() < 2 {
@@ -205,25 +205,38 @@ impl Table {
         }
         // An export's cells are the ledger's own, and a total shows any that was misread.
         let is_export = self.columns.contains(&Column::Guarded);
-        if options.expect_total.is_none() {
-            let swallowed = || if is_export { None } else { self.swallowed_row(row, options) };
-            let doubt = self.split_number(&cells).or_else(swallowed);
-            doubt.map_or(Ok(()), |doubt| {
-                Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"))
-            })?;
+        let is_bare_memo = |(cell, column): (&Cell, _)| column == &Column::Field(Field::Memo) && !cell.quoted;
+        let split = self.split_number(&cells, options);
+        if let Some(doubt) = &split
+            && cells.iter().zip(&self.columns).any(is_bare_memo)
+        {
+            return Err(doubt.clone());
+        }
+        if options.expect_total.is_none()
+            && !is_export
+            && let Some(doubt) = self.swallowed_row(row, options)
+        {
+            return Err(format!("{doubt}; mend the file, or if it is right, give --expect-total"));
         }
         // A number or a key in quotes shows that the file's writer adds them.
-        let adds_quotes = cells
-            .iter()
-            .zip(&self.columns)
-            .any(|(cell, column)| cell.quoted && matches!(column, Column::Field(field) if !field.is_text()));
+        let adds_quotes = self.quotes
+            || cells.iter().zip(&self.columns).any(|(cell, column)| {
+                cell.quoted && matches!(column, Column::Field(field) if !field.is_text())
+            });
         let (mut values, mut guarded) = (Values::default(), Cow::default());
         for (index, cell) in cells.into_iter().enumerate() {
             match self.columns.get(index).copied().unwrap_or(Column::Blank) {
                 Column::Field(field) => {
                     if field.is_text() && !is_export {
-                        let spelling =
-                            if adds_quotes && cell.quoted { Spelling::Quoted } else { self.spelling(&cell) };
+                        let spelling = match cell.quoted {
+                            false => Spelling::Bare,
+                            true if adds_quotes || cell.text.contains([self.delimiter, '"', '\r', '\n']) => {
+                                Spelling::Quoted
+                            }
+                            true if field == Field::Memo && split.is_some() => Spelling::Insisted,
+                            true if self.is_refused_bare(field, &cell.text) => Spelling::Insisted,
+                            true => Spelling::MaybeQuoted,
+                        };
                         note(field, &cell.text, spelling);
                     }
                     values.0[field as usize] = self.value(field, cell, options)?;
@@ -253,41 +266,49 @@ impl Table {
         Ok(Some(values))
     }
 
-    fn spelling(&self, Cell { text, quoted }: &Cell) -> Spelling {
-        match quoted {
-            false => Spelling::Bare,
-            true if self.quotes || text.contains([self.delimiter, '"', '\r', '\n']) => Spelling::Quoted,
-            true => Spelling::MaybeQuoted,
-        }
+    /// Whether this import itself would ask for quotes around the text.
+    fn is_refused_bare(&self, field: Field, text: &str) -> bool {
+        let bare = Cell { text: text.into(), quoted: false };
+        field == Field::Memo && text == NULL_MEMO
+            || self.value(field, bare, &ImportOptions::default()).is_err()
     }
 
-    /// A comma in a number shifts the cells after it, so that the last number's digits end up in the memo.
-    fn split_number(&self, cells: &[Cell]) -> Option<String> {
-        let memo = self.columns.iter().position(|column| *column == Column::Field(Field::Memo))?;
-        let is_number = |cell: &Cell| {
+    /// A comma in a number shifts the cells after it, so that the last number's digits end up in the memo. This
+    /// finds such a second reading of a row, unless the options rule it out.
+    fn split_number(&self, cells: &[Cell], options: &ImportOptions) -> Option<String> {
+        let place = |field| self.columns.iter().position(|column| *column == Column::Field(field));
+        let (memo, amount) = (place(Field::Memo).filter(|_| self.delimiter == ',')?, place(Field::Amount)?);
+        let is_digits = |cell: &Cell| {
             let text = cell.text.trim();
-            !cell.quoted && !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit() || it == b'.')
+            !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit() || it == b'.')
         };
-        let is_thousands = |pair: &[Cell]| {
-            let (first, second) = (pair[0].text.trim_start(), pair[1].text.trim_end());
+        let is_number = |at: &usize| {
+            matches!(self.columns[*at], Column::Field(field) if field.is_number())
+                && !cells[*at].quoted
+                && is_digits(&cells[*at])
+        };
+        let goes_on = |at: &usize| {
+            let (first, second) = (cells[*at].text.trim_start(), cells[at + 1].text.trim_end());
             let group = second.split_once('.').map_or(second, |(whole, _)| whole);
-            first.len() <= 3 && !first.starts_with('0') && group.len() == 3 && !group.starts_with(' ')
+            cells.len() > self.columns.len()
+                || first.len() <= 3 && !first.starts_with('0') && group.len() == 3 && !group.starts_with(' ')
         };
-        let pairs = self.columns.iter().zip(cells.get(..=memo).filter(|_| self.delimiter == ',')?.windows(2));
-        let (_, pair) = pairs
-            .rev()
-            .take_while(|(column, pair)| {
-                matches!(column, Column::Field(field) if field.is_number()) && pair.iter().all(is_number)
+        cells.get(memo).filter(|cell| is_digits(cell))?;
+        (0..memo).rev().take_while(is_number).filter(goes_on).find_map(|at| {
+            let keeps_total =
+                amount < at || at < amount && cells[amount].text.trim() == cells[amount + 1].text.trim();
+            let (is_settled, option) = match keeps_total {
+                true => (options.keep_memos, "--keep-memos"),
+                false => (options.expect_total.is_some(), "--expect-total"),
+            };
+            (!is_settled).then(|| {
+                let number = shown(&format!("{},{}", cells[at].text, cells[at + 1].text));
+                format!(
+                    "the memo is digits without quotes, so {number} may be one number; mend the file, or if it is \
+                     right, give {option}"
+                )
             })
-            .map(|(_, pair)| pair)
-            .enumerate()
-            // Before the last pair, `7,250` is an ordinary hold and its amount. No program writes `7,050` so.
-            .find(|(from_memo, pair)| {
-                cells.len() > self.columns.len()
-                    || is_thousands(pair) && (*from_memo == 0 || pair[1].text.starts_with('0'))
-            })?;
-        let number = shown(&format!("{},{}", pair[0].text, pair[1].text));
-        Some(format!("the memo is digits without quotes, so {number} may be one number"))
+        })
     }
 
     /// Two stray quotes make one cell of all the rows between them.

@@ -266,6 +266,8 @@ fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
         ("a,,,7,1,000\n", 901, "one number"),
         ("a,,,7,12,500\n", 912, "one number"),
         ("a,,,1,007,55\n", 907, "one number"),
+        ("a,,,1,250,5\n", 1150, "\"1,250\" may be one number"),
+        ("a,,,12,345,67890\n", 1245, "\"12,345\" may be one number"),
         ("a,,,7,12,50,\n", 912, "one number"),
         ("a,,,7, 1,000,\n", 901, "one number"),
         ("a,,,7,1,000.50,\n", 901, "one number"),
@@ -280,6 +282,19 @@ fn a_cell_that_may_have_split_a_number_or_swallowed_rows_is_refused() {
     let plain =
         format!("{HEADER}a,KEY,900,,,,\na,,,7,1000,,\na,,,8,1,rent,\na,,,9,1,\"000\",\na,,,10,1,2026\n");
     assert_eq!(imported(&plain, ImportOptions::default()).unwrap().cents.total(), 1903);
+}
+
+#[test]
+fn a_total_does_not_settle_a_split_hold_id_that_leaves_it_unchanged() {
+    for file in [
+        format!("{HEADER}a,KEY,900\na,,,1,250,250\n"),
+        "account,owner,balance,amount,hold,memo\na,KEY,900,,,\na,,,250,1,300,\n".to_owned(),
+    ] {
+        let options = ImportOptions { expect_total: Some(1150), ..ImportOptions::default() };
+        let refusal = imported(&file, options).unwrap_err().to_string();
+        assert!(refusal.contains("one number") && refusal.contains("--keep-memos"), "{refusal}");
+        imported(&file, ImportOptions { keep_memos: true, ..options }).unwrap();
+    }
 }
 
 /// The length of the output after each write.
@@ -328,6 +343,11 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
         (memo(r"\N"), r"\N", "backslash"),
         (memo(r#""O\'Brien""#), r"O\'Brien", "backslash"),
         (tabs("a,KEY,1,,,\na,,,1,1,\"urgent\"\n"), "urgent", "quotes"),
+        (memo("\"urgent\""), "urgent", "quotes"),
+        (memo("\"2026\""), "2026", "quotes"),
+        (memo("\"urgent\"\na,,,2,0,\"NULL\""), "urgent", "quotes"),
+        (memo("\"urgent\"").replace(',', ";"), "urgent", "quotes"),
+        (id("\"north\""), "north", "quotes"),
         (memo("M&amp;S"), "M&amp;S", "HTML"),
         (memo("one_x000D_"), "one_x000D_", "XML"),
         (memo("NULL"), "NULL", "no value"),
@@ -365,9 +385,18 @@ fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
 }
 
 #[test]
-fn a_file_with_tabs_whose_numbers_are_quoted_loses_its_quotes_without_doubt() {
-    let file = format!("{HEADER}\"a\",\"KEY\",\"1\",,,\n\"a\",,,\"1\",\"1\",\"urgent\"\n");
-    assert_eq!(rows_of(filled(&file.replace(',', "\t")))[1]["memo"], "urgent");
+fn a_file_that_shows_its_quoting_loses_its_quotes_without_doubt() {
+    for file in [
+        format!("{HEADER}'a','KEY','1',,,\n'a',,,'1','1','urgent'\n"),
+        format!("{HEADER}'a',KEY,1,,,\n'a',,,1,1,'urgent'\n"),
+        format!("{HEADER}a,KEY,1,,,\na,,,1,1,'urgent'\na,,,2,1,'one, two'\n"),
+        format!("{}a,KEY,1,,,\na,,,1,1,'urgent'\n", HEADER.replace("memo", "'memo'")),
+    ] {
+        for delimiter in [",", "\t"] {
+            let file = filled(&file.replace('\'', "\"").replace(',', delimiter));
+            assert_eq!(rows_of(&file)[1]["memo"], "urgent", "{file}");
+        }
+    }
 }
 
 #[test]
