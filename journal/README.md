@@ -176,6 +176,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [erased-field-passes.md](bugs/checks/erased-field-passes.md) | An upgrade that erased a stored field, or removed a call, passed every check |
 | [chaos-misses-last-step.md](bugs/checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
 | [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
+| [two-features-at-once-pass.md](bugs/checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
 
 ### Clients
 

@@ -32,8 +32,9 @@ The tester then mended six, so the last column is not a blind result. `runtimes/
 | Leaving out the limit no longer cleared it | Each request is also made without each optional argument |
 | An expiry of 0 had meant never, and was stored as `Some(0)` | Old calls' writes are compared in fields that replace old ones, too |
 
-**One still passes.** The call that releases an expired hold named the original currency, and so failed on a hold in another. No example had a hold with both an expiry and another currency,
-and changing the currency alone breaks an invariant. An example of that case caught it. The guide states the limit.
+**One passed for longer.** The call that releases an expired hold named the original currency, and so failed on a hold in another. No example had a hold with both an expiry and another currency,
+and changing the currency alone breaks an invariant. An example of that case caught it. The checks [now combine examples](../bugs/checks/two-features-at-once-pass.md).
+The trial's project was not kept, so that fix was shown on a small model of the mistake, and the table does not count it.
 
 Every message named the field, call or error at fault, with one exception: for reordered variants, `runtime check --snapshot` gave only the trap and its source line.
 

@@ -44,13 +44,15 @@ pub(crate) fn paired(sides: [&Records; 2]) -> Vec<(&str, [Vec<Item<'_>>; 2])> {
     ids.into_iter().map(|id| (id, sides.each_mut().map(|side| side.remove(id).unwrap_or_default()))).collect()
 }
 
+/// A step, with the state and the block that it ran in.
+pub(crate) type Made<'a> = (Records, Block, &'a Step);
+
 /// What examples have shown of a module.
 #[derive(Default)]
 pub(crate) struct Shown<'a> {
     /// Every state that their ledgers were in.
     pub states: BTreeSet<Records>,
-    /// Each step, with the state and the block that it ran in.
-    pub steps: Vec<(Records, Block, &'a Step)>,
+    pub steps: Vec<Made<'a>>,
     /// The paths in requests that succeeded, as in `call.transfer.amount`. A call counts only with its `writes`.
     pub requests: BTreeSet<String>,
     /// The paths in the answers that were given, and in those that were expected.

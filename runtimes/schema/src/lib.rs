@@ -6,6 +6,7 @@
 
 mod compare;
 mod coverage;
+mod crossings;
 mod description;
 mod example;
 mod expectations;

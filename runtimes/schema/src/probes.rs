@@ -40,7 +40,15 @@ pub(crate) fn probes(description: &Description, shown: &Shown, state: &Records) 
     probes.into_values().collect()
 }
 
-fn with_request(step: &Step, request: &str) -> Step {
+/// Copies of a step, each with one number at an edge of the ledger's or next to its own.
+pub(crate) fn with_other_numbers(description: &Description, state: &Records, step: &Step) -> Vec<Step> {
+    let numbers = edges(description, state);
+    let near = |own| numbers.iter().copied().chain(around(own)).collect();
+    let requests = others(&serde_json::from_str(step.request()).unwrap_or_default(), &near, &BTreeSet::new());
+    requests.iter().map(|request| with_request(step, &request.to_string())).collect()
+}
+
+pub(crate) fn with_request(step: &Step, request: &str) -> Step {
     let mut step = step.clone();
     step.call.iter_mut().chain(&mut step.query).for_each(|text| request.clone_into(text));
     step

@@ -1,5 +1,6 @@
 //! Tries the new module on the old one's examples, and on variations of their ledgers.
 
+use crate::crossings::crossings;
 use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
 use crate::probes::probes;
@@ -17,8 +18,9 @@ pub(crate) struct Replay<'a> {
 
 impl Replay<'_> {
     pub fn run(&mut self) {
-        let mut shown = Shown::default();
+        let (mut shown, mut spans) = (Shown::default(), Vec::new());
         for (name, example) in &self.old.description.expectations.examples {
+            let start = shown.steps.len();
             // The old module's own failures are not the new one's.
             if example.steps.iter().all(|step| step.kind() != CORRECT)
                 && example.run(self.old, &mut shown).is_ok()
@@ -28,6 +30,7 @@ impl Replay<'_> {
                     format!("in the old module's example, {why}, and {}", self.upgrade.lacks_declaration());
                 self.found.push(Problem::new(format!("example.{name}"), reason));
             }
+            spans.push(start..shown.steps.len());
         }
         for state in &shown.states {
             let own = shown.steps.iter().filter(|(before, ..)| before == state);
@@ -37,33 +40,49 @@ impl Replay<'_> {
             let probes = probes(self.old.description, &shown, state);
             let mut edges = at_thresholds(&self.old.description.schema, state, &self.upgrade.thresholds);
             edges.retain(|it| self.old.keeps_invariants(&it.records).is_ok());
-            let varied = self.old.sound_variations(state).chain(edges);
-            let varied =
-                varied.map(|it| (format!(" with another `{}` in {:?}", it.path, it.account), it.records));
-            for (how, records) in Vec::from_iter([(String::new(), state.clone())].into_iter().chain(varied)) {
-                let mut found = Vec::new();
-                match self.converted(&records, &mut found) {
-                    Ok(converted) if found.is_empty() => {
-                        let differing =
-                            |(block, step): &(_, Step)| self.differs(step, *block, [&records, &converted]);
-                        found.extend(own.iter().flat_map(differing));
-                        // A refusal that becomes a trap is left to the new module's own probes.
-                        let near = probes.iter().filter(|_| how.is_empty()).flat_map(differing);
-                        found.extend(near.filter(|it| !it.kind.contains(&format!("-> {TRAPPED}"))));
-                    }
-                    // A made-up value may be one that no call can store, and a chain would only park it.
-                    Err(why) if how.is_empty() => {
-                        found.push(Problem::new("conversion-fails", format!("the conversion fails: {why}")))
-                    }
-                    _ => {}
-                }
-                let placed = |it: Problem| Problem {
-                    reason: format!("in an example's ledger{how}, {}", it.reason),
-                    ..it
-                };
-                self.found.extend(found.into_iter().map(placed));
+            self.try_ledger("an example's ledger", state, true, [&own, &probes]);
+            for varied in Vec::from_iter(self.old.sound_variations(state).chain(edges)) {
+                let place =
+                    format!("an example's ledger with another `{}` in {:?}", varied.path, varied.account);
+                // A made-up value may be one that no call can store, and a chain would only park it.
+                self.try_ledger(&place, &varied.records, false, [&own, &[]]);
             }
         }
+        let examples = Vec::from_iter(spans.into_iter().map(|span| &shown.steps[span]));
+        for (ledger, requests) in crossings(self.old, &examples) {
+            self.try_ledger(
+                "a ledger that the examples' calls make together",
+                &ledger,
+                true,
+                [&[], &requests],
+            );
+        }
+    }
+
+    /// Converts a ledger, and makes requests of both modules in it: examples' own, and ones near those.
+    fn try_ledger(
+        &mut self,
+        place: &str,
+        records: &Records,
+        must_convert: bool,
+        [own, near]: [&[(Block, Step)]; 2],
+    ) {
+        let mut found = Vec::new();
+        match self.converted(records, &mut found) {
+            Ok(converted) if found.is_empty() => {
+                let differing = |(block, step): &(_, Step)| self.differs(step, *block, [records, &converted]);
+                found.extend(own.iter().flat_map(differing));
+                // A refusal that becomes a trap is left to the new module's own probes.
+                let near = near.iter().flat_map(differing);
+                found.extend(near.filter(|it| !it.kind.contains(&format!("-> {TRAPPED}"))));
+            }
+            Err(why) if must_convert => {
+                found.push(Problem::new("conversion-fails", format!("the conversion fails: {why}")))
+            }
+            _ => {}
+        }
+        let placed = |it: Problem| Problem { reason: format!("in {place}, {}", it.reason), ..it };
+        self.found.extend(found.into_iter().map(placed));
     }
 
     /// A step, and its copies that each leave out one optional argument.
