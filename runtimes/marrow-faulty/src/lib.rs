@@ -9,6 +9,7 @@
 //! | `lose-cent` | converting a marked item loses a cent |
 //! | `swap-buckets` | converting an account swaps its available and held cents |
 //! | `swap-owner` | converting an account reverses its owner's key, which holdings cannot show |
+//! | `lossy` | converting a marked item changes its owner or its memo. The inverse loses a cent of an item with 777 cents, panics on one with 888, and changes the owner or the memo of one with 999 |
 //! | `fail-all` | every conversion fails |
 //! | `trap-transfer` | every transfer panics |
 //! | `mint` | a transfer of exactly 4242 leaves the payer's money where it was |
@@ -30,12 +31,13 @@ use core::hint::black_box;
 use marrow_common::{ORIGINAL, rows::Row};
 use marrow_v1::LayoutV1;
 use marrow_v2::{Account, Call, Currency, Hold, LayoutV2, MarrowV2, Query};
-use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, require};
+use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Revert, Runtime, Signer};
+use stepwise_sdk::{Upgrade, require};
 
 #[cfg(feature = "logic")]
 stepwise_sdk::export_runtime!(Variant);
 #[cfg(not(feature = "logic"))]
-stepwise_sdk::export_runtime!(Variant, converts);
+stepwise_sdk::export_runtime!(Variant, converts, reverts);
 
 const MARK: Integer = Integer(424_242);
 const MINTED: Integer = Integer(4242);
@@ -54,7 +56,7 @@ impl Runtime for Variant {
     #[rustfmt::skip]
     const NAME: &str = name_of!(
         "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
-        "repair", "logic", "padded", "slow", "mint", "mint-declared", "clock"
+        "repair", "logic", "padded", "slow", "mint", "mint-declared", "clock", "lossy"
     );
     type Layout = LayoutV2;
     type Call = Call;
@@ -111,6 +113,9 @@ impl Upgrade for Variant {
         if cfg!(feature = "swap-owner") {
             old.owner.0.reverse();
         }
+        if cfg!(feature = "lossy") && old.available == MARK {
+            old.owner.0[0] ^= 1;
+        }
         if cfg!(feature = "padded") {
             work::ordinary(work::PADDING_ROUNDS);
         }
@@ -125,12 +130,45 @@ impl Upgrade for Variant {
         if cfg!(feature = "slow") {
             work::slow();
         }
+        if cfg!(feature = "lossy") && old.amount == MARK {
+            old.memo = String::from("lost").into();
+        }
         MarrowV2::convert_entry(key, old)
     }
 
     fn convert_setting(key: &[u8], old: ()) -> Result<Currency> {
         MarrowV2::convert_setting(key, old)
     }
+}
+
+impl Revert for Variant {
+    fn revert_header(mut new: Account) -> Result<marrow_v1::Account> {
+        if spoil_inverse(&mut new.original.available) {
+            new.owner.0[0] ^= 1;
+        }
+        MarrowV2::revert_header(new)
+    }
+
+    fn revert_entry(key: &[u8], mut new: Hold) -> Result<marrow_v1::Hold> {
+        if spoil_inverse(&mut new.amount) {
+            new.memo = String::from("lost").into();
+        }
+        MarrowV2::revert_entry(key, new)
+    }
+
+    fn revert_setting(key: &[u8], new: Currency) -> Result<()> {
+        MarrowV2::revert_setting(key, new)
+    }
+}
+
+/// The bugs of the inverse. It says whether to change the item in a way that holdings cannot show.
+fn spoil_inverse(amount: &mut Integer) -> bool {
+    match amount.0 {
+        777 if cfg!(feature = "lossy") => amount.0 -= 1,
+        888 if cfg!(feature = "lossy") => panic!("planted bug: cannot revert 888 cents"),
+        _ => {}
+    }
+    cfg!(feature = "lossy") && amount.0 == 999
 }
 
 /// The bugs that accounts and holds share.

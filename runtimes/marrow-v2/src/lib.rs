@@ -16,10 +16,11 @@ use marrow_common::queries::{AccountQuery, HoldQuery, HoldsQuery};
 use marrow_common::{Book, HoldId, rows::Row};
 use marrow_v1::LayoutV1;
 use serde::Deserialize;
-use stepwise_sdk::{Imported, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json};
+use stepwise_sdk::{Imported, Ledger, Places, Record, Result, Revert, Runtime, Signer, Upgrade};
+use stepwise_sdk::{json, require};
 
 #[cfg(feature = "module")]
-stepwise_sdk::export_runtime!(MarrowV2, converts);
+stepwise_sdk::export_runtime!(MarrowV2, converts, reverts);
 
 /// What a member or the operators can ask for.
 #[derive(Deserialize)]
@@ -119,3 +120,24 @@ impl Upgrade for MarrowV2 {
         Err("v1 has no settings".into())
     }
 }
+
+impl Revert for MarrowV2 {
+    #[inline]
+    fn revert_header(new: Account) -> Result<marrow_v1::Account> {
+        require(new.others.is_empty(), ONE_CURRENCY)?;
+        let Balance { held, available } = new.original;
+        Ok(marrow_v1::Account { owner: new.owner, available, held })
+    }
+
+    #[inline]
+    fn revert_entry(_: &[u8], new: Hold) -> Result<marrow_v1::Hold> {
+        require(new.currency == Code::ORIGINAL, ONE_CURRENCY)?;
+        Ok(marrow_v1::Hold { amount: new.amount, memo: new.memo })
+    }
+
+    fn revert_setting(_: &[u8], _: Currency) -> Result<()> {
+        Err(ONE_CURRENCY.into())
+    }
+}
+
+const ONE_CURRENCY: &str = "v1 has only the original currency";

@@ -109,6 +109,11 @@ pub fn convert<U: Upgrade>(mut input: &[u8]) -> Result<Vec<u8>> {
 }
 
 #[inline(always)]
+pub fn revert<R: crate::Revert>(mut input: &[u8]) -> Result<Vec<u8>> {
+    crate::revert::revert::<R>(Item::read(&mut input).ok_or(MALFORMED)?, input)
+}
+
+#[inline(always)]
 pub fn holdings<R: Runtime>(mut input: &[u8]) -> Result<Vec<u8>> {
     dispatch::holdings::<R::Layout>(Item::read(&mut input).ok_or(MALFORMED)?, input)
 }

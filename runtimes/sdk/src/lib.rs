@@ -19,6 +19,7 @@ mod fold;
 pub mod guest;
 pub mod json;
 mod ledger;
+mod revert;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
 mod values;
@@ -28,6 +29,7 @@ pub use describe::Stored;
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
+pub use revert::Revert;
 pub use stepwise_abi::Bucket;
 pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};
@@ -197,7 +199,8 @@ impl Places {
 }
 
 /// Makes the crate a module: `export_runtime!(Rules)`, with `converts` after `Rules` if that is also an
-/// [`Upgrade`], or `folds` if it is a [`Fold`]. It does nothing in a native build.
+/// [`Upgrade`], `converts, reverts` if it is a [`Revert`] too, or `folds` if it is a [`Fold`].
+/// It does nothing in a native build.
 #[macro_export]
 macro_rules! export_runtime {
     ($runtime:ty) => {
@@ -205,6 +208,9 @@ macro_rules! export_runtime {
     };
     ($runtime:ty, converts) => {
         $crate::export_runtime!(@ $runtime, upgrade_manifest, upgrade_holdings, convert);
+    };
+    ($runtime:ty, converts, reverts) => {
+        $crate::export_runtime!(@ $runtime, upgrade_manifest, upgrade_holdings, convert, revert);
     };
     ($runtime:ty, folds) => {
         $crate::export_runtime!(@ $runtime, fold_manifest, fold_holdings, fold_begin, fold_step, fold_finish);

@@ -1,7 +1,7 @@
 //! Runs a runtime natively, on a ledger in memory. It has no gas, and a panic is a panic.
 
 use crate::ledger::Storage;
-use crate::{Fold, Layout, Result, Runtime, Signer, Upgrade, dispatch, fold, require};
+use crate::{Fold, Layout, Result, Revert, Runtime, Signer, Upgrade, dispatch, fold, require, revert};
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Bound;
@@ -99,9 +99,21 @@ impl<R: Runtime> TestLedger<R> {
 
     /// A copy of the ledger after the migration to `U`. It fails where a chain would park an item.
     pub fn upgrade<U: Upgrade<Previous = R::Layout>>(&self) -> Result<TestLedger<U>> {
+        self.rewritten(dispatch::convert::<U>)
+    }
+
+    /// A copy of the ledger after a return to `Old`. It fails on a record that no call could write before confirmation.
+    pub fn revert<Old: Runtime<Layout = R::Previous>>(&self) -> Result<TestLedger<Old>>
+    where
+        R: Revert,
+    {
+        self.rewritten(revert::revert::<R>)
+    }
+
+    fn rewritten<U: Runtime>(&self, convert: fn(Item, &[u8]) -> Result<Vec<u8>>) -> Result<TestLedger<U>> {
         let mut upgraded = TestLedger::default();
         for (account, item, old) in self.stored() {
-            let new = dispatch::convert::<U>(item, old)?;
+            let new = convert(item, old)?;
             compare::<R::Layout, U::Layout>(account, &[(item, old)], &[(item, &new)])?;
             upgraded.items.put(Place { account, entry: item.entry }, Some(&new));
         }

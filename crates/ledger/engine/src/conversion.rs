@@ -2,7 +2,7 @@
 //!
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
-use crate::{Fault, Unit, item::Item, weight};
+use crate::{Fault, Inverse, Reverted, Reverter, Unit, item::Item, weight};
 use std::{collections::BTreeMap, ops::Range as Span};
 use stepwise_types::{
     Layout,
@@ -15,12 +15,24 @@ use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Record, Runtime, deco
 pub struct Conversion {
     old: Runtime,
     converters: Vec<Runtime>,
+    /// In a provisional upgrade it checks the round trip. In a return it converts, and there are no converters.
+    inverse: Option<Inverse>,
 }
 
 impl Conversion {
     /// `old` ran last on the old layout. `first` is the module that changed the layout.
     pub fn new(old: Runtime, first: Runtime) -> Self {
-        Self { old, converters: vec![first] }
+        Self { old, converters: vec![first], inverse: None }
+    }
+
+    /// The conversion of a return. `last` ran last on the layout that it leaves.
+    pub fn back(last: Runtime, inverse: Inverse) -> Self {
+        Self { old: last, converters: Vec::new(), inverse: Some(inverse) }
+    }
+
+    /// Has an item fail unless `inverse`, whose modules are the first converters, gives back its old bytes.
+    pub fn checked_by(self, inverse: Inverse) -> Self {
+        Self { inverse: Some(inverse), ..self }
     }
 
     /// Adds a repair, which gets the items that every earlier converter fails on.
@@ -36,12 +48,13 @@ impl Conversion {
 
     /// The new layout.
     pub fn to(&self) -> Layout {
-        self.converters[0].manifest().layout
+        let code = self.converters.first().or(self.inverse.as_ref().map(Inverse::old));
+        code.expect("only a return has no converter").manifest().layout
     }
 
     /// Whether it converts whole accounts, and not single items.
     pub fn folds(&self) -> bool {
-        self.converters[0].manifest().folds
+        self.converters.first().is_some_and(|first| first.manifest().folds)
     }
 
     /// What converts together.
@@ -70,6 +83,7 @@ impl Conversion {
             to: self.to(),
             old: self.old.instance()?,
             attempts: attempts.collect::<Result<_, Fault>>()?,
+            reverter: self.inverse.as_ref().map(Inverse::reverter).transpose()?,
             before: Vec::new(),
             after: Vec::new(),
             made: NewEntries::default(),
@@ -84,6 +98,7 @@ pub struct Converter {
     pub(crate) to: Layout,
     old: Instance,
     pub(crate) attempts: Vec<Attempt>,
+    reverter: Option<Reverter>,
     /// The holdings of the old item, and of what was made from it.
     pub(crate) before: Vec<u8>,
     pub(crate) after: Vec<u8>,
@@ -112,6 +127,13 @@ impl Converter {
     pub fn convert(&mut self, item: &Item<'_>, out: &mut Vec<u8>) -> Result<Converted, Fault> {
         self.check_layout(item)?;
         let start = out.len();
+        if let Some(reverter) = self.reverter.as_mut().filter(|_| self.attempts.is_empty()) {
+            item.write_envelope(self.to, out);
+            let Reverted { gas, failure } = reverter.revert(record(item, item.body), out)?;
+            self.after.clone_from(&reverter.old_holdings);
+            out.truncate(if failure.is_some() { start } else { out.len() });
+            return Ok(Converted { weight: weight::of_conversion(gas, out.len() - start), failure });
+        }
         let mut converted = Converted { weight: 0, failure: None };
         for index in 0..self.attempts.len() {
             let mut gas = 0;
@@ -135,23 +157,38 @@ impl Converter {
         out: &mut Vec<u8>,
         mut held: impl FnMut(&[u8]),
     ) -> Vec<(u64, Span<usize>)> {
-        fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
-            Record { entry: item.entry, settings: item.is_settings(), body }
-        }
-        let (first, old) = (&mut self.attempts[0].instance, items.iter().map(|item| record(item, item.body)));
-        let mut made = Vec::with_capacity(items.len());
-        for (item, (gas, body)) in items.iter().zip(first.convert_run(old.clone())) {
+        let (old, mut made) =
+            (items.iter().map(|item| record(item, item.body)), Vec::with_capacity(items.len()));
+        let keep = |(item, (gas, body)): (&Item<'_>, (u64, &[u8]))| {
             let start = out.len();
             item.write_envelope(self.to, out);
             made.push((gas, start..out.len() + body.len(), out.len()));
             out.extend_from_slice(body);
-        }
+        };
+        let (reads_old, reads_new, inverse) = match (self.attempts.first_mut(), &mut self.reverter) {
+            (Some(Attempt { instance, .. }), reverter) => {
+                items.iter().zip(instance.convert_run(old.clone())).for_each(keep);
+                (&mut self.old, instance, reverter.as_mut().map(|it| &mut it.modules[0]))
+            }
+            (None, Some(reverter)) => {
+                items.iter().zip(reverter.modules[0].revert_run(old.clone())).for_each(keep);
+                (&mut reverter.modules[0], &mut reverter.old, None)
+            }
+            (None, None) => unreachable!("only a return has no converter"),
+        };
         let new =
             items.iter().zip(&made).map(|(item, (_, value, body))| record(item, &out[*body..value.end]));
-        let audits = self.old.holdings_run(old.take(made.len())).zip(first.holdings_run(new));
+        let mut trips = inverse.map(|inverse| inverse.revert_run(new.clone()).zip(items));
+        let audits = reads_old.holdings_run(old.take(made.len())).zip(reads_new.holdings_run(new));
         let mut done = Vec::with_capacity(made.len());
         done.extend(made.iter().zip(audits).map_while(|((gas, value, _), (before, after))| {
-            let weight = weight::of_conversion(before.0 + gas + after.0, value.len());
+            let trip = match &mut trips {
+                Some(trips) => {
+                    trips.next().and_then(|((gas, back), item)| (back == item.body).then_some(gas))?
+                }
+                None => 0,
+            };
+            let weight = weight::of_conversion(before.0 + gas + after.0 + trip, value.len());
             same_holdings(before.1, after.1, &mut self.before)
                 .then(|| held(after.1))
                 .map(|()| (weight, value.clone()))
@@ -226,6 +263,16 @@ impl Converter {
         if let Some(reason) = failure(Reason::InNewHoldings, call) {
             return Ok(Some(reason));
         }
-        Ok((self.before != self.after).then(|| Reason::ItemHoldings.into()))
+        if self.before != self.after {
+            return Ok(Some(Reason::ItemHoldings.into()));
+        }
+        let Some(reverter) = &mut self.reverter else { return Ok(None) };
+        let trip = reverter.round_trip(index, record(item, &out[body..]), item.body)?;
+        *gas += trip.gas;
+        Ok(trip.failure)
     }
+}
+
+fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
+    Record { entry: item.entry, settings: item.is_settings(), body }
 }

@@ -5,8 +5,8 @@
 use crate::{
     Fault,
     MessageError::{self, Early, Invalid, Stale},
-    State, System,
-    calls::{Bodies, Calls, RecordName, Traced},
+    Migration, State, System,
+    calls::{Bodies, Calls, Logic, RecordName, Traced},
     ledger::{Halted, Ledger, Stored},
     records,
 };
@@ -60,6 +60,9 @@ impl System {
     pub(crate) fn authorize_correction(&mut self, terms: &Correction) -> Result<(), String> {
         if !self.is_about_latest_migration(terms) {
             return Err(Reason::OtherMigration.with(&[&terms.enactment_height]));
+        }
+        if self.provisional().is_some() || self.migration.as_ref().is_some_and(Migration::is_return) {
+            return Err(Reason::Uncorrectable.into());
         }
         let is_guarded = self.rules().guards_corrections;
         let is_same = |latest: &&mut Correcting| {
@@ -165,8 +168,8 @@ impl State {
     pub fn try_operators_call(&self, call: &str) -> Result<Option<Result<Traced, String>>, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let mut calls =
-            Calls::new(&runtime, self.stored(conversion.as_ref()), self.system.rules(), block, u64::MAX)?;
+        let logic = Logic { runtime: &runtime, rules: self.system.rules(), inverse: self.inverse()? };
+        let mut calls = Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?;
         calls.trace = Some(Vec::new());
         Ok(calls.run_alone(Signer::Operators, call)?.ok().map(|outcome| match outcome {
             Outcome::Succeeded => Ok(calls.trace.into_iter().flatten().next().expect("it has succeeded")),
@@ -215,7 +218,8 @@ impl State {
 
     fn run_on(&self, stored: Stored, runtime: &Runtime, call: &str) -> Result<Result<Tree, String>, Fault> {
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let mut calls = Calls::new(runtime, stored, self.system.rules(), block, u64::MAX)?;
+        let logic = Logic { runtime, rules: self.system.rules(), inverse: self.inverse()? };
+        let mut calls = Calls::new(logic, stored, block, u64::MAX)?;
         Ok(match calls.run_alone(Signer::Operators, call)? {
             Ok(Outcome::Succeeded) => Ok(calls.finish()?.tree),
             Ok(Outcome::Failed(reason)) => Err(in_words(reason)),

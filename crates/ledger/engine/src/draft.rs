@@ -5,6 +5,7 @@ use crate::{
     calls::{Deferred, Traced},
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
+    records,
     stager::{Adopted, Census},
     sweep::{Stage, Sweep},
     unit::Units,
@@ -75,7 +76,11 @@ impl WriteLimit {
 
 impl Draft {
     pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
-        let (system, tree) = (parent.next_system()?, parent.tree().tidy()?);
+        let (system, mut tree) = (parent.next_system()?, parent.tree().tidy()?);
+        if system.layout < parent.system().layout {
+            // A return begins, and parked items have its layout.
+            tree = records::without_parked(&tree)?;
+        }
         Ok(Self {
             parent: parent.clone(),
             runtime: parent.compiled(&system.code_hash)?,

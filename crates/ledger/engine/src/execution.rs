@@ -3,7 +3,7 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
-    calls::{Batch, Calls, Deferred, Preparer, held},
+    calls::{Batch, Calls, Deferred, Logic, Preparer, held},
     caution::caution,
     governance::Governance,
     ledger::{Replaced, Stored},
@@ -110,6 +110,7 @@ impl<'a> Execution<'a> {
         time_ms: u64,
     ) -> Result<Self, Fault> {
         let block = Block { height: parent.height() + 1, time_ms };
+        let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -118,9 +119,8 @@ impl<'a> Execution<'a> {
             runtime,
             stored,
             calls: Calls::new(
-                runtime,
+                Logic { runtime, rules: stage.system.rules(), inverse },
                 stored,
-                stage.system.rules(),
                 block,
                 stage.call_weight(stored.conversion),
             )?,

@@ -11,7 +11,7 @@ use crate::{
 use stepwise_types::{
     Genesis, Hash, Height, PublicKey,
     governance::{
-        Action, Approval, Authorization, Ceiling, Decision, Message, Motion, ProtocolChange, Readiness,
+        Action, Approval, Authorization, Ceiling, Decision, Message, Mode, Motion, ProtocolChange, Readiness,
         Upgrade,
     },
     limits::{MAX_CODE_BYTES, MAX_ERROR_BYTES},
@@ -104,6 +104,7 @@ impl Governance<'_> {
             Checked::Upload(code, manifest) => {
                 let pending = system.pending.as_mut().expect(PENDING);
                 (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
+                system.v4.pending_reverts = manifest.reverts && system.rules().returns;
                 changes.code(code);
             }
             Checked::Readiness(report) => match system.scheduled_mut(report.sequence) {
@@ -181,6 +182,7 @@ impl Governance<'_> {
                 let pending = system.authorizations().find(|(it, _)| it == target);
                 self.cancel(system, pending)?
             }
+            Action::Confirm(enacted_at) => system.confirm(*enacted_at)?,
             Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
             Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
             Action::Correct(terms) => system.authorize_correction(terms)?,
@@ -216,14 +218,15 @@ impl Governance<'_> {
         if let Some(pending) = &system.pending {
             return Err(Reason::Pending.with(&[&pending.upgrade.height]));
         }
-        system.allows_layout(upgrade.layout)?;
-        let deadline = self.deadline(upgrade.height, system.open_migration().is_some())?;
+        system.allows(upgrade)?;
+        let is_return = upgrade.mode == Mode::Return;
+        let deadline = self.deadline(upgrade.height, is_return || system.open_migration().is_some())?;
         moving(&upgrade.ceiling)?;
         Ok(Pending {
             upgrade: *upgrade,
             sequence,
             deadline,
-            code_stored: false,
+            code_stored: is_return,
             converts_from: None,
             reports: Default::default(),
         })
@@ -286,6 +289,9 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
         Action::Withdraw(_) => system.rules().names_cancelled_change,
+        Action::Upgrade(Upgrade { mode: Mode::Provisional | Mode::Return, .. }) | Action::Confirm(_) => {
+            system.rules().returns
+        }
         _ => true,
     };
     let lack =
@@ -330,6 +336,10 @@ pub(crate) fn fits(
     manifest: &Manifest,
     upgrade: &Upgrade,
 ) -> Result<(), String> {
+    if upgrade.mode == Mode::Return {
+        // That code has run on this chain, and the terms name it.
+        return Ok(());
+    }
     if manifest.reads_block && !system.rules().shows_block {
         return Err(
             "the module reads the block's height or time: run `stepwise upgrade protocol` first".into()
@@ -346,6 +356,9 @@ pub(crate) fn fits(
     }
     if manifest.layout != system.layout && manifest.converts_from != Some(system.layout) {
         return Err(format!("the module does not convert from the current layout, {}", system.layout));
+    }
+    if upgrade.mode == Mode::Provisional && manifest.converts_from.is_some() && !manifest.reverts {
+        return Err(stepwise_vm::NO_INVERSE.into());
     }
     open.filter(|_| system.open_migration().is_some()).map_or(Ok(()), |open| open.takes_repair(manifest))
 }

@@ -8,13 +8,13 @@ use stepwise_types::{Hash, Height, Layout, Phase, Progress, governance::Ceiling}
 /// The latest change of layout.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Migration {
-    /// The old layout.
+    /// The layout that it replaces. In a return that is the higher one, and its items are the "old" ones.
     pub from: Layout,
-    /// The new layout.
+    /// The layout in force.
     pub to: Layout,
     /// The code that ran last on the old layout. It says what an old item holds.
     pub old_code: Hash,
-    /// The code that opened the migration, then each repair.
+    /// The code that opened the migration, then each repair. In a return, the modules with the inverse follow instead.
     pub converters: Vec<Hash>,
     /// H: the first block of the new layout.
     pub enacted_at: Height,
@@ -33,6 +33,9 @@ pub struct Migration {
     /// In a fold, the large accounts that are being converted. They have a record of their own.
     #[borsh(skip)]
     pub jobs: Jobs,
+    /// How many of the first converters must pass the round trip. It follows from the [way back](crate::WayBack).
+    #[borsh(skip)]
+    pub reversible: usize,
 }
 
 /// One of the counters that add up to the total.
@@ -93,6 +96,11 @@ impl Migration {
     /// Whether two layouts are stored.
     pub fn is_open(&self) -> bool {
         self.finished_at.is_none()
+    }
+
+    /// Whether it undoes a provisional upgrade.
+    pub fn is_return(&self) -> bool {
+        self.to < self.from
     }
 
     /// Whether the blocks before `height` were enough to pass all the items that there were at H, at the ceiling.

@@ -49,7 +49,8 @@ impl Changes {
                 self.in_parts(MOTIONS, &std::mem::take(&mut rest.ballots.open));
             }
         }
-        self.0.insert(SYSTEM.to_vec(), Some(encode(&rest)));
+        let record = if rest.v4 == Default::default() { encode(&rest) } else { encode(&(&rest, &rest.v4)) };
+        self.0.insert(SYSTEM.to_vec(), Some(record));
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
@@ -149,8 +150,13 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
 
 /// Only the code, the layout and the migration. A proof holds these records and no others.
 pub(crate) fn system_for_queries(tree: &Tree) -> Result<System, Fault> {
-    let system = record(tree, SYSTEM)?;
-    let mut system: System = system.ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
+    let bytes = tree.get(Range::System, SYSTEM)?;
+    let mut rest = bytes.as_deref().ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
+    let mut system = System::deserialize(&mut rest).map_err(undecodable)?;
+    if !rest.is_empty() {
+        system.v4 = decode(rest)?;
+        system.count_reversible();
+    }
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs = record(tree, JOBS)?.unwrap_or_default();
     }
@@ -205,6 +211,15 @@ pub(crate) fn parked(tree: &Tree, from: &[u8]) -> impl Iterator<Item = Result<(V
     under(tree, PARKED, from).map(|record| record.and_then(|(key, bytes)| Ok((key, decode(&bytes)?))))
 }
 
+/// The same items, with none listed as parked.
+pub(crate) fn without_parked(tree: &Tree) -> Result<Tree, Fault> {
+    let mut changes = Changes::default();
+    for record in under(tree, PARKED, &[]) {
+        changes.parked(&record?.0, None);
+    }
+    changes.apply(tree)
+}
+
 /// The records whose keys start with `prefix`, without it.
 fn under(tree: &Tree, prefix: &[u8], from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Bytes), Fault>> {
     tree.items(Range::System, &[prefix, from].concat()).map_while(move |item| match item {
@@ -218,5 +233,9 @@ fn record<T: BorshDeserialize>(tree: &Tree, key: &[u8]) -> Result<Option<T>, Fau
 }
 
 fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, Fault> {
-    borsh::from_slice(bytes).map_err(|error| Fault::Inconsistent(format!("a system record: {error}")))
+    borsh::from_slice(bytes).map_err(undecodable)
+}
+
+fn undecodable(error: std::io::Error) -> Fault {
+    Fault::Inconsistent(format!("a system record: {error}"))
 }

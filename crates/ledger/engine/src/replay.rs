@@ -2,12 +2,12 @@
 
 use crate::{
     ApplyError, Conversion, Fault, State, System,
-    calls::{BATCH, Calls, Preparer},
+    calls::{BATCH, Calls, Logic, Preparer},
     governance::Governance,
     ledger::Stored,
     records::Changes,
 };
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::Tree;
 use stepwise_types::{Block, Genesis, Hash, Outcome, Phase, Receipt, governance::Message, receipts_hash};
 use stepwise_vm::{Runtime, Signer};
@@ -20,6 +20,8 @@ pub struct Replay {
     /// The system state, of which only motions and rules are kept up to date. Its migration never advances.
     system: System,
     conversion: Option<Conversion>,
+    /// The modules that a return may need: those of the state before, and each that has run since.
+    modules: BTreeMap<Hash, Runtime>,
 }
 
 impl Replay {
@@ -27,14 +29,19 @@ impl Replay {
     ///
     /// Items that the offline migration could not convert may stay in `converted` as they were. Give
     /// its `conversion` then, so that a call on one is reported rather than taken for damage.
-    pub fn new(before: &State, converted: Tree, conversion: Option<Conversion>) -> Self {
-        Self {
+    pub fn new(before: &State, converted: Tree, conversion: Option<Conversion>) -> Result<Self, Fault> {
+        let way = before.system().provisional().into_iter();
+        let hashes = way
+            .flat_map(|way| way.inverses.iter().chain([&way.old_code]))
+            .chain([&before.system().code_hash]);
+        Ok(Self {
             tree: converted,
             chain_id: *before.chain_id(),
             genesis: before.genesis.clone(),
             system: before.system().clone(),
             conversion,
-        }
+            modules: hashes.map(|hash| Ok((*hash, before.compiled(hash)?))).collect::<Result<_, Fault>>()?,
+        })
     }
 
     /// The accounts so far.
@@ -56,7 +63,11 @@ impl Replay {
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };
         let now = stepwise_vm::Block { height, time_ms: block.header.time_ms };
-        let mut calls = Calls::new(runtime, stored, self.system.rules(), now, u64::MAX)?;
+        self.modules.insert(runtime.hash(), runtime.clone());
+        let unknown = || Fault::Inconsistent("a module of the provisional upgrade has not run".into());
+        let inverse = self.system.inverse(|hash| self.modules.get(hash).cloned().ok_or_else(unknown))?;
+        let mut calls =
+            Calls::new(Logic { runtime, rules: self.system.rules(), inverse }, stored, now, u64::MAX)?;
         let mut preparer = Preparer::new(runtime, stored);
 
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };

@@ -1,8 +1,8 @@
 //! The state after one block.
 
 use crate::{
-    Ballots, Conversion, Draft, Fault, Holds, MessageError, Migration, Parked, QueryError, Rejection,
-    Runtimes, System,
+    Ballots, Conversion, Draft, Fault, Holds, Inverse, MessageError, Migration, Parked, QueryError,
+    Rejection, Runtimes, System,
     calls::halted,
     error::clipped,
     fold::Obstacle,
@@ -10,6 +10,7 @@ use crate::{
     ledger::{Halted, Ledger, Stored},
     recent::Recent,
     records::{self, Changes},
+    way_back::inverse_of,
 };
 use bytes::Bytes;
 use std::sync::Arc;
@@ -55,6 +56,7 @@ impl State {
             migration: None,
             protocols: Default::default(),
             v2: Default::default(),
+            v4: Default::default(),
             correction_follows: None,
             epoch: Arc::new(Epoch::first(genesis)),
             next_epoch: None,
@@ -261,6 +263,7 @@ impl State {
     pub fn compile_ahead(&self) -> Result<(), Fault> {
         self.runtime()?;
         self.conversion()?;
+        self.inverse()?;
         let pending = self.system.pending.as_ref().filter(|pending| pending.code_stored);
         match pending.map(|pending| self.compiled(&pending.upgrade.code_hash)) {
             // Code that does not compile is for the trial to report. It may never be enacted.
@@ -274,13 +277,26 @@ impl State {
         self.system.open_migration().map(|migration| self.conversion_of(migration)).transpose()
     }
 
+    /// What a return would convert by, while an upgrade is provisional.
+    pub fn inverse(&self) -> Result<Option<Inverse>, Fault> {
+        self.system.inverse(|hash| self.compiled(hash))
+    }
+
     /// The conversion of a migration whose modules are on chain.
     pub fn conversion_of(&self, migration: &Migration) -> Result<Conversion, Fault> {
-        let first =
-            Conversion::new(self.compiled(&migration.old_code)?, self.compiled(&migration.converters[0])?);
-        migration.converters[1..]
-            .iter()
-            .try_fold(first, |all, hash| Ok(all.repaired_by(self.compiled(hash)?)))
+        let (Migration { old_code, converters, reversible, .. }, compiled) =
+            (migration, |hash: &Hash| self.compiled(hash));
+        if migration.is_return() {
+            return Ok(Conversion::back(
+                compiled(old_code)?,
+                inverse_of(&converters[0], &converters[1..], compiled)?,
+            ));
+        }
+        let mut first = Conversion::new(compiled(old_code)?, compiled(&converters[0])?);
+        if *reversible > 0 {
+            first = first.checked_by(inverse_of(old_code, &converters[..*reversible], compiled)?);
+        }
+        converters[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(compiled(hash)?)))
     }
 
     /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.

@@ -1,11 +1,11 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled};
+use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled, WayBack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use stepwise_types::{
     Epoch, Hash, Height, Layout, Progress, Protocol, PublicKey, RosterChange, Rules, Unsupported,
-    governance::{Authorization, ChangeKind, Readiness, Upgrade},
+    governance::{Authorization, ChangeKind, Mode, Readiness, Upgrade},
     limits::ROLL_CALL_BLOCKS,
     reason::Reason,
 };
@@ -33,6 +33,9 @@ pub struct System {
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
+    /// What only protocol 4 has. Queries need it, so it follows the fields above in their record, unless it is the default.
+    #[borsh(skip)]
+    pub v4: SinceV4,
     /// The [mark](stepwise_types::correction::Correcting::mark) of the correction that the latest one replaced,
     /// from protocol 3 on. It has a record of its own.
     #[borsh(skip)]
@@ -56,6 +59,15 @@ pub struct SinceV2 {
     pub epoch: u64,
     /// The latest authorized change of validators or operators.
     pub roster_change: Option<Scheduled<RosterChange>>,
+}
+
+/// The part of [`System`] that protocol 4 added.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SinceV4 {
+    /// What the latest change of layout replaced, if that change was provisional.
+    pub way_back: Option<WayBack>,
+    /// Whether the pending code is stored, and has an inverse.
+    pub pending_reverts: bool,
 }
 
 /// The protocol in force, those before it, and its latest change. Every version encodes this alike.
@@ -144,17 +156,6 @@ impl System {
     /// The counters of the latest migration.
     pub fn progress(&self) -> Progress {
         self.migration.as_ref().map(|migration| migration.progress).unwrap_or_default()
-    }
-
-    /// Whether code that stores `layout` may be authorized now. At most two layouts ever exist.
-    pub(crate) fn allows_layout(&self, layout: Layout) -> Result<(), String> {
-        if layout < self.layout {
-            return Err(Reason::OlderLayout.with(&[&layout, &self.layout]));
-        }
-        if layout > self.layout && self.open_migration().is_some() {
-            return Err(Reason::MigrationOpen.into());
-        }
-        Ok(())
     }
 
     /// The change of validators or operators that has not ended.
@@ -252,14 +253,20 @@ impl System {
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.upgrade.height == height) else {
             return;
         };
-        let (Upgrade { code_hash, layout, ceiling, .. }, converts_from) =
+        let (upgrade @ Upgrade { code_hash, layout, ceiling, mode, .. }, converts_from) =
             (pending.upgrade, pending.converts_from);
+        let inverses = self.provisional().filter(|_| mode == Mode::Return).map(|way| &way.inverses[..]);
+        let converters = [&[code_hash], inverses.unwrap_or_default()].concat();
+        self.lead_way_back(&upgrade, converts_from);
         if layout != self.layout {
+            // Before F, a return finds these in its layout already.
+            let Progress { remaining, parked, .. } = self.progress();
+            let items = items.saturating_sub(remaining + parked);
             self.migration = Some(Migration {
                 from: self.layout,
                 to: layout,
                 old_code: self.code_hash,
-                converters: vec![code_hash],
+                converters,
                 enacted_at: height,
                 finished_at: None,
                 ceiling,
@@ -268,6 +275,7 @@ impl System {
                 retry: None,
                 progress: Progress { total: items, remaining: items, ..Progress::default() },
                 jobs: Jobs::default(),
+                reversible: 0,
             });
         } else if let Some(migration) = self.open_migration_mut()
             && converts_from == Some(migration.from)
@@ -278,6 +286,7 @@ impl System {
             migration.settle(height);
         }
         (self.code_hash, self.layout) = (code_hash, layout);
+        self.count_reversible();
         self.end(height, Ending::Enacted);
     }
 
@@ -312,6 +321,7 @@ impl System {
     }
 
     pub(crate) fn end(&mut self, height: Height, ending: Ending) {
+        self.v4.pending_reverts = false;
         self.ended = self.pending.take().map(|pending| Ended { pending, height, ending });
     }
 }

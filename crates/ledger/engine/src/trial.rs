@@ -13,7 +13,7 @@ use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
     Genesis, Hash, Layout, Params, Protocol, account_in_words,
-    governance::{Ceiling, Upgrade},
+    governance::{Ceiling, Mode, Upgrade},
 };
 use stepwise_vm::{Instance, limits::NATIVE_STACK_BYTES};
 
@@ -43,7 +43,7 @@ impl State {
             )));
         }
         let mut system = (*self.system).clone();
-        system.enact_code(pending.upgrade.height, 1);
+        system.enact_code(pending.upgrade.height, u64::MAX);
         // A repair's conversion is not sampled: no item that converts today can fail for its sake.
         match system.open_migration() {
             _ if pending.upgrade.skip_trial => Ok(None),
@@ -78,6 +78,8 @@ impl State {
         let mut converter = conversion.converter()?;
         let accounts = Accounts::new(&self.tree, self.params().step_weight);
         self.sample(|item| match (conversion.folds(), item.entry) {
+            // A return finds items that have its layout already.
+            _ if item.layout == conversion.to() => Ok(None),
             (false, _) => Ok(converter.convert(item, &mut Vec::new())?.failure),
             (true, Some(_)) => Ok(None),
             (true, None) => match accounts.convert(&mut converter, item)?.result {
@@ -130,8 +132,7 @@ impl State {
     pub fn read_by(&self, code: &[u8], converters: &[Vec<u8>]) -> Result<Self, Fault> {
         let (mut state, mut system, mut changes) = (self.clone(), (*self.system).clone(), Changes::default());
         let (height, layout) = (self.height() + 1, self.runtimes.compile(code)?.manifest().layout);
-        let ceiling = Ceiling::default();
-        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
+        let upgrade = Upgrade::new(Hash::of(code), height, layout);
         system.pending = Some(self.pending(upgrade, Some(system.layout)));
         system.enact_code(height, 1);
         if let Some(migration) = system.open_migration_mut() {
@@ -164,20 +165,30 @@ impl State {
         ceiling: Ceiling,
         params: Params,
     ) -> Result<Result<Self, String>, Fault> {
+        self.rehearsal_as(code, Mode::Final, ceiling, params)
+    }
+
+    /// The same for an upgrade of any mode.
+    pub fn rehearsal_as(
+        &self,
+        code: &[u8],
+        mode: Mode,
+        ceiling: Ceiling,
+        params: Params,
+    ) -> Result<Result<Self, String>, Fault> {
         let manifest = match stepwise_vm::check(code) {
             Ok(manifest) => manifest,
             Err(refusal) => return Ok(Err(refusal.to_string())),
         };
         let (height, layout) = (self.height() + 1, manifest.layout);
-        let upgrade = Upgrade { code_hash: Hash::of(code), height, layout, ceiling, skip_trial: false };
+        let upgrade = Upgrade { ceiling, mode, ..Upgrade::new(Hash::of(code), height, layout) };
         // The code must fit the chain's protocol, whichever `params` brings. A genesis folder founds one on the newest.
         let mut system = records::system(&self.tree, &self.genesis)?;
         if self.genesis.validators.is_empty() {
             system.adopt(Protocol::newest())?;
         }
         let fits = fits(&system, self.conversion()?.as_ref(), &manifest, &upgrade);
-        if let Err(reason) = system.allows_layout(layout).map_err(stepwise_types::reason::in_words).and(fits)
-        {
+        if let Err(reason) = system.allows(&upgrade).map_err(stepwise_types::reason::in_words).and(fits) {
             return Ok(Err(reason));
         }
         let mut state = self.unhindered(params)?;
@@ -186,6 +197,7 @@ impl State {
             migration.pause = None;
         }
         system.pending = Some(self.pending(upgrade, manifest.converts_from));
+        system.v4.pending_reverts = manifest.reverts;
         let mut changes = Changes::default();
         changes.code(code);
         state.tree = changes.apply(&self.tree)?;

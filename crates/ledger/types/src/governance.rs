@@ -1,10 +1,12 @@
 //! What operators and validators send to change the rules.
 
 use crate::correction::{Correction, CorrectionCall};
-use crate::{Hash, Height, Layout, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature, encode};
+use crate::{Hash, Height, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+pub use crate::upgrade::{Ceiling, Mode, Upgrade};
 
 /// One governance entry of a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -85,6 +87,8 @@ pub enum Action {
     StopCorrection,
     /// Withdraws one authorization.
     Withdraw(Authorization),
+    /// Makes the provisional upgrade that was enacted at this height final.
+    Confirm(Height),
 }
 
 /// What operators can authorize for a height. One of each can be pending.
@@ -168,7 +172,7 @@ impl Action {
     /// What it is about.
     pub fn subject(&self) -> Subject {
         match self {
-            Self::Upgrade(_) => Subject::Code,
+            Self::Upgrade(_) | Self::Confirm(_) => Subject::Code,
             Self::Protocol(_) => Subject::Protocol,
             Self::Roster(_) => Subject::Roster,
             Self::Cancel => Subject::Cancel,
@@ -266,46 +270,6 @@ pub struct ProtocolChange {
     pub height: Height,
     /// The motion may enter a block although some validators cannot read it. They stop there.
     pub leave_behind: bool,
-}
-
-/// The terms of an upgrade.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Upgrade {
-    /// The SHA-256 of the module file.
-    pub code_hash: Hash,
-    /// The first block that runs it.
-    pub height: Height,
-    /// The layout that the module stores.
-    pub layout: Layout,
-    /// Bounds the sweep of the migration that this upgrade opens or repairs.
-    pub ceiling: Ceiling,
-    /// Validators report ready even if the module fails their trial on real items.
-    pub skip_trial: bool,
-}
-
-/// The most that one block may sweep. The block weight bounds the steps as well.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-    ToSchema,
-)]
-#[serde(deny_unknown_fields)]
-pub struct Ceiling {
-    /// Steps in a block.
-    pub steps: Option<u32>,
-    /// Items that the cursor passes in a block.
-    pub items: Option<u64>,
 }
 
 impl Motion {

@@ -2,7 +2,7 @@
 
 use crate::{
     PublicKey,
-    governance::{Action, Authorization, Ceiling, ChangeKind},
+    governance::{Action, Authorization, Ceiling, ChangeKind, Mode},
 };
 use std::fmt;
 
@@ -11,13 +11,21 @@ impl fmt::Display for Action {
         let list = |keys: &[PublicKey]| keys.iter().map(PublicKey::to_string).collect::<Vec<_>>().join(", ");
         formatter.write_str(&match self {
             Self::Upgrade(terms) => format!(
-                "run code {} from height {}, with layout {} and {}{}",
+                "{} code {} from height {}, with layout {} and {}{}",
+                match terms.mode {
+                    Mode::Final => "run",
+                    Mode::Provisional => "provisionally run",
+                    Mode::Return => "return to",
+                },
                 terms.code_hash,
                 terms.height,
                 terms.layout,
                 terms.ceiling,
                 if terms.skip_trial { ", EVEN IF IT FAILS THE VALIDATORS' TRIAL" } else { "" }
             ),
+            Self::Confirm(height) => {
+                format!("confirm the upgrade of height {height}, and give up the way back")
+            }
             Self::Cancel => "cancel the latest pending change".to_owned(),
             Self::Withdraw(target) => format!("cancel {target}"),
             Self::Protocol(terms) => format!(

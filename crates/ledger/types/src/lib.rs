@@ -22,6 +22,7 @@ mod progress;
 mod protocol;
 pub mod reason;
 mod transaction;
+mod upgrade;
 
 pub use block::{
     Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, encoded_receipts_hash, receipts_hash,

@@ -69,6 +69,8 @@ pub struct Rules {
     pub binds_branch: bool,
     /// A rejoining validator counts only peers that have a mark, and so no peer that runs 0.6.0.
     pub requires_marks: bool,
+    /// An upgrade can be provisional, and motions can return from it or confirm it.
+    pub returns: bool,
 }
 
 impl Rules {
@@ -113,6 +115,7 @@ const PROTOCOL_1: Rules = Rules {
     overtakes_new_items: false,
     binds_branch: false,
     requires_marks: false,
+    returns: false,
 };
 
 /// Released with 0.5.0.
@@ -157,9 +160,10 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "9b20bde0c511d673b95973c1c67c2414719d3f95845ce3aaff6bafcb861bf706",
+    fingerprint: "25b72944409136ab2391f3d12203cfbeaa82193f870f96b8afe985818cdcdaba",
     binds_branch: true,
     requires_marks: true,
+    returns: true,
     ..PROTOCOL_3
 };
 

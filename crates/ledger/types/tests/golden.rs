@@ -45,7 +45,7 @@ fn approve(action: Action) -> Message {
 fn messages() -> Vec<Message> {
     let ceiling = Ceiling { steps: Some(4), items: None };
     let actions = [
-        Action::Upgrade(Upgrade { code_hash: hash(2), height: 9, layout: 2, ceiling, skip_trial: false }),
+        Action::Upgrade(Upgrade { ceiling, ..Upgrade::new(hash(2), 9, 2) }),
         Action::Cancel,
         Action::Pause,
         Action::Resume,

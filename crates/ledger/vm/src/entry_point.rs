@@ -15,10 +15,11 @@ pub(crate) enum EntryPoint {
     FoldStep,
     FoldFinish,
     Kinds,
+    Revert,
 }
 
 impl EntryPoint {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Prepare,
         Self::Execute,
         Self::Query,
@@ -30,6 +31,7 @@ impl EntryPoint {
         Self::FoldStep,
         Self::FoldFinish,
         Self::Kinds,
+        Self::Revert,
     ];
 
     pub fn name(self) -> &'static str {
@@ -45,6 +47,7 @@ impl EntryPoint {
             Self::FoldStep => "fold_step",
             Self::FoldFinish => "fold_finish",
             Self::Kinds => "kinds",
+            Self::Revert => "revert",
         }
     }
 
@@ -57,7 +60,9 @@ impl EntryPoint {
             Self::Prepare | Self::Kinds => gas::PREPARE_LIMIT,
             Self::Execute => gas::EXECUTE_LIMIT,
             Self::Query => gas::QUERY_LIMIT,
-            Self::Convert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => gas::CONVERT_LIMIT,
+            Self::Convert | Self::Revert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => {
+                gas::CONVERT_LIMIT
+            }
             Self::Holdings => gas::HOLDINGS_LIMIT,
             Self::Import | Self::Export => gas::ROW_LIMIT,
         }

@@ -48,8 +48,6 @@ pub(crate) struct Made {
     pub writes: WriteSet,
     /// The assets whose totals it may change.
     pub declared: Vec<u8>,
-    /// The holdings of the written items, before and after.
-    pub sides: [Vec<u8>; 2],
 }
 
 impl Instance {

@@ -57,7 +57,7 @@ pub fn same_holdings(before: &[u8], after: &[u8], scratch: &mut Vec<u8>) -> bool
 impl<'a> Record<'a> {
     /// What [`stepwise_abi::Item`] writes, and then the body.
     #[inline]
-    fn input(self, layout: Layout) -> ([u8; 4], [&'a [u8]; 2]) {
+    pub(crate) fn input(self, layout: Layout) -> ([u8; 4], [&'a [u8]; 2]) {
         let ([low, high], key) = (layout.to_le_bytes(), self.entry.unwrap_or_default());
         ([low, high, self.settings.into(), key.len() as u8], [key, self.body])
     }

@@ -4,6 +4,7 @@
 //! changed, so the check needs nothing from other calls.
 
 use crate::instance::Made;
+use crate::write_set::Held;
 use crate::{Failure, Instance, Ledger, Manifest, Metered, Signer, Stop, WriteSet, Writes, gas};
 use stepwise_abi::{self as abi, Imbalance};
 use stepwise_types::{Hash, reason::Reason};
@@ -34,9 +35,11 @@ impl Instance {
         made: &mut Made,
         ledger: &mut dyn Ledger,
     ) -> Result<Metered<()>, Stop> {
-        let Made { writes, declared, sides } = made;
-        sides.iter_mut().for_each(Vec::clear);
-        let Metered { gas, result } = self.audit(writes, ledger, sides)?;
+        let Made { writes, declared } = made;
+        let mut held = std::mem::take(&mut writes.held);
+        let Metered { gas, result } = self.audit(writes, ledger, &mut held)?;
+        writes.held = held;
+        let sides = &writes.held.sides;
         let buckets = self.runtime().buckets().unwrap_or_default();
         let result = result.and_then(|()| {
             if only_moves([&sides[0], &sides[1]]) == Some(true) {
@@ -53,12 +56,13 @@ impl Instance {
         &mut self,
         writes: &WriteSet,
         ledger: &mut dyn Ledger,
-        sides: &mut [Vec<u8>; 2],
+        Held { sides, spans }: &mut Held,
     ) -> Result<Metered<()>, Stop> {
         let (layout, mut gas) = (self.runtime().manifest().layout, 0);
         for (place, new) in writes.iter() {
             let old = ledger.get(place).map_err(|_| Stop::Aborted)?;
             let (entry, settings) = (place.entry, place.account == abi::SETTINGS_ACCOUNT);
+            let starts = sides.each_ref().map(Vec::len);
             for (body, side) in [old.as_deref(), new].into_iter().zip(&mut *sides) {
                 let Some(body) = body else { continue };
                 let start = side.len();
@@ -72,6 +76,7 @@ impl Instance {
                     return Ok(Metered { gas, result: Err(Failure::Unbalanced(reason)) });
                 }
             }
+            spans.push([0, 1].map(|side| starts[side]..sides[side].len()));
         }
         Ok(Metered { gas, result: Ok(()) })
     }

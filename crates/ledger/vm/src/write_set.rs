@@ -1,6 +1,6 @@
 //! The writes of one call, in buffers that the next call uses again.
 
-use crate::{Place, PlaceRef, Writes};
+use crate::{Place, PlaceRef, Record, Writes};
 use std::ops::Range;
 
 /// New bodies, and `None` for deletions, sorted by place. A deleted entry may never have existed.
@@ -9,6 +9,28 @@ pub struct WriteSet {
     writes: Vec<Write>,
     accounts: String,
     bytes: Vec<u8>,
+    pub(crate) held: Held,
+}
+
+/// The holdings of the written items, before and after, as the check of totals found them.
+#[derive(Default)]
+pub(crate) struct Held {
+    pub sides: [Vec<u8>; 2],
+    /// Each write's part of both.
+    pub spans: Vec<[Range<usize>; 2]>,
+}
+
+/// One write, with what the check of totals found. Every further check on written records starts from these.
+#[derive(Clone, Copy)]
+pub struct Audited<'a> {
+    /// Where it writes.
+    pub place: PlaceRef<'a>,
+    /// What it leaves there, unless it deletes.
+    pub record: Option<Record<'a>>,
+    /// The item's holdings before the call, for [`decode_holdings`](crate::decode_holdings).
+    pub held_before: &'a [u8],
+    /// The same after it.
+    pub held_after: &'a [u8],
 }
 
 struct Write {
@@ -22,6 +44,22 @@ impl WriteSet {
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (PlaceRef<'_>, Option<&[u8]>)> {
         self.writes.iter().map(|write| (self.place(write), self.part(&write.body)))
+    }
+
+    /// Each write with its holdings. There are none unless the call's totals were checked.
+    #[inline]
+    pub fn audited(&self) -> impl Iterator<Item = Audited<'_>> {
+        let Held { sides, spans } = &self.held;
+        self.iter().zip(spans).map(|((place, body), [before, after])| {
+            let (entry, settings) = (place.entry, place.account == stepwise_abi::SETTINGS_ACCOUNT);
+            let record = body.map(|body| Record { entry, settings, body });
+            Audited {
+                place,
+                record,
+                held_before: &sides[0][before.clone()],
+                held_after: &sides[1][after.clone()],
+            }
+        })
     }
 
     pub(crate) fn owned(&self) -> Writes {
@@ -59,6 +97,8 @@ impl WriteSet {
         self.writes.clear();
         self.accounts.clear();
         self.bytes.clear();
+        self.held.sides.iter_mut().for_each(Vec::clear);
+        self.held.spans.clear();
     }
 
     #[inline]

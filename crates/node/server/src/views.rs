@@ -297,7 +297,7 @@ mod tests {
             let (code_hash, ceiling) = Default::default();
             let upgrade = api::PendingUpgrade {
                 sequence: 0,
-                terms: Upgrade { code_hash, height: 9, layout: 2, ceiling, skip_trial: false },
+                terms: Upgrade { ceiling, ..Upgrade::new(code_hash, 9, 2) },
                 stage: Stage::Ready,
                 lock_height: 7,
                 ready: 800,

@@ -312,11 +312,9 @@ impl Chain {
         let (layout, ceiling) =
             (stepwise_vm::check(code).unwrap().layout, Ceiling { steps: None, items: Some(100) });
         self.decide(Action::Upgrade(Upgrade {
-            code_hash: Hash::of(code),
-            height,
-            layout,
             ceiling,
             skip_trial: true,
+            ..Upgrade::new(Hash::of(code), height, layout)
         }));
         self.block(vec![Message::Upload(code.to_vec())]);
         self.get_ready(sequence, height)

@@ -8,7 +8,7 @@
 //! and is given what they left. No thread ever waits: whichever ends a call's last forerunner runs it. Each
 //! call runs ahead at most once, so wrong hints cost at most a second run.
 
-use super::{Logic, prepare::Prepared};
+use super::{Executor, Logic, prepare::Prepared};
 use crate::{
     Fault,
     item::SETTINGS,
@@ -28,7 +28,7 @@ use std::{
         },
     },
 };
-use stepwise_vm::{Abort, Block, Failure, Instance, Metered, PlaceRef, Stop};
+use stepwise_vm::{Abort, Block, Failure, Metered, PlaceRef, Stop};
 
 /// A round starts no further call once each thread has had this much gas: about 5 ms of ordinary code. So
 /// the checks of weight and time, which come in each call's turn, are never far behind.
@@ -163,7 +163,7 @@ impl Ahead {
         &mut self,
         index: usize,
         calls: &[Prepared<'_>],
-        logic: Logic<'_>,
+        logic: &Logic<'_>,
         ledger: &Ledger<'_>,
     ) -> Result<(), Fault> {
         if self.turns[index].guess.get_mut().is_none() {
@@ -202,7 +202,7 @@ impl Item {
 struct Round<'r> {
     ahead: &'r Ahead,
     calls: &'r [Prepared<'r>],
-    logic: Logic<'r>,
+    logic: &'r Logic<'r>,
     ledger: &'r Ledger<'r>,
     /// The call whose turn it is. The ledger has the writes of those before it.
     first: u32,
@@ -223,7 +223,7 @@ impl Round<'_> {
         let Ahead { turns, offered, .. } = self.ahead;
         let is_freed = |index: &u32| turns[*index as usize].waits.fetch_sub(1, AcqRel) == 1;
         // Gas is added to the round's now and then, since every thread reads that count.
-        let (mut instance, mut gas) = (self.logic.runtime.instance()?, 0);
+        let (mut executor, mut gas) = (self.logic.executor()?, 0);
         loop {
             while let Some(index) = runnable.pop() {
                 let turn = &turns[index as usize];
@@ -232,7 +232,7 @@ impl Round<'_> {
                     self.put_off.lock().push(index);
                     continue;
                 }
-                let guess = self.run(&mut instance, index)?;
+                let guess = self.run(&mut executor, index)?;
                 gas += guess.ran.as_ref().map_or(stepwise_vm::gas::TRAP, |ran| ran.gas);
                 if gas >= ROUND_GAS / 64 {
                     self.gas.fetch_add(std::mem::take(&mut gas), Relaxed);
@@ -248,7 +248,7 @@ impl Round<'_> {
         }
     }
 
-    fn run(&self, instance: &mut Instance, index: u32) -> Result<Guess, Fault> {
+    fn run(&self, executor: &mut Executor<'_>, index: u32) -> Result<Guess, Fault> {
         let (call, items) = (&self.calls[index as usize], &self.ahead.turns[index as usize].items);
         let mut uses: SmallVec<[Use; 2]> = items.iter().map(|item| self.start(item)).collect();
         if items.iter().any(|item| self.ledger.is_blocked(item.spot.slot)) {
@@ -259,7 +259,7 @@ impl Round<'_> {
             (item.name(call), guessed.map_or_else(|| self.ledger.body(item.spot.slot), Option::as_deref))
         };
         let mut view = View { items: items.iter().zip(&uses).map(seen).collect(), block: self.ledger.block };
-        let ran = match self.logic.execute(instance, call, &mut view) {
+        let ran = match executor.execute(call, &mut view) {
             Ok(Metered { gas, result }) => {
                 let mut writes = result.iter().flat_map(|writes| writes.iter());
                 let is_named = writes.all(|(place, body)| {

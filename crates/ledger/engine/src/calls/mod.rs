@@ -1,8 +1,10 @@
 //! Runs a block's calls, and weighs them. The result is that of running them one by one, in order.
 
 mod ahead;
+mod logic;
 mod prepare;
 
+pub(crate) use logic::Logic;
 pub(crate) use prepare::{BATCH, Batch, Preparer};
 
 use crate::{
@@ -13,11 +15,12 @@ use crate::{
     weight,
 };
 use ahead::{Ahead, Right};
+use logic::Executor;
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Outcome, Rules, Transaction};
-use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop, WriteSet};
+use stepwise_types::{Outcome, Transaction};
+use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
 pub const CALLS_PER_THREAD: usize = 64;
@@ -54,13 +57,6 @@ pub type Bodies = BTreeMap<RecordName, Option<Vec<u8>>>;
 /// An account's id, and the sub-key if the record is an entry.
 pub type RecordName = (Vec<u8>, Option<Vec<u8>>);
 
-/// The code and the rules that a block's calls run under.
-#[derive(Clone, Copy)]
-struct Logic<'a> {
-    runtime: &'a Runtime,
-    rules: &'static Rules,
-}
-
 /// A batch whose headers are in the ledger, with the entries of its first calls. Each of its calls must be run or skipped, in order.
 pub(crate) struct Loaded<'c> {
     calls: Vec<Prepared<'c>>,
@@ -86,15 +82,9 @@ pub(crate) enum Deferred {
 type Ran = Result<Outcome, Deferred>;
 
 impl<'a> Calls<'a> {
-    pub fn new(
-        runtime: &'a Runtime,
-        stored: Stored<'a>,
-        rules: &'static Rules,
-        block: Block,
-        room: u64,
-    ) -> Result<Self, Fault> {
+    pub fn new(logic: Logic<'a>, stored: Stored<'a>, block: Block, room: u64) -> Result<Self, Fault> {
         Ok(Self {
-            logic: Logic { runtime, rules },
+            logic,
             ledger: Ledger::new(stored, block),
             weight: 0,
             room,
@@ -168,7 +158,7 @@ impl<'a> Calls<'a> {
 
     /// Runs a call on the ledger itself.
     fn run_now(&mut self, call: &Prepared<'_>) -> Result<Ran, Fault> {
-        let deferred = match self.execute(&mut self.logic.runtime.instance()?, call) {
+        let deferred = match self.execute(&mut self.logic.executor()?, call) {
             Ok(ran) => return Ok(ran),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Deferred::Parked(account),
             Err(Halted::Blocked(account, Obstacle::Converting)) => {
@@ -185,12 +175,12 @@ impl<'a> Calls<'a> {
         Ok(Err(deferred))
     }
 
-    fn execute(&mut self, instance: &mut Instance, call: &Prepared<'_>) -> Result<Ran, Halted> {
+    fn execute(&mut self, executor: &mut Executor<'_>, call: &Prepared<'_>) -> Result<Ran, Halted> {
         // The prefetch was work too, whether or not the call goes on to use it.
         for (id, entry) in call.places.names() {
             self.ledger.touch(id, entry).map_err(Halted::Fault)?;
         }
-        let ran = self.logic.execute(instance, call, &mut self.ledger);
+        let ran = executor.execute(call, &mut self.ledger);
         let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
         let result = match result {
             Ok(writes) => Ok(self.ledger.locate(writes)?),
@@ -241,20 +231,8 @@ impl Loaded<'_> {
         let Self { calls, ahead, next } = self;
         let index = std::mem::replace(next, *next + 1);
         ahead.take_if(|ahead| index >= ahead.calls());
-        ahead.as_mut().map(|ahead| ahead.guess(index, calls, block.logic, &block.ledger)).transpose()?;
+        ahead.as_mut().map(|ahead| ahead.guess(index, calls, &block.logic, &block.ledger)).transpose()?;
         Ok(index)
-    }
-}
-
-impl Logic<'_> {
-    fn execute<'i>(
-        self,
-        instance: &'i mut Instance,
-        call: &Prepared<'_>,
-        ledger: &mut dyn stepwise_vm::Ledger,
-    ) -> Result<Metered<&'i WriteSet>, Stop> {
-        let may_check = self.rules.checks_first_module || instance.runtime().manifest().buckets.is_some();
-        instance.execute_in_place(call.signer, call.call, ledger, self.rules.checks_totals && may_check)
     }
 }
 
@@ -291,7 +269,8 @@ impl State {
     fn trying<T>(&self, work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>) -> Result<T, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        work(&mut Calls::new(&runtime, self.stored(conversion.as_ref()), self.rules(), block, u64::MAX)?)
+        let logic = Logic { runtime: &runtime, rules: self.rules(), inverse: self.inverse()? };
+        work(&mut Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?)
     }
 }
 

@@ -14,3 +14,4 @@ mod races;
 mod repair;
 mod staging;
 mod upgrade;
+mod way_back;

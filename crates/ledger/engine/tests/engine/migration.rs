@@ -170,7 +170,8 @@ fn the_offline_reference_notices_other_accounts() {
     };
     let (live, short_of_a_cent) = (run(10), run(9));
     let (block, _, before) = live.history.last().unwrap();
-    let mut replay = Replay::new(before, short_of_a_cent.history.last().unwrap().2.tree().clone(), None);
+    let mut replay =
+        Replay::new(before, short_of_a_cent.history.last().unwrap().2.tree().clone(), None).unwrap();
     let error = replay.apply(block, &live.state.runtime().unwrap()).unwrap_err();
     assert!(error.to_string().contains("receipts differ"));
 }

@@ -22,6 +22,9 @@ use wasmparser::{
 /// Why a module that does not describe its buckets is refused.
 pub const UNCHECKED: &str = "the module has no section `stepwise-buckets`, so nothing would check that its calls keep the money: build it again with this release's SDK";
 
+/// Why a module without an inverse is refused for a provisional upgrade.
+pub const NO_INVERSE: &str = "the module has no inverse of its conversion, so the upgrade cannot be provisional: implement `Revert`, which a fold cannot";
+
 /// WebAssembly 1.0 without floats, plus the few extensions that rustc emits for integer code.
 pub(crate) const FEATURES: WasmFeatures = WasmFeatures::MUTABLE_GLOBAL
     .union(WasmFeatures::SIGN_EXTENSION)
@@ -41,6 +44,8 @@ pub struct Manifest {
     pub audits_previous: bool,
     /// Whether it converts whole accounts, by a fold, and not single items.
     pub folds: bool,
+    /// Whether it has the inverse of its conversion, which a provisional upgrade needs. A fold never has.
+    pub reverts: bool,
     /// How its buckets add up, if it asks the host to check that its calls keep each asset's total.
     pub buckets: Option<Vec<abi::Bucket>>,
     /// Whether it can say which kinds of call a call contains.
@@ -223,7 +228,7 @@ impl<'a> Outline<'a> {
             };
             let fits = export.kind == ExternalKind::Func && *self.type_of(export.index) == expected;
             // A module that has no use for these may give their names to anything.
-            let is_optional = entry.is_fold() || entry == EntryPoint::Kinds;
+            let is_optional = entry.is_fold() || matches!(entry, EntryPoint::Kinds | EntryPoint::Revert);
             require(fits || is_optional, &format!("`{}` must have the type {expected}", export.name))?;
             self.entry_points[entry as usize] = fits.then_some(export.index);
         }
@@ -290,7 +295,7 @@ impl<'a> Outline<'a> {
         for entry in EntryPoint::ALL {
             let optional = match entry {
                 EntryPoint::Convert => converts_from.is_none() || folds,
-                EntryPoint::Kinds => true,
+                EntryPoint::Kinds | EntryPoint::Revert => true,
                 _ => entry.is_fold() && !folds,
             };
             let present = self.entry_points[entry as usize].is_some();
@@ -303,6 +308,9 @@ impl<'a> Outline<'a> {
             converts_from,
             audits_previous,
             folds,
+            reverts: converts_from.is_some()
+                && !folds
+                && self.entry_points[EntryPoint::Revert as usize].is_some(),
             names_kinds: buckets.is_some() && self.entry_points[EntryPoint::Kinds as usize].is_some(),
             buckets,
             reads_block: self.reads_block,

@@ -23,8 +23,11 @@ pub(crate) const CARDS: &str = "cards";
 /// The export of the memory from which a run of calls works.
 pub(crate) const TRAY: &str = "tray";
 /// The entry points that can be called in runs, with the exports that do so.
-pub(crate) const RUNS: [(EntryPoint, &str); 2] =
-    [(EntryPoint::Convert, "convert-run"), (EntryPoint::Holdings, "holdings-run")];
+pub(crate) const RUNS: [(EntryPoint, &str); 3] = [
+    (EntryPoint::Convert, "convert-run"),
+    (EntryPoint::Holdings, "holdings-run"),
+    (EntryPoint::Revert, "revert-run"),
+];
 /// The export of the gas that is left. It is negative after running out.
 pub(crate) const GAS: &str = "gas";
 /// The export of the stack that is left. It is negative after an overflow.

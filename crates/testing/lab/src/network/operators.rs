@@ -46,7 +46,7 @@ impl Devnet {
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
         let height = chain.height + self.notice_blocks();
-        let upgrade = Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+        let upgrade = Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, height, manifest.layout) };
         governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
             .await
             .context("the upgrade was not authorized")?;

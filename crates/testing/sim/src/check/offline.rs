@@ -36,7 +36,7 @@ fn check_migration(record: &Record, before: &State, release: Release, enacted: &
     let converted =
         convert(before, &Conversion::new(compile(release.old)?, compile(release.sound)?), &store)?;
 
-    let mut replay = Replay::new(before, converted, None);
+    let mut replay = Replay::new(before, converted, None)?;
     let entries = record.chain[before.height() as usize..].iter();
     for Final { block, .. } in entries.take_while(|entry| entry.layout == release.layout) {
         let header = &block.header;

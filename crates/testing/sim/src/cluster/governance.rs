@@ -47,7 +47,7 @@ impl Cluster {
     async fn authorize_with(&self, code: &[u8], skip_trial: bool, ceiling: Ceiling) -> Height {
         let (node, height) = (self.node(0), self.height(0).unwrap() + 9);
         let action =
-            Action::Upgrade(Upgrade { code_hash: Hash::of(code), height, layout: 2, ceiling, skip_trial });
+            Action::Upgrade(Upgrade { ceiling, skip_trial, ..Upgrade::new(Hash::of(code), height, 2) });
         self.decide(action).await;
         node.govern(Message::Upload(code.to_vec())).await.unwrap();
         height

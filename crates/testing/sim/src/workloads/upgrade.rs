@@ -91,7 +91,8 @@ async fn enact(world: &World, code: &'static [u8], layout: Layout, ceiling: Ceil
     let code_hash = Hash::of(code);
     while world.latest().header().code_hash != code_hash {
         let later = world.below(3) as u64;
-        let upgrade = |earliest| Upgrade { code_hash, height: earliest + later, layout, ceiling, skip_trial };
+        let upgrade =
+            |earliest| Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, earliest + later, layout) };
         if world.latest().system().pending.is_none() {
             decide(world, |earliest| Action::Upgrade(upgrade(earliest))).await;
         }

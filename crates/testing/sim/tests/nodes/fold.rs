@@ -45,7 +45,7 @@ pub async fn before_a_fold(cluster: &mut Cluster, holds: &[usize]) {
 /// Has the operators upgrade to v3, and gives the enactment height.
 pub async fn authorize_fold(cluster: &Cluster, ceiling: Ceiling) -> Height {
     let height = cluster.height(0).unwrap() + 9;
-    let upgrade = Upgrade { code_hash: Hash::of(V3), height, layout: 3, ceiling, skip_trial: true };
+    let upgrade = Upgrade { ceiling, skip_trial: true, ..Upgrade::new(Hash::of(V3), height, 3) };
     cluster.decide(Action::Upgrade(upgrade)).await;
     cluster.node(0).govern(Message::Upload(V3.to_vec())).await.unwrap();
     height

@@ -134,9 +134,7 @@ fn a_newcomer_that_has_no_room_for_a_pending_upgrade_is_not_ready() {
         cluster.pass(BLOCK_TIME).await;
         cluster.sites[4].folders.state.set_capacity(Some(MIN_FREE_BYTES));
         let (code_hash, ceiling) = (Hash([7; 32]), Ceiling::default());
-        cluster
-            .decide(Action::Upgrade(Upgrade { code_hash, height: 50, layout: 2, ceiling, skip_trial: false }))
-            .await;
+        cluster.decide(Action::Upgrade(Upgrade { ceiling, ..Upgrade::new(code_hash, 50, 2) })).await;
         let last = cluster.schedule(0, &new, &[]).await;
         assert_eq!(outcome(cluster, last + 2).await.0, 0);
         let change = cluster.node(0).serving().unwrap().system().v2.roster_change.clone().unwrap();

@@ -226,7 +226,8 @@ impl Propose {
         let choose = |chain: &Governance| {
             check_follows(chain, &manifest)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
-            let terms = |height| Upgrade { code_hash, height, layout: manifest.layout, ceiling, skip_trial };
+            let terms =
+                |height| Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, height, manifest.layout) };
             Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
         };
         self.draft.wish(output, choose).await

@@ -7,7 +7,7 @@ use stepwise_lab::network::Devnet;
 use stepwise_types::{
     Hash, Phase,
     api::{Cause, Ending},
-    governance::{Action, Ceiling, Message, Upgrade},
+    governance::{Action, Message, Upgrade},
 };
 
 #[test]
@@ -23,13 +23,7 @@ fn code_with_one_byte_changed_never_runs_and_the_authorization_lapses() {
     let devnet = Devnet::open(&network.path().join("net")).unwrap();
     let before = network.status_when(0, "a status", |_| true);
     let height = before.height + devnet.notice_blocks();
-    let terms = Upgrade {
-        code_hash: Hash::of(&genuine),
-        height,
-        layout,
-        ceiling: Ceiling::default(),
-        skip_trial: false,
-    };
+    let terms = Upgrade::new(Hash::of(&genuine), height, layout);
     network.ask(0, async |_| devnet.decide(Action::Upgrade(terms)).await).unwrap();
     for node in 0..4 {
         network.status_when(node, "the authorization", |status| {

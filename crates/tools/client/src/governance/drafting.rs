@@ -233,6 +233,7 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
         | Action::Lift(_)
         | Action::AddMembers(_)
         | Action::RemoveMembers(_)
+        | Action::Confirm(_)
         | Action::StopCorrection => true,
     };
     let is_undone = carried_out[..index].iter().any(|later| later.motion.action.undoes(action));

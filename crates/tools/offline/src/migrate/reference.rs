@@ -91,7 +91,7 @@ impl Reference {
         let (tree, converted) = one_shot::convert(accounts, logic, &store)?;
         store.commit(&tree, &[])?;
         let conversion = logic.migration.as_ref().filter(|_| converted.failing.count > 0);
-        let replay = Replay::new(before, tree, conversion.map(|(_, conversion)| conversion.clone()));
+        let replay = Replay::new(before, tree, conversion.map(|(_, conversion)| conversion.clone()))?;
         Ok((Self { replay, spill: Spill::new(store), name }, converted))
     }
 

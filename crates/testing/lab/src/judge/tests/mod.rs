@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use stepwise_types::{
     Hash, Header, Height, Nonce, Outcome, Params, Phase, Progress, Receipt, RosterChange, SecretKey,
     Transaction,
-    governance::{Action, Authorization, Ceiling, ChangeKind, Decision, Motion, Upgrade},
+    governance::{Action, Authorization, ChangeKind, Decision, Motion, Upgrade},
     receipts_hash,
 };
 
@@ -89,7 +89,7 @@ fn read_a(height: Height, result: Value) -> Event {
 }
 
 fn upgrade(code_hash: Hash, height: Height) -> Upgrade {
-    Upgrade { code_hash, height, layout: 2, ceiling: Ceiling::default(), skip_trial: false }
+    Upgrade::new(code_hash, height, 2)
 }
 
 impl Run {

@@ -6,7 +6,7 @@ use stepwise_types::governance::Upgrade;
 
 fn next_layout(chain: &Chain) -> Action {
     let (code_hash, height) = (Hash::of(&module("marrow-v3")), chain.state.height() + 20);
-    Action::Upgrade(Upgrade { code_hash, height, layout: 3, ceiling: Ceiling::default(), skip_trial: true })
+    Action::Upgrade(Upgrade { skip_trial: true, ..Upgrade::new(code_hash, height, 3) })
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -125,7 +125,11 @@ async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it(
     let (height, ceiling) = (chain.state.height() + 50, Ceiling::default());
     chain.decide(Action::Pause);
     chain.decide(Action::Hold(Some("transfer".to_owned())));
-    chain.decide(Action::Upgrade(Upgrade { code_hash, height, layout: 2, ceiling, skip_trial: true }));
+    chain.decide(Action::Upgrade(Upgrade {
+        ceiling,
+        skip_trial: true,
+        ..Upgrade::new(code_hash, height, 2)
+    }));
     chain.decide(Action::BlockWeight(chain.state.system().block_weight + 1));
     chain.block(chain.approvals(Action::Resume)[..1].to_vec());
     let (path, out) = (chain.save().await, chain.ledger.root.path().join("successor"));

@@ -1,0 +1,164 @@
+//! Takes a record back to the layout that a provisional upgrade replaced.
+//!
+//! One function, [`Reverter::revert`], decides what a record returns as. A record enters the new layout only by a
+//! conversion or by a call's write, and while the upgrade is provisional both count only if that function succeeds on
+//! it. The function depends on the record's bytes alone, and a repair only extends it. So a return cannot fail.
+
+use stepwise_types::reason::Reason;
+use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
+
+/// The modules that take records back to the old layout.
+#[derive(Clone)]
+pub struct Inverse {
+    old: Runtime,
+    modules: Vec<Runtime>,
+}
+
+/// Runs an [`Inverse`] on one thread.
+pub struct Reverter {
+    pub(crate) old: Instance,
+    pub(crate) modules: Vec<Instance>,
+    /// The holdings of the last record in the old layout.
+    pub(crate) old_holdings: Vec<u8>,
+    /// These two are kept to save allocations.
+    new_holdings: Vec<u8>,
+    body: Vec<u8>,
+}
+
+/// How one record's way back went.
+#[derive(Debug, Default)]
+pub struct Reverted {
+    /// The gas used, failed attempts included.
+    pub gas: u64,
+    /// Why the last module failed, if all did. It is coded.
+    pub failure: Option<String>,
+}
+
+impl Inverse {
+    /// `old` is the code that a return brings back. `first` changed the layout, and must have an inverse.
+    pub fn new(old: Runtime, first: Runtime) -> Self {
+        Self { old, modules: vec![first] }
+    }
+
+    /// Adds a repair, which gets the records that every earlier module fails on.
+    pub fn repaired_by(mut self, repair: Runtime) -> Self {
+        self.modules.push(repair);
+        self
+    }
+
+    /// The code that a return brings back.
+    pub fn old(&self) -> &Runtime {
+        &self.old
+    }
+
+    /// The instances that one thread needs.
+    pub fn reverter(&self) -> Result<Reverter, Fault> {
+        let modules = self.modules.iter().map(Runtime::instance).collect::<Result<_, _>>()?;
+        let (old_holdings, new_holdings, body) = Default::default();
+        Ok(Reverter { old: self.old.instance()?, modules, old_holdings, new_holdings, body })
+    }
+}
+
+impl Reverter {
+    /// Appends the record's body in the old layout to `out`, or leaves `out` as it was on a failure. The earliest
+    /// module counts in whose result the old code finds the record's money.
+    pub fn revert(&mut self, record: Record<'_>, out: &mut Vec<u8>) -> Result<Reverted, Fault> {
+        self.by_first(self.modules.len(), record, None, out)
+    }
+
+    /// Checks that the `new` record, which converter number `index` has made and audited, returns as the `old` body.
+    /// A return leaves unswept items as they are, so otherwise its result would depend on the cursor.
+    pub(crate) fn round_trip(
+        &mut self,
+        index: usize,
+        new: Record<'_>,
+        old: &[u8],
+    ) -> Result<Reverted, Fault> {
+        if index >= self.modules.len() {
+            // That repair came after the way back was closed.
+            return Ok(Reverted::default());
+        }
+        let mut body = std::mem::take(&mut self.body);
+        body.clear();
+        let mut reverted = Reverted::default();
+        if index == 0 {
+            // With equal bytes, the audit would repeat the conversion's.
+            reverted.passes(Reason::InRevert, self.modules[0].revert(new, &mut body)?);
+        } else {
+            reverted = self.by_first(index + 1, new, None, &mut body)?;
+        }
+        reverted.failure = reverted.failure.or_else(|| (body != old).then(|| Reason::NoRoundTrip.into()));
+        self.body = body;
+        Ok(reverted)
+    }
+
+    /// Fails a call of `running` that wrote a record which cannot return. The check may use as much gas as a call.
+    pub(crate) fn check_writes(
+        &mut self,
+        running: &Runtime,
+        writes: &WriteSet,
+    ) -> Result<Metered<()>, Fault> {
+        let is_first = running.hash() == self.modules[0].runtime().hash();
+        let (mut body, mut checked) = (std::mem::take(&mut self.body), Metered { gas: 0, result: Ok(()) });
+        for written in writes.audited() {
+            let Some(record) = written.record else { continue };
+            body.clear();
+            let held = is_first.then_some(written.held_after);
+            let Reverted { gas, failure } = self.by_first(self.modules.len(), record, held, &mut body)?;
+            checked.gas += gas;
+            if checked.gas > gas::EXECUTE_LIMIT {
+                checked = Metered { gas: gas::EXECUTE_LIMIT, result: Err(refusal(Reason::OutOfGas.into())) };
+                break;
+            } else if let Some(reason) = failure {
+                checked.result = Err(refusal(reason));
+                break;
+            }
+        }
+        self.body = body;
+        Ok(checked)
+    }
+
+    /// Tries the first `count` modules in turn. `held` is what the very first finds in the record, if that is known.
+    fn by_first(
+        &mut self,
+        count: usize,
+        record: Record<'_>,
+        mut held: Option<&[u8]>,
+        out: &mut Vec<u8>,
+    ) -> Result<Reverted, Fault> {
+        let Self { old, modules, old_holdings, new_holdings, .. } = self;
+        let (start, mut reverted) = (out.len(), Reverted::default());
+        let holdings = |instance: &mut Instance, body: &[u8], out: &mut Vec<u8>| {
+            out.clear();
+            instance.holdings(instance.runtime().manifest().layout, record.entry, record.settings, body, out)
+        };
+        for module in &mut modules[..count] {
+            let held = held.take();
+            if reverted.passes(Reason::InRevert, module.revert(record, out)?)
+                && reverted.passes(Reason::InOldHoldings, holdings(old, &out[start..], old_holdings)?)
+                && (held.is_some()
+                    || reverted.passes(Reason::InNewHoldings, holdings(module, record.body, new_holdings)?))
+            {
+                if held.unwrap_or(new_holdings) == &old_holdings[..] {
+                    break;
+                }
+                reverted.failure = Some(Reason::RevertedHoldings.into());
+            }
+            out.truncate(start);
+        }
+        Ok(reverted)
+    }
+}
+
+impl Reverted {
+    /// Counts one call into a module, and says whether it succeeded.
+    fn passes(&mut self, stage: Reason, call: Metered<()>) -> bool {
+        self.gas += call.gas;
+        self.failure = call.result.err().map(|failure| stage.with(&[&failure.coded()]));
+        self.failure.is_none()
+    }
+}
+
+fn refusal(reason: String) -> Failure {
+    Failure::Rejected(Reason::Provisional.with(&[&reason]))
+}

@@ -1,0 +1,125 @@
+//! The terms on which operators authorize code.
+
+use crate::{Hash, Height, Layout};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use std::io;
+use utoipa::ToSchema;
+
+/// The terms of an upgrade.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Upgrade {
+    /// The SHA-256 of the module file.
+    pub code_hash: Hash,
+    /// The first block that runs it.
+    pub height: Height,
+    /// The layout that the module stores.
+    pub layout: Layout,
+    /// Bounds the sweep of the migration that this upgrade opens or repairs.
+    pub ceiling: Ceiling,
+    /// Validators report ready even if the module fails their trial on real items.
+    pub skip_trial: bool,
+    /// Whether it can be undone, or undoes another. It is left out if it is final.
+    #[serde(default, skip_serializing_if = "Mode::is_final")]
+    pub mode: Mode,
+}
+
+/// Whether an upgrade can be undone, or undoes another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    /// It has no way back.
+    #[default]
+    Final,
+    /// It changes the layout, and the operators can return from it until they confirm it.
+    Provisional,
+    /// It brings back the code and the layout that the provisional upgrade replaced.
+    Return,
+}
+
+/// The most that one block may sweep. The block weight bounds the steps as well.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Ceiling {
+    /// Steps in a block.
+    pub steps: Option<u32>,
+    /// Items that the cursor passes in a block.
+    pub items: Option<u64>,
+}
+
+impl Upgrade {
+    /// A final upgrade that the validators try first, with no ceiling.
+    pub fn new(code_hash: Hash, height: Height, layout: Layout) -> Self {
+        Self { code_hash, height, layout, ceiling: Ceiling::default(), skip_trial: false, mode: Mode::Final }
+    }
+}
+
+impl Mode {
+    /// The mode of an upgrade to new code.
+    pub fn forward(is_provisional: bool) -> Self {
+        if is_provisional { Self::Provisional } else { Self::Final }
+    }
+
+    /// Whether it is [`Self::Final`].
+    pub fn is_final(&self) -> bool {
+        *self == Self::Final
+    }
+}
+
+/// The last byte is twice the mode's number plus `skip_trial`, so a final upgrade keeps the bytes that it was released with.
+impl BorshSerialize for Upgrade {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = 2 * self.mode as u8 + u8::from(self.skip_trial);
+        BorshSerialize::serialize(&(self.code_hash, self.height, self.layout, self.ceiling, flags), writer)
+    }
+}
+
+impl BorshDeserialize for Upgrade {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (code_hash, height, layout, ceiling, flags) = <(_, _, _, _, u8)>::deserialize_reader(reader)?;
+        let mode = [Mode::Final, Mode::Provisional, Mode::Return].get(usize::from(flags / 2)).copied();
+        let unknown =
+            || io::Error::new(io::ErrorKind::InvalidData, format!("no upgrade has the flags {flags}"));
+        Ok(Self {
+            code_hash,
+            height,
+            layout,
+            ceiling,
+            skip_trial: flags % 2 == 1,
+            mode: mode.ok_or_else(unknown)?,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn the_last_byte_has_the_mode_and_whether_to_skip_the_trial() {
+        let mut bytes = Vec::new();
+        for (flags, mode) in [(0, Mode::Final), (2, Mode::Provisional), (4, Mode::Return)] {
+            for skip_trial in [false, true] {
+                let terms = Upgrade { mode, skip_trial, ..Upgrade::new(Hash([1; 32]), 9, 2) };
+                bytes = encode(&terms);
+                assert_eq!(borsh::from_slice(&bytes).ok(), Some(terms));
+                assert_eq!((bytes.pop(), bytes.len()), (Some(flags + u8::from(skip_trial)), 44));
+            }
+        }
+        assert!(borsh::from_slice::<Upgrade>(&[bytes, vec![6]].concat()).is_err());
+    }
+}

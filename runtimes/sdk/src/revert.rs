@@ -1,0 +1,32 @@
+//! The way back from an upgrade.
+
+use crate::ledger::{decode, encode};
+use crate::{Entry, Header, Layout, Result, Setting, Upgrade};
+use alloc::vec::Vec;
+use stepwise_abi::Item;
+
+/// The inverse of an [`Upgrade`], with which operators can propose it as provisional and return from it.
+///
+/// Until they confirm it, the host parks a record whose conversion does not revert to the same bytes, and fails a call
+/// that writes a record which does not revert with the same holdings. So refuse whatever must not be lost, and drop
+/// whatever may be.
+pub trait Revert: Upgrade {
+    /// Takes a header back.
+    fn revert_header(new: Header<Self>) -> Result<<Self::Previous as Layout>::Header>;
+
+    /// Takes an entry back. It keeps its sub-key.
+    fn revert_entry(key: &[u8], new: Entry<Self>) -> Result<<Self::Previous as Layout>::Entry>;
+
+    /// Takes a setting back. It keeps its key.
+    fn revert_setting(key: &[u8], new: Setting<Self>) -> Result<<Self::Previous as Layout>::Setting>;
+}
+
+#[inline]
+pub(crate) fn revert<R: Revert>(item: Item, new: &[u8]) -> Result<Vec<u8>> {
+    match (item.settings, item.entry) {
+        (false, None) => encode(&R::revert_header(decode(new)?)?),
+        (false, Some(key)) => encode(&R::revert_entry(key, decode(new)?)?),
+        (true, None) => Ok(Vec::new()),
+        (true, Some(key)) => encode(&R::revert_setting(key, decode(new)?)?),
+    }
+}
