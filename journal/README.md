@@ -433,6 +433,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
 | [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
 | [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
+| [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
 
 ### Restarts
 
@@ -464,6 +465,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
 | [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
+| [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
 
 ### Storage
 

@@ -109,6 +109,33 @@ def test_without_them_it_waits_until_a_quorum_has_vouched_one_by_one(devnet, mac
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_vouching_for_a_running_backup_fails_if_its_witness_or_a_follower_knows_better(devnet, machines):
+    api = follower(devnet, devnet.folder / "follower")
+    machines.start(devnet.folder / "follower")
+    goes_on(devnet.apis)
+    devnet.run("devnet", "down", "--dir=net")
+    backups = [shutil.copytree(home, devnet.folder / home.name) for home in devnet.homes]
+    devnet.run("devnet", "up", "--dir=net")
+    height = goes_on(devnet.apis)
+    eventually("the follower's blocks", lambda: node(f"http://{api}").get("applied_height", 0) >= height)
+    devnet.run("devnet", "down", "--dir=net")
+
+    machines.start(backups[3])
+    eventually("its API", lambda: node(devnet.apis[3]))
+    refused = machines.node("vouch", backups[3])
+    assert refused.returncode == 1 and "lacks a vote" in refused.stderr, refused.stderr
+    stop(backups[3])
+
+    for home in backups:
+        machines.reboot(home)
+    machines.start(*backups)
+    for home, api in zip(backups, devnet.apis):
+        waits(api, "shown a final block")
+        refused = machines.node("vouch", home)
+        assert refused.returncode == 1 and "shown a final block" in refused.stderr, refused.stderr
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
 def test_a_follower_without_upstream_is_a_witness_and_a_missing_memory_is_reported(devnet, machines):
     home = devnet.folder / "follower"
     api = follower(devnet, home)

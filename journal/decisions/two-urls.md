@@ -13,6 +13,16 @@ A node is stuck once its height has stood still for 5 block times and 5 seconds.
 
 **What remains.** One node that lies while the other is down, or while the whole chain is stopped, can fake a success or a page. Three URLs close that. A plain read still believes one node, and `stepwise proof` is for that.
 
+**Why that is not closed.** Each way was weighed by reading the code, and none was built.
+
+| Way | Why not |
+|---|---|
+| Check a seal and the block's receipts in the commands | 0.6.0's docs show `tx send --node A,B` with no chain id. With B down, the command has only A's word for which chain it is on. A can found a chain of its own, whose seals are valid. So the check helps only if `--chain-id` becomes required, which breaks those programs |
+| The same in the Python client, which always has a chain id | It is possible, at the price in the first row. Also, a seal proves only that some term's validators signed. The one node that answers decides which handovers the client sees, so together with a former quorum it could still lie |
+| Require both, always | 0.6.0's docs promise "1 of up to two", and that a URL which fails is passed over. Every payment would end as unknown while one node restarts |
+
+With one of two down, a client trusts one node, exactly as a client with one URL does. So this stays a stated limit of trust.
+
 **The feed.** Honest nodes at different heights give different pages. Taking their common prefix lost, since a liar's empty page is a prefix of every page, and would stall the reader. Clients ask again until enough nodes have given an equal page, and remember
 eight pages for each node, so that a slower one can match an earlier answer. A page is now downloaded once for each witness.
 

@@ -136,6 +136,11 @@ impl Network {
         self.keeper.get_or_init(|| self.start_keeper(Arc::new(MemoryWitness::default())))
     }
 
+    /// See [`Signer::defer_word`].
+    pub fn defer_word(&self, defers: bool) {
+        self.keeper().update(|signer| signer.defer_word(defers));
+    }
+
     /// Ends this validator's part in the last term that it joined.
     pub fn leave(&self) {
         let mut terms = self.terms.lock();

@@ -140,6 +140,11 @@ impl Voter {
         self.roll_call.expect_end(end);
     }
 
+    /// See [`Signer::word_refusal`].
+    pub fn word_refusal(&self) -> Option<stepwise_signer::Refusal> {
+        self.post.gate.keeper.read(Signer::word_refusal)
+    }
+
     /// Where the validator stands.
     pub fn status(&self) -> Status {
         let Post { committee, gate, pacer, progress, attendance, .. } = &*self.post;

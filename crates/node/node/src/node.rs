@@ -71,6 +71,10 @@ impl Node {
         let Parts { env, chain, life, voting, laggards, pool, work, .. } = &*self.0;
         let (pool, unavailable, (status, state)) = (pool.gauges(), life.serving().err(), life.snapshot());
         Health {
+            vouch_refusal: match &unavailable {
+                Some(disputed @ Unavailable::Disputed) => Some(disputed.to_string()),
+                _ => voting.voter().and_then(|voter| voter.word_refusal()).map(|it| it.to_string()),
+            },
             unavailable,
             identity: env.identity,
             header: state.as_ref().map(|state| state.header().clone()),

@@ -137,8 +137,9 @@ impl Custody {
             return;
         };
         let is_ours = [self.held.as_ref().map(|it| it.token), self.attempted].contains(&Some(found.token));
-        if found.is_vouched && (is_ours || says_nothing(&found)) {
-            self.wanted.iter_mut().for_each(|wanted| wanted.is_vouched = true);
+        let is_withdrawn = is_ours && !found.is_vouched && self.held.as_ref().is_some_and(|it| it.is_vouched);
+        if found.is_vouched && (is_ours || says_nothing(&found)) || is_withdrawn {
+            self.wanted.iter_mut().for_each(|wanted| wanted.is_vouched = found.is_vouched);
             self.held = Some(found);
             self.touch();
         } else if !is_ours {

@@ -1,15 +1,19 @@
 //! What operators do about a validator's mark: `node vouch` and `node release`.
 
-use anyhow::{Context, Result, bail};
+use crate::{may_stop::own_node, processes::local_url};
+use anyhow::{Context, Result, anyhow, bail};
 use std::time::{Duration, Instant};
+use stepwise_client::Client;
 use stepwise_consensus::check_word;
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
 use stepwise_signer::{Mark, Past, Witness, WitnessError};
+use stepwise_types::lag::stale_after;
 use stepwise_witness::Custody;
 use tokio::{task::spawn_blocking, time::sleep};
 
-/// How long a running node may take to read an operator's word. It looks once a second.
+/// How long a running node may take to read an operator's word. It looks once a second, and waits some blocks
+/// after its start.
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(50);
 
@@ -51,7 +55,7 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
         custody.check_released(last.receipt.as_deref()).await?;
     }
     if is_running {
-        return tell_node(&custody).await.map(|()| had_mark);
+        return tell_node(home, &custody).await.map(|()| had_mark);
     }
     let (chain_id, identity) = (home.genesis().chain_id(), home.identity().context("it has no keys")?);
     let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
@@ -61,9 +65,10 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     Ok(had_mark)
 }
 
-/// A running node checks its vote record itself. A word that it does not read is taken back.
-async fn tell_node(custody: &Custody) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+/// A running node checks its vote record itself. A word that it refuses or does not read is taken back.
+async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE + stale_after(home.genesis().params.block_time());
+    let client = Client::new(&local_url(home))?;
     while let Err(error) = stepwise_signer::vouch(custody).await {
         if error != WitnessError::Conflict || Instant::now() > deadline {
             bail!(error);
@@ -71,22 +76,28 @@ async fn tell_node(custody: &Custody) -> Result<()> {
     }
     loop {
         sleep(POLL).await;
-        match custody.read().await?.context("the witness has come back empty: vouch again")? {
-            Mark { is_vouched: false, past: Past::Unknown, .. } => {
-                return Err(refuse("the node refused: this home has never voted, or lacks a known vote"));
+        let mark = custody.read().await?.context("the witness has come back empty: vouch again")?;
+        let refusal = own_node(home, &client).await.map(|node| node.vouch_refusal);
+        let error = match refusal {
+            Ok(Some(refusal)) => anyhow!("your word does not count: {refusal}"),
+            _ if !mark.is_vouched && mark.past == Past::Unknown => {
+                refuse("the node refused: this home has never voted, or lacks a known vote")
             }
-            Mark { is_vouched: false, .. } => return Ok(()),
-            mark if Instant::now() > deadline => {
-                custody.swap(Some(&mark), Some(&Mark { is_vouched: false, ..mark.clone() })).await?;
-                bail!("the node has not acted on it. Stop the node, vouch again, and start it");
-            }
-            _ => {}
+            Ok(None) if !mark.is_vouched => return Ok(()),
+            _ if Instant::now() < deadline => continue,
+            Ok(None) => anyhow!("the node has not acted on it. Stop the node, vouch again, and start it"),
+            Err(error) => error.context("the node's API does not say whether your word counts"),
+        };
+        let withdrawn = Mark { is_vouched: false, ..mark.clone() };
+        match if mark.is_vouched { custody.swap(Some(&mark), Some(&withdrawn)).await } else { Ok(()) } {
+            Err(WitnessError::Conflict) => {}
+            withdrawal => return Err(withdrawal.map_or_else(Into::into, |()| error)),
         }
     }
 }
 
 fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
-    anyhow::anyhow!(
+    anyhow!(
         "{refusal}. It joins by itself once a quorum of the others runs. If too few can, see \
          docs/operate/disaster-recovery.md, or docs/operate/deploy.md if the chain has not begun"
     )

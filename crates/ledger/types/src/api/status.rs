@@ -184,6 +184,9 @@ pub struct NodeStatus {
     /// chain comes back from a power cut unattended. A follower is not told.
     #[serde(default)]
     pub remotely_witnessed: usize,
+    /// Why `node vouch` would fail for this validator now, if it would.
+    #[serde(default)]
+    pub vouch_refusal: Option<String>,
     /// The transactions in its pool.
     pub pool_transactions: usize,
     /// The most memory that the process has held, where the system tells.

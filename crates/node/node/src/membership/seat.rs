@@ -4,6 +4,7 @@ use crate::{
     clock::Clock,
     driver::Driver,
     env::Env,
+    health::Unavailable,
     life::{Event, Life},
     pool::Pool,
     recovery::{RecoveryFiles, Testifier},
@@ -18,6 +19,10 @@ use tokio::sync::watch;
 
 /// The least time between two lines about whom the validator waits for.
 const LOG_PAUSE: Duration = Duration::from_secs(2);
+
+/// The block times after a start in which an operator's word waits for seals. A follower shows its block once in each,
+/// and the node that is shown it passes it on in the next.
+const HEARING_BLOCKS: u32 = 3;
 
 /// Joins each term, and passes on what the validator's voter reports.
 pub struct Seating {
@@ -44,7 +49,14 @@ impl Seating {
         let mut logged = (None, self.env.host.elapsed());
         // The height, and since when the node has been at it.
         let mut idle = (None, self.env.host.elapsed());
+        let heard_at = self.env.host.elapsed() + HEARING_BLOCKS * self.env.block_time();
+        let mut defers_word = false;
         loop {
+            let may_lack_block = self.env.host.elapsed() < heard_at
+                || self.life.serving().err() == Some(Unavailable::Disputed);
+            if std::mem::replace(&mut defers_word, may_lack_block) != defers_word {
+                network.defer_word(defers_word);
+            }
             let height = self.life.state().map(|state| state.height());
             let tenure = height.map(|height| data.epochs().after(height).clone());
             if let Some(tenure) = tenure.filter(|tenure| Some(tenure.committee.term()) > joined) {

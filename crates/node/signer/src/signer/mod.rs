@@ -37,6 +37,7 @@ pub struct Signer {
     /// Whether a quorum has shown this process all that was final when it started.
     is_current: bool,
     unreleased: Option<String>,
+    defers_word: bool,
     sitting: Option<Sitting>,
 }
 
@@ -85,7 +86,8 @@ impl Signer {
     /// A signer that has yet to read its witness.
     pub fn new(keys: Keys, chain_id: Hash) -> Self {
         let (identity, custody, joins) = (keys.identity.public(), Custody::default(), Joins::default());
-        Self { keys, identity, chain_id, custody, joins, is_current: false, unreleased: None, sitting: None }
+        let (is_current, unreleased, defers_word, sitting) = Default::default();
+        Self { keys, identity, chain_id, custody, joins, is_current, unreleased, defers_word, sitting }
     }
 
     /// Notes what the witness holds.

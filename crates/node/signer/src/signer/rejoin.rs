@@ -1,7 +1,7 @@
 //! How a signer gets a mark for its term, and a quorum's word that the mark is its latest.
 
 use super::{Entry, Sight, Signer};
-use crate::{Answer, MARGIN, Past, Place, Standing};
+use crate::{Answer, MARGIN, Past, Place, Refusal, Standing};
 use stepwise_types::PublicKey;
 
 impl Signer {
@@ -84,11 +84,23 @@ impl Signer {
         })
     }
 
+    /// Says whether the node may lack a final block that others hold. If there is no mark to check an operator's word
+    /// against, the word waits for as long.
+    pub fn defer_word(&mut self, defers: bool) {
+        self.defers_word = defers;
+    }
+
+    /// Why an operator's word for this home would be ignored.
+    pub fn word_refusal(&self) -> Option<Refusal> {
+        self.sitting.as_ref()?.recorded.check_word(self.custody.wanted()).err()
+    }
+
     /// Makes a mark from the vote record, if an operator has vouched for it.
     fn take_word(&mut self) {
         let Some(mark) = self.custody.wanted().filter(|mark| mark.is_vouched) else { return };
         let (committee, recorded) = (&self.sitting().committee, &self.sitting().recorded);
         let (past, number) = match recorded.check_word(Some(mark)) {
+            Ok(()) if self.defers_word && mark.past == Past::Unknown => return,
             Ok(()) => {
                 tracing::info!("an operator has vouched for this home");
                 let (voted, finalized) = (recorded.voted, recorded.finalized);

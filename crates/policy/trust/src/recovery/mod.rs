@@ -299,6 +299,18 @@ impl RecoveryFile {
                  it, not {count}"
             ));
         }
+        let has_gone_on = willing.iter().any(|word| word.has_used(recovery, basis));
+        let unheard =
+            testimonies.iter().filter(|word| word.is_unheard(basis)).filter_map(|word| word.identity);
+        let unable =
+            BTreeSet::from_iter(unheard.filter(|key| willing.iter().all(|it| it.identity != Some(*key))))
+                .len();
+        if validators.saturating_sub(unable) < needed && !has_gone_on {
+            return refuse(&format!(
+                "it needs {needed} of the {validators} validators, and {unable} cannot take it because the draft did \
+                 not hear them as they run now. Draft again, and name them"
+            ));
+        }
         Ok(())
     }
 

@@ -171,8 +171,12 @@ impl Testimony {
         if self.last.is_none() || height < recovery.last.height {
             return Err(Objection::Behind(recovery.last.height));
         }
-        let is_named = basis.names(&self.run);
-        if is_named || self.is_intact { Ok(()) } else { Err(Objection::Unheard) }
+        if self.is_unheard(basis) { Err(Objection::Unheard) } else { Ok(()) }
+    }
+
+    /// See [`Objection::Unheard`].
+    pub(super) fn is_unheard(&self, basis: &Basis) -> bool {
+        !basis.names(&self.run) && !self.is_intact
     }
 
     /// Whether the node has taken this recovery, and the chain has made blocks since.

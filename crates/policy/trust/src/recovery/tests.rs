@@ -300,3 +300,15 @@ fn a_snapshot_of_another_branch_than_a_named_nodes_is_refused() {
     let restored = Survivor { cuts: Some(vec![cut]), held: 2, reached: at(5), ..Survivor::default() };
     assert!(Succession::after(&header, &[], &[restored]).is_err());
 }
+
+#[test]
+fn a_recovery_is_not_sent_once_restarts_have_left_it_no_quorum() {
+    let mut words = testimonies();
+    words.push(Testimony { identity: Some(PublicKey([5; 32])), run: Hash([5; 32]), ..words[4].clone() });
+    let file = draft(&words);
+    for restarted in 3..6 {
+        file.check_worth_sending(&words).unwrap();
+        words[restarted].run = Hash([99; 32]);
+    }
+    assert!(file.check_worth_sending(&words).unwrap_err().0.contains("3 cannot take it"));
+}

@@ -109,6 +109,33 @@ fn a_follower_with_lost_blocks_stops_the_fork_whether_it_is_ahead_or_comes_back_
 }
 
 #[test]
+fn no_word_for_an_image_counts_while_a_running_follower_holds_later_blocks() {
+    for (seed, is_running) in [(7, false), (8, true)] {
+        simulate(seed, async |cluster| {
+            let follower = follower_of_one(cluster);
+            lose(cluster, 4, &[follower], Cluster::put_back).await;
+            let votes = cluster.sim.votes().len();
+            if is_running {
+                cluster.start_all(ALL).await;
+                cluster.pass(10 * BLOCK_TIME).await;
+            }
+            for &index in ALL {
+                cluster.vouch(index).await;
+            }
+            if !is_running {
+                cluster.start_all(ALL).await;
+            }
+            none_serves(cluster).await;
+            assert_eq!(cluster.sim.votes().len(), votes, "a validator voted");
+            for &index in ALL {
+                assert!(!cluster.sites[index].has_mark());
+                assert!(cluster.node(index).health().vouch_refusal.unwrap().contains("a final block"));
+            }
+        });
+    }
+}
+
+#[test]
 fn validators_that_voted_for_a_block_take_its_seal_from_whoever_shows_it_and_go_on() {
     simulate(6, async |cluster| {
         let others = &[1, 2, 3];

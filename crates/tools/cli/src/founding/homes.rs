@@ -130,7 +130,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             let had_mark = marks::vouch(&home, &last_witness).await?;
             let text = match had_mark {
                 true => {
-                    "The witness still holds this validator's mark. Your word counts only if the home has all its votes."
+                    "The witness still holds this validator's mark, and this home lacks none of its votes."
                 }
                 false => {
                     "You have vouched that this home is the validator's latest. It votes once a quorum runs with marks."
