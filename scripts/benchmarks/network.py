@@ -1,4 +1,4 @@
-"""Four validators on one Linux machine, each on cores of its own, and the commands that drive them."""
+"""Validators on one Linux machine, each on cores of its own, and the commands that drive them."""
 
 import contextlib
 import json
@@ -23,11 +23,20 @@ Process = subprocess.Popen[bytes]
 class Network:
     """Runs `binary` in `folder`, on the ledger in its `genesis`. `cleanup` ends every process."""
 
-    def __init__(self, binary: Path, each: int, folder: Path, cleanup: contextlib.ExitStack) -> None:
+    def __init__(
+        self,
+        binary: Path,
+        each: int,
+        folder: Path,
+        cleanup: contextlib.ExitStack,
+        validators: int = VALIDATORS,
+    ) -> None:
         self.binary, self.folder, self.cleanup = binary, folder, cleanup
+        # What sends and judges the load. It may be a later release than the validators.
+        self.client = binary
         cores = sorted(os.sched_getaffinity(0))
-        self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(VALIDATORS)]
-        self.client_cores = cores[VALIDATORS * each :] or cores
+        self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(validators)]
+        self.client_cores = cores[validators * each :] or cores
         self.log = cleanup.enter_context((folder / "stderr.log").open("w"))
         self.apis: list[str] = []
         self.homes: list[Path] = []
@@ -37,7 +46,7 @@ class Network:
     def limit_memory(self, parent: Path, limit_bytes: int) -> None:
         """Gives each validator a new cgroup under `parent`. The limit includes its page cache."""
         try:
-            for number in range(VALIDATORS):
+            for number in range(len(self.validator_cores)):
                 group = parent / f"stepwise-{os.getpid()}-{number}"
                 group.mkdir()
                 self.cleanup.callback(group.rmdir)
@@ -86,24 +95,26 @@ class Network:
         """Writes the validators' homes."""
         # A devnet sizes its threads and its block weight by the cores that it sees.
         cores = [core for own in self.validator_cores for core in own]
-        nodes = self.call("devnet up --dir net --genesis genesis", cores=cores)["nodes"]
+        nodes = self.call(
+            "devnet up --dir net --genesis genesis --validators", len(self.validator_cores), cores=cores
+        )["nodes"]
         self.call("devnet down --dir net")
         os.sync()
         self.apis, self.homes = [node["api"] for node in nodes], [Path(node["home"]) for node in nodes]
 
+    def spawn_validator(self, number: int) -> Process:
+        with (self.homes[number] / "node.log").open("a") as log:
+            command = [self.binary, "node", "--home", self.homes[number], "--stop-with-stdin"]
+            return self.spawn_as(number, command, stdin=subprocess.PIPE, stdout=log, stderr=log)
+
     def spawn_validators(self) -> None:
-        self.validators = []
-        for number, home in enumerate(self.homes):
-            log = self.cleanup.enter_context((home / "node.log").open("a"))
-            command = [self.binary, "node", "--home", home, "--stop-with-stdin"]
-            self.validators.append(
-                self.spawn_as(number, command, stdin=subprocess.PIPE, stdout=log, stderr=log)
-            )
+        self.validators = [self.spawn_validator(number) for number in range(len(self.homes))]
         for api in self.apis:
             wait(f"{api}/v1/node", lambda node: node["voting"])
 
     def load(self, rate: int, seed: int, *more: object) -> Process:
-        return self.start(f"load --dir net --snapshot genesis --rate {rate} --seed {seed}", *more)
+        line = f"--json load --dir net --snapshot genesis --rate {rate} --seed {seed}"
+        return self.spawn([self.client, *line.split(), *more], self.client_cores)
 
     def authorize(self, code: Path) -> int:
         """Schedules an upgrade, and gives its height."""

@@ -9,6 +9,7 @@ use crate::{
     blocking,
     demo::{Scene, Stage},
     network::{Devnet, Processes},
+    record::Event,
     report::Check,
 };
 use anyhow::{Context, Result, anyhow, ensure};
@@ -107,6 +108,7 @@ impl<'a> Cluster<'a> {
     pub fn new(scene: Scene<'a>, rig: &'a Rig, findings: &'a Findings) -> Result<Self> {
         let clients =
             scene.devnet.clients()?.into_iter().map(|it| it.with_timeout(REQUEST_TIMEOUT)).collect();
+        scene.recorder.add(Event::Faults(Vec::new()));
         Ok(Self { block_time: scene.devnet.params.block_time(), scene, rig, findings, clients })
     }
 

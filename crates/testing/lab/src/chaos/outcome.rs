@@ -96,7 +96,7 @@ pub struct Landed {
     pub finality_after_blocks: Option<f64>,
 }
 
-/// The worst timings of a run. They depend on the machine, and fail nothing.
+/// The worst timings of a run. They depend on the machine, and fail nothing by themselves.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Timings {
     /// From a quorum's return to finality, in block times. The goal is 3 at most.
@@ -161,8 +161,6 @@ pub(super) struct Findings(Mutex<Found>);
 #[derive(Default)]
 struct Found {
     faults: Vec<Landed>,
-    /// The faults whose nodes have been seen to recover.
-    recovered: usize,
     missed: Vec<Kind>,
     problems: Vec<(Check, String)>,
     samples: Vec<NodeStatus>,
@@ -189,16 +187,6 @@ impl Findings {
 
     pub fn sample(&self, archivist: NodeStatus) {
         self.0.lock().samples.push(archivist);
-    }
-
-    /// The nodes that faults have hit since the last call, each with the first block that it may have been
-    /// at work on, and the fault. Another node had shown that block already.
-    pub fn take_absences(&self) -> Vec<(usize, Height, Kind)> {
-        let found = &mut *self.0.lock();
-        let new = &found.faults[std::mem::replace(&mut found.recovered, found.faults.len())..];
-        // A split leaves nobody behind.
-        let new = new.iter().filter(|fault| fault.fault != Kind::Split);
-        new.flat_map(|fault| fault.nodes.iter().map(|&node| (node, fault.height - 1, fault.fault))).collect()
     }
 
     pub fn conclude(self, mut report: Report, soak_blocks: Option<u64>) -> Outcome {

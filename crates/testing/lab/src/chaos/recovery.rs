@@ -5,7 +5,7 @@ use super::{
     cluster::{Cluster, POLL},
     strike::now_ms,
 };
-use crate::{network::Validator, record::Event, report::Check};
+use crate::{network::Validator, report::Check};
 use anyhow::Result;
 use futures::future::{join, join_all, try_join_all};
 use std::time::Instant;
@@ -23,15 +23,13 @@ const SILENT_BLOCKS: u32 = 4;
 
 /// How one node came back.
 struct Return {
-    /// The block under way when it had caught up.
-    height: Height,
     seconds: f64,
     blocks: u64,
 }
 
 impl Cluster<'_> {
     /// Heals a fault, and returns when the chain goes on and every node serves and votes.
-    pub async fn recover(&self, kind: Kind, victims: &[usize]) -> Result<()> {
+    pub async fn recover(&self, kind: Kind, victims: &[usize], landed_ms: u64) -> Result<()> {
         let restarts = !kind.cuts_wires() && kind != Kind::Pause;
         let floor = if restarts { self.held_by_any_quorum().await } else { 0 };
         let (mut healed, mut healed_ms) = (Instant::now(), now_ms());
@@ -45,6 +43,8 @@ impl Cluster<'_> {
             try_join_all(self.scene.devnet.nodes[self.tolerated()..].iter().map(vouch)).await?;
         }
 
+        self.record_fault(kind, victims, landed_ms);
+
         let resumed = async {
             self.reach(|tip| tip.time_ms >= healed_ms).await;
             healed.elapsed().as_secs_f64()
@@ -53,12 +53,13 @@ impl Cluster<'_> {
             let is_victim = victims.contains(&node);
             if is_victim && kind == Kind::Damage {
                 self.read_damaged_page(node).await;
+                // The damage does no harm until it is found.
+                self.record_fault(kind, &[node], landed_ms);
             }
             self.watch_return(node, if is_victim { floor } else { 0 }, healed).await
         }));
         let what = format!("the nodes to recover from {kind}");
         let (resumed_seconds, returns) = self.expect(&what, join(resumed, returns)).await?;
-        self.record_absences(&returns);
 
         let block_seconds = self.block_time.as_secs_f64();
         let slowest =
@@ -131,7 +132,7 @@ impl Cluster<'_> {
                 if self.is_level(&status) {
                     let (seconds, blocks) =
                         (healed.elapsed().as_secs_f64(), height.saturating_sub(first.unwrap_or(height)));
-                    return Return { height: self.tip().height + 1, seconds, blocks };
+                    return Return { seconds, blocks };
                 }
             }
             sleep(POLL).await;
@@ -151,14 +152,6 @@ impl Cluster<'_> {
                     return self.findings.fail(Check::Answers, detail);
                 }
             }
-        }
-    }
-
-    /// Tells the judge which nodes the faults since the last recovery have kept away, and for how long.
-    fn record_absences(&self, returns: &[Return]) {
-        for (node, first, kind) in self.findings.take_absences() {
-            let (last, was_paused) = (returns[node].height, kind == Kind::Pause);
-            self.scene.recorder.add(Event::Away { node, first, last, was_paused });
         }
     }
 }

@@ -4,12 +4,16 @@ use super::{
     Aim, Kind, Landed,
     cluster::{Cluster, POLL},
 };
-use crate::report::Check;
+use crate::{
+    record::{Event, Fault},
+    report::Check,
+};
 use anyhow::Result;
 use futures::future::join_all;
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use stepwise_timekeeper::FaultKind;
 use stepwise_types::Height;
 use tokio::time::{sleep, timeout};
 
@@ -50,6 +54,7 @@ impl Cluster<'_> {
             let age = Duration::from_millis(now_ms().saturating_sub(self.tip().time_ms));
             sleep(self.block_time.mul_f64(share).saturating_sub(age)).await;
         }
+        let landed_ms = now_ms();
         self.inject(kind, &victims, random)?;
         let landed = Landed::new(kind, aim, victims.clone(), self.tip().height, inside_giant);
         self.scene.line.say(format_args!("Fault: {landed}"));
@@ -63,7 +68,26 @@ impl Cluster<'_> {
             self.hold(kind, &victims, height + blocks).await?;
         }
         self.spoil_disk(kind, victims[0]).await?;
-        if is_brief { self.heal(kind, &victims) } else { self.recover(kind, &victims).await }
+        if !is_brief {
+            return self.recover(kind, &victims, landed_ms).await;
+        }
+        self.heal(kind, &victims)?;
+        self.record_fault(kind, &victims, landed_ms);
+        Ok(())
+    }
+
+    /// Tells the judge of a fault that has lasted until now.
+    pub fn record_fault(&self, kind: Kind, victims: &[usize], landed_ms: u64) {
+        let nodes =
+            self.clients.iter().enumerate().filter(|(node, _)| kind == Kind::Split || victims.contains(node));
+        let kind = match kind {
+            Kind::Pause => FaultKind::Pause,
+            _ if kind.loses_data() => FaultKind::DataLoss,
+            _ => FaultKind::Outage,
+        };
+        let (from, until) = (landed_ms as f64 / 1000.0, Some(now_ms() as f64 / 1000.0));
+        let faults = nodes.map(|(_, client)| Fault { node: client.url().to_owned(), kind, from, until });
+        self.scene.recorder.add(Event::Faults(faults.collect()));
     }
 
     /// Waits for a new block, and names the node that should propose the next.

@@ -13,7 +13,9 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     iter,
     ops::RangeInclusive,
+    time::Duration,
 };
+use stepwise_timekeeper::Chain;
 use stepwise_types::{Hash, Header, Height, Phase, Progress, governance::Upgrade};
 
 /// What the nodes showed, by height.
@@ -64,6 +66,8 @@ struct Seen {
 struct Sighting {
     header: Header,
     work_ms: Option<f64>,
+    /// When the node first told that.
+    told_at: Micros,
 }
 
 impl Blocks {
@@ -120,7 +124,7 @@ impl Blocks {
         match seen.by_node.get_mut(&node) {
             Some(earlier) if earlier.header == header => {
                 if earlier.work_ms.is_none() || self.watches.len() > 1 && work_ms > earlier.work_ms {
-                    earlier.work_ms = work_ms;
+                    (earlier.work_ms, earlier.told_at) = (work_ms, at.unwrap_or(0));
                 }
             }
             Some(earlier) => {
@@ -138,7 +142,7 @@ impl Blocks {
                         format!("node {node} has another block {height}: root {root} against {known}");
                     report.fail(Check::Agreement, detail);
                 }
-                seen.by_node.insert(node, Sighting { header, work_ms });
+                seen.by_node.insert(node, Sighting { header, work_ms, told_at: at.unwrap_or(0) });
             }
         }
     }
@@ -219,19 +223,16 @@ impl Blocks {
     }
 
     /// Checks each node's time on each block of the run, and starts the series.
-    pub fn check_work(&self, start: &Start, end: Height, budget: &Budget, report: &mut Report) {
-        let (mut samples, mut points) = (Vec::new(), Vec::new());
+    pub fn check_work(&self, start: &Start, end: Height, budget: &mut Budget, report: &mut Report) {
+        let mut points = Vec::new();
         for (&height, seen) in
             self.heights.range(start.height + 1..).take_while(|(height, _)| **height <= end)
         {
-            let spent = |node| Some(budget.spent_ms(node, height, seen.by_node.get(&node)?.work_ms?));
-            let work_ms = Vec::from_iter((0..start.nodes.len()).map(spent));
             for (node, sighting) in &seen.by_node {
                 let coverage: &mut NodeCoverage = &mut report.nodes[*node];
                 coverage.checked_blocks += 1;
                 coverage.untimed_blocks += u64::from(sighting.work_ms.is_none());
             }
-            samples.extend(work_ms.iter().flatten());
             let Header { time_ms, sweep_steps, weight, migration: items, .. } = seen.header;
             let point = BlockPoint {
                 height,
@@ -240,12 +241,21 @@ impl Blocks {
                 sweep_steps,
                 weight,
                 items,
-                work_ms,
+                work_ms: Vec::new(),
                 finality_ms: None,
             };
             points.push(point);
         }
-        budget.check_times(&points, report);
+        let finals = self.heights.iter().filter_map(|(height, seen)| Some((*height, seen.first_at?)));
+        let chain = Chain::new(
+            &start.params,
+            finals.map(|(height, at)| (height, Duration::from_micros(at))).collect(),
+        );
+        let told = |node, height| {
+            let sighting = self.heights.get(&height)?.by_node.get(&node)?;
+            Some((sighting.work_ms?, sighting.told_at))
+        };
+        budget.check_times(start, &chain, told, &mut points, report);
         for node in 0..start.nodes.len() {
             // A block that no node timed has failed the run already, unless all were away.
             let is_skipped = |BlockPoint { height, work_ms, .. }: &&BlockPoint| {
@@ -258,8 +268,9 @@ impl Blocks {
                 self.check_return(node, budget, report);
             }
         }
+        report.block_ms =
+            Spread::of(points.iter().flat_map(|it| it.work_ms.iter().flatten().copied()).collect());
         report.blocks = points;
-        report.block_ms = Spread::of(samples);
         for (node, coverage) in report.nodes.iter_mut().enumerate() {
             coverage.unchecked_blocks = end.saturating_sub(start.height) - coverage.checked_blocks;
             let NodeCoverage { url, unchecked_blocks, untimed_blocks, .. } = coverage;

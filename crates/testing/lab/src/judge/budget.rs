@@ -1,13 +1,15 @@
-//! Checks each node's time on each block, and counts by kind what a fault excuses.
+//! Takes each node's times and faults to the timekeeper, and reports its verdicts.
 
 use crate::{
-    record::Micros,
-    report::{BlockPoint, Check, Excused, Report},
+    record::{Fault, Micros, Start},
+    report::{BlockPoint, Check, Report, Return},
 };
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
+    ops::{Range, RangeInclusive},
+    time::Duration,
 };
+use stepwise_timekeeper::{self as timekeeper, Breach, Chain, Charge, FaultKind, Log, Spent, Standing};
 use stepwise_types::{Height, quorum};
 
 /// A node that gave no answer may lack the blocks from so many before that until so many after. A restart
@@ -15,78 +17,126 @@ use stepwise_types::{Height, quorum};
 const FORGOTTEN_BLOCKS: Height = 10;
 const RETURN_BLOCKS: Height = 50;
 
-/// The blocks through which a fault had a node stopped or behind.
-pub struct Absence {
+/// A fault of which only the blocks are known, from the last before it until the node had caught up.
+pub struct Away {
     pub node: usize,
     pub blocks: RangeInclusive<Height>,
-    /// Whether its process stood still, which the block that it was at work on counts as time.
     pub was_paused: bool,
 }
 
 /// What the record shows of nodes' troubles.
 #[derive(Default)]
 pub struct Budget {
-    pub absences: Vec<Absence>,
-    /// By node and height, the waits for staging that nodes left out of their time on a block.
+    /// All the faults of the run, if somebody has listed them.
+    pub faults: Option<Vec<Fault>>,
+    pub aways: Vec<Away>,
+    /// By node and height, the waits for staging.
     pub recovery_ms: BTreeMap<(usize, Height), f64>,
-    /// The blocks that a node ran while it was catching up.
-    pub replayed: BTreeSet<(usize, Height)>,
     /// When each node gave no answer at all.
     pub silences: BTreeSet<(usize, Micros)>,
-}
-
-/// Why a fault may take a block past the budget on the node that it hit.
-#[derive(Clone, Copy, PartialEq)]
-enum Excuse {
-    Paused,
-    Replayed,
-    Restaged,
+    /// By node, what it showed of itself, and the faults that this suggests.
+    logs: BTreeMap<usize, Log>,
+    /// The blocks through which faults had each node away, once the times are checked.
+    absences: Vec<(usize, RangeInclusive<Height>)>,
 }
 
 impl Budget {
-    /// A node's whole time on a block, given what it told.
-    pub fn spent_ms(&self, node: usize, height: Height, work_ms: f64) -> f64 {
-        work_ms + self.recovery_ms.get(&(node, height)).unwrap_or(&0.0)
+    /// Takes one look at a node. `standing` is absent if it gave no answer.
+    pub fn see(&mut self, node: usize, span: Range<Micros>, standing: Option<Standing>, is_troubled: bool) {
+        let log = self.logs.entry(node).or_default();
+        let span = Duration::from_micros(span.start)..Duration::from_micros(span.end);
+        if is_troubled {
+            // Nothing shows whether it has kept its disk.
+            log.suffer(FaultKind::DataLoss, span.clone());
+        }
+        if let Some(standing) = standing {
+            log.see(span, standing);
+        }
     }
 
-    /// Every block over the budget is counted. It fails the run unless each slow node has an excuse, and a quorum
-    /// could do without those that were slow at the block's own work.
-    pub fn check_times(&self, blocks: &[BlockPoint], report: &mut Report) {
-        let (paused, budget_ms) = (self.paused_in(blocks), report.budget_ms as f64);
+    /// Judges every node, and fills in its time on each of `blocks`. `told` gives a node's own work on a block in
+    /// milliseconds, and when it said so.
+    pub fn check_times(
+        &mut self,
+        start: &Start,
+        chain: &Chain,
+        told: impl Fn(usize, Height) -> Option<(f64, Micros)>,
+        blocks: &mut [BlockPoint],
+        report: &mut Report,
+    ) {
+        let (nodes, mut charges) = (start.nodes.len(), BTreeMap::new());
+        for node in 0..nodes {
+            let spent = |&BlockPoint { height, .. }: &BlockPoint| {
+                let ((work_ms, at), wait_ms) = (told(node, height)?, self.recovery_ms.get(&(node, height)));
+                let [work, wait] = [work_ms, *wait_ms.unwrap_or(&0.0)].map(|ms| seconds(ms / 1000.0));
+                Some(Spent { height, told_at: Duration::from_micros(at), work, wait })
+            };
+            let mut log = self.log_of(node, start, chain);
+            log.blocks.extend(blocks.iter().filter_map(spent));
+            let verdict = timekeeper::judge(chain, &log);
+            for breach in verdict.breaches {
+                let check = match breach {
+                    Breach::FellBehind { .. } if self.faults.is_none() => continue,
+                    Breach::Overrun { .. } | Breach::FellBehind { .. } => Check::Budget,
+                    Breach::Late { .. } => Check::Recovery,
+                    Breach::ActedBehind { .. } => Check::Answers,
+                };
+                report.fail(check, format!("node {node} {breach}"));
+            }
+            for absence in &verdict.absences {
+                let last = absence.caught_up.map_or(Height::MAX, |time| chain.tip_at(time) + 1);
+                self.absences.push((node, absence.height..=last));
+                report.returns.extend(self.aways.is_empty().then(|| Return::of(node, absence)).flatten());
+            }
+            charges.extend(verdict.blocks.into_iter().map(|it| ((it.spent.height, node), it)));
+        }
+        report.returns.sort_by_key(|it| it.height);
         for BlockPoint { height, work_ms, .. } in blocks {
-            let nodes = work_ms.len();
+            let charged = Vec::from_iter((0..nodes).map(|node| charges.get(&(*height, node))));
+            *work_ms = charged.iter().map(|it| it.map(|it| it.time.as_nanos() as f64 / 1e6)).collect();
             if work_ms.iter().all(Option::is_none) && !(0..nodes).all(|node| self.is_away(node, *height)) {
                 report.fail(Check::Coverage, format!("no node told its time on block {height}"));
             }
-            let timed = work_ms.iter().enumerate().filter_map(|(node, ms)| Some((node, (*ms)?)));
-            let slow = Vec::from_iter(timed.filter(|(_, ms)| *ms > budget_ms).map(|(node, ms)| {
-                let key = (node, *height);
-                let excuses = [
-                    (Excuse::Restaged, ms - self.spent_ms(node, *height, 0.0) <= budget_ms),
-                    (Excuse::Paused, paused.contains(&key)),
-                    (Excuse::Replayed, self.replayed.contains(&key)),
-                ];
-                let excuse = excuses.into_iter().find(|(_, holds)| *holds && self.is_away(node, *height));
-                (node, ms, excuse.map(|(excuse, _)| excuse))
-            }));
-            let at_work = slow.iter().filter(|(.., excuse)| *excuse != Some(Excuse::Restaged)).count();
-            let are_few = at_work <= nodes.saturating_sub(quorum(nodes)).max(1);
-            let blamed = slow.iter().filter(|(.., excuse)| !are_few || excuse.is_none());
-            report.over_budget_blocks += u64::from(!slow.is_empty());
-            if let Some((node, ms, _)) = blamed.max_by(|a, b| a.1.total_cmp(&b.1)) {
-                report.fail(Check::Budget, format!("node {node} spent {ms:.0} ms on block {height}"));
-                continue;
-            }
-            report.over_budget_explained += u64::from(!slow.is_empty());
-            let Excused { paused_blocks, replayed_blocks, restaged_blocks, .. } = &mut report.excused;
-            for excuse in slow.iter().filter_map(|(.., excuse)| *excuse) {
-                match excuse {
-                    Excuse::Paused => *paused_blocks += 1,
-                    Excuse::Replayed => *replayed_blocks += 1,
-                    Excuse::Restaged => *restaged_blocks += 1,
-                }
+            let count = |charge| charged.iter().flatten().filter(|it| it.charge == charge).count();
+            let [catching_up, paused, overruns] =
+                [Charge::CatchingUp, Charge::Paused, Charge::Overrun].map(count);
+            report.over_budget_with_waits += u64::from(catching_up + paused + overruns > 0);
+            report.over_budget_blocks += u64::from(paused + overruns > 0);
+            report.excused.restaged_blocks += catching_up as u64;
+            if paused > nodes.saturating_sub(quorum(nodes)).max(1) {
+                let ms = work_ms.iter().flatten().copied().fold(0.0, f64::max);
+                let detail = format!(
+                    "{paused} nodes were too slow for a quorum: one spent {ms:.0} ms on block {height}"
+                );
+                report.fail(Check::Budget, detail);
+            } else if overruns == 0 {
+                report.over_budget_explained += u64::from(paused > 0);
+                report.excused.paused_blocks += paused as u64;
             }
         }
+    }
+
+    /// A node's log with the listed faults. Only without a list does it keep those that the record suggests.
+    fn log_of(&self, node: usize, start: &Start, chain: &Chain) -> Log {
+        let aways = Vec::from_iter(self.aways.iter().filter(|it| it.node == node));
+        let mut log = self.logs.get(&node).filter(|_| aways.is_empty()).cloned().unwrap_or_default();
+        if let Some(faults) = &self.faults {
+            let in_run = |unix| seconds(unix).saturating_sub(Duration::from_micros(start.began.unwrap_or(0)));
+            log.faults.clear();
+            for fault in faults.iter().filter(|it| it.node == start.nodes[node]) {
+                log.suffer(fault.kind, in_run(fault.from)..fault.until.map_or(Duration::MAX, in_run));
+            }
+        }
+        for Away { blocks, was_paused, .. } in aways {
+            // The tester has said when the node was back, and not how long it stood still.
+            let at = |height| chain.final_at(height).unwrap_or(Duration::MAX);
+            let (from, back) = (at(*blocks.start()), at(*blocks.end()));
+            let (from, back) =
+                (from.saturating_sub(Duration::from_nanos(1)), back.saturating_sub(Duration::from_nanos(1)));
+            log.suffer(if *was_paused { FaultKind::UntimedPause } else { FaultKind::Outage }, from..back);
+            log.see(back..back, Standing { height: *blocks.end() + 1, serves: true, votes: None });
+        }
+        log
     }
 
     /// A node that skips blocks hides its time on them, so only a fault excuses that. `final_at` gives when a
@@ -120,16 +170,11 @@ impl Budget {
     }
 
     pub fn is_away(&self, node: usize, height: Height) -> bool {
-        self.absences.iter().any(|it| it.node == node && it.blocks.contains(&height))
+        self.absences.iter().any(|(away, blocks)| *away == node && blocks.contains(&height))
     }
+}
 
-    /// A pause falls in one block. It is taken to be the node's slowest of that time.
-    fn paused_in(&self, blocks: &[BlockPoint]) -> BTreeSet<(usize, Height)> {
-        let slowest = |Absence { node, blocks: heights, .. }: &Absence| {
-            let inside = blocks.iter().filter(|block| heights.contains(&block.height));
-            let timed = inside.filter_map(|block| Some((block.height, (*block.work_ms.get(*node)?)?)));
-            timed.max_by(|a, b| a.1.total_cmp(&b.1)).map(|(height, _)| (*node, height))
-        };
-        self.absences.iter().filter(|it| it.was_paused).filter_map(slowest).collect()
-    }
+/// A record may hold any number.
+fn seconds(count: f64) -> Duration {
+    Duration::try_from_secs_f64(count.max(0.0)).unwrap_or(Duration::MAX)
 }

@@ -3,7 +3,7 @@
 use super::{rows::Name, writes::Write};
 use crate::{
     record::Micros,
-    report::{Finality, Report, Spread},
+    report::{Finality, Migration, Report, Spread},
 };
 use std::collections::{BTreeMap, VecDeque};
 use stepwise_types::Height;
@@ -27,6 +27,8 @@ pub struct Latency {
     /// By period.
     all: [Histogram; 3],
     giant: [Histogram; 3],
+    /// By the migration's place in the report.
+    migrations: BTreeMap<usize, Histogram>,
     window: VecDeque<Vec<f64>>,
     worst_window_p99: Option<f64>,
 }
@@ -52,6 +54,9 @@ impl Latency {
             Some(finish) if height > finish => Period::After,
             _ => Period::Before,
         };
+        let migration =
+            report.migrations.iter().position(|it| it.finish_height.is_none_or(|end| height <= end));
+        let migration = migration.filter(|_| matches!(period, Period::During));
         let mut samples = Vec::new();
         for write in writes {
             point.transactions += 1;
@@ -59,6 +64,7 @@ impl Latency {
             let ms = at.saturating_sub(due) as f64 / 1000.0;
             samples.push(ms);
             self.all[period as usize].add(ms);
+            migration.into_iter().for_each(|it| self.migrations.entry(it).or_default().add(ms));
             if write.op.items().any(|item| Some(item.account) == self.giant_account) {
                 self.giant[period as usize].add(ms);
             }
@@ -77,8 +83,11 @@ impl Latency {
         self.window.pop_front();
     }
 
-    pub fn finish(mut self) -> Finality {
+    pub fn finish(mut self, migrations: &mut [Migration]) -> Finality {
         self.close_window();
+        for (place, times) in self.migrations {
+            migrations[place].finality_p99_ms = times.p99();
+        }
         let [before_p99, during_p99, after_p99] = self.all.map(Histogram::p99);
         let [giant_before_p99, giant_during_p99, _] = self.giant.map(Histogram::p99);
         let worst_window_p99 = self.worst_window_p99;

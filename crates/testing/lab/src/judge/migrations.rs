@@ -34,6 +34,7 @@ pub fn report_migrations(headers: &[&Header], report: &mut Report) {
             migration_seconds: report.migration_seconds,
             items: report.items,
             ledger_root: report.ledger_root,
+            ..
         } = first;
     }
 }

@@ -21,13 +21,13 @@ pub(crate) mod tests;
 mod writes;
 
 use crate::{
-    record::{Answer, Event, FORMAT, Part, Start},
+    record::{Answer, Event, FORMAT, Fault, Part, Start},
     report::{Check, NodeCoverage, Report},
 };
 use anyhow::{Context, Result};
 use blocks::Blocks;
 use books::Books;
-use budget::{Absence, Budget};
+use budget::{Away, Budget};
 use calls::Op;
 use horizon::Horizon;
 use parked::Parked;
@@ -39,6 +39,9 @@ use stepwise_types::{Height, Transaction};
 
 const NO_CHECKSUM: &str = "A release before 0.6.0 wrote a record, with no checksum. So nothing shows whether reads, \
                            statuses or submissions were removed from it: the verdict is of those that it has.";
+
+const INFERRED_FAULTS: &str = "Nobody listed the faults, so a node counts as away from when it was silent, had halted or \
+                               heard no quorum. With --faults, only the listed ones excuse a wait for staging.";
 
 /// Takes a record's events, then gives its report.
 pub struct Judge {
@@ -114,7 +117,7 @@ impl Judge {
             Event::Start(_) => report.fail(Check::Coverage, "the record starts twice"),
             Event::Signed { transaction, .. } => self.touch(&transaction),
             Event::Read { request, .. } => self.items.extend(Item::parse(&request, names)),
-            Event::Submitted { .. } | Event::Status { .. } | Event::Checksum(_) => {}
+            Event::Submitted { .. } | Event::Status { .. } | Event::Replayed { .. } | Event::Checksum(_) => {}
             Event::Block { at, node, floor, height, answer } => match answer {
                 Answer::Given(shown) => blocks.answer(node, floor, height, shown, at, report),
                 Answer::Rejected(why) => {
@@ -151,11 +154,14 @@ impl Judge {
                 }
             }
             Event::Away { node, first, last, was_paused } => {
-                self.budget.absences.push(Absence { node, blocks: first..=last, was_paused })
+                self.budget.aways.push(Away { node, blocks: first..=last, was_paused })
             }
             Event::Down { node } => self.let_be_down(node, false),
             Event::Recovered { node, height, ms } => _ = self.budget.recovery_ms.insert((node, height), ms),
-            Event::Replayed { node, height } => _ = self.budget.replayed.insert((node, height)),
+            Event::Standing { asked, at, node, standing, is_troubled } => {
+                self.budget.see(node, asked..at, standing, is_troubled)
+            }
+            Event::Faults(faults) => self.budget.faults.get_or_insert_default().extend(faults),
             Event::Corrected { height, accounts } => {
                 self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
             }
@@ -196,6 +202,13 @@ impl Judge {
         Ok(())
     }
 
+    /// Takes the tester's list of all the faults of the run, in place of any that the records have.
+    pub fn know_faults(&mut self, faults: Vec<Fault>) -> Result<()> {
+        faults.iter().try_for_each(|fault| self.node(&fault.node).map(drop))?;
+        self.budget.faults = Some(faults);
+        Ok(())
+    }
+
     /// Takes the tester's word that a node need not have shown the last block of any record.
     pub fn excuse_absence(&mut self, url: &str) -> Result<()> {
         self.node(url).map(|node| self.let_be_down(node, true))
@@ -225,6 +238,7 @@ impl Judge {
             | Event::Block { node, .. }
             | Event::Order { node, .. }
             | Event::Down { node }
+            | Event::Standing { node, .. }
             | Event::Recovered { node, .. } => (node, None),
             _ => return true,
         };
@@ -251,10 +265,16 @@ impl Judge {
             self.horizon.last_order.unwrap_or(self.start.height)
         });
         self.blocks.check_chain(&self.start, end, &mut self.report);
-        self.blocks.check_work(&self.start, end, &self.budget, &mut self.report);
+        self.blocks.check_work(&self.start, end, &mut self.budget, &mut self.report);
         for (&(node, _), ms) in self.budget.recovery_ms.iter().filter(|((_, at), _)| *at > self.start.height)
         {
             self.report.nodes[node].recovery_ms += ms;
+        }
+        if self.budget.faults.is_none()
+            && self.report.excused.restaged_blocks > 0
+            && !self.report.returns.is_empty()
+        {
+            self.report.notes.push(INFERRED_FAULTS.to_owned());
         }
         self.replay(records.into_iter().map(|record| record.events), end)?;
         conclude(&mut self.report);
@@ -281,9 +301,7 @@ fn conclude(report: &mut Report) {
     }
     for (node, NodeCoverage { url, recovery_ms, .. }) in report.nodes.iter().enumerate() {
         if *recovery_ms > 0.0 {
-            report.notes.push(format!(
-                "Node {node} ({url}) waited {recovery_ms:.0} ms for staging, which counts in its blocks' times here."
-            ));
+            report.notes.push(format!("Node {node} ({url}) waited {recovery_ms:.0} ms for staging in all."));
         }
     }
     if report.foreign_transactions > 0 {

@@ -81,7 +81,7 @@ impl Judge {
             let known = Circumstances { end, last_of_v1, params: &start.params, parked, blocks, names };
             traffic.writes.settle(height, &horizon.stragglers, &known, report);
         }
-        self.report.finality_ms = latency.finish();
+        self.report.finality_ms = latency.finish(&mut self.report.migrations);
         Ok(reached)
     }
 

@@ -1,7 +1,12 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
 use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
-use crate::{MAX_RATE, blocking, network::Devnet, record::Event, report::Report};
+use crate::{
+    MAX_RATE, blocking,
+    network::Devnet,
+    record::{Event, Fault},
+    report::Report,
+};
 use anyhow::{Context, Result};
 use std::{
     collections::HashSet,
@@ -30,6 +35,10 @@ pub struct Job {
     /// This node is down on purpose, so the run passes though it does not show the last block. Repeat it, or use commas
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub down: Vec<Client>,
+    /// Every fault that you cause, one a line: {"node": URL, "kind": "outage", "pause" or "data_loss", "from" and
+    /// "until": Unix seconds}. It is read again when sending ends. Only these faults then excuse a wait for staging
+    #[arg(long, value_name = "FILE")]
+    pub faults: Option<PathBuf>,
     /// Members' private keys: a folder or one file. Without any, the run only reads
     #[arg(long, value_name = "DIR")]
     pub keys: Option<PathBuf>,
@@ -79,6 +88,8 @@ impl Job {
             node.with_context(|| format!("--down names {}, which is no node of this run", down.url()))
         };
         let down = self.down.iter().map(place).collect::<Result<Vec<_>>>()?;
+        let urls = Vec::from_iter(clients.iter().map(|client| client.url().to_owned()));
+        self.listed_faults(&urls)?;
         let name = format!("load-{}.jsonl", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
         let record = self.record.clone().unwrap_or_else(|| self.dir.clone().unwrap_or_default().join(name));
         let prepare = async {
@@ -126,11 +137,19 @@ impl Job {
             }
         };
         let trouble = load.during(sending).await.flatten().err();
+        let listed = self.listed_faults(&urls).map(|it| it.into_iter().for_each(|event| recorder.add(event)));
+        let trouble = trouble.or(listed.err());
         line.say("Waiting for the last transactions, then checking every answer against the books");
         drop(line);
         let mut report = load.finish(trouble, hurry).await?;
         report.notes.splice(0..0, notes);
         Ok(report)
+    }
+
+    /// The tester's list, if there is one. It may name other runs' nodes too, which are left out.
+    fn listed_faults(&self, urls: &[String]) -> Result<Option<Event>> {
+        let faults = self.faults.as_deref().map(Fault::read_file).transpose()?;
+        Ok(faults.map(|all| Event::Faults(all.into_iter().filter(|it| urls.contains(&it.node)).collect())))
     }
 
     fn nodes_and_keys(&self) -> Result<(Vec<Client>, Vec<SecretKey>)> {

@@ -142,6 +142,9 @@ impl Load {
             follower: JoinSet::from_iter([watch::follow_order(session.clone())]),
             session,
         };
+        for node in 0..clients.len() {
+            load.watchers.spawn(watch::watch_standing(load.session.clone(), node));
+        }
         load.watchers.spawn(deliver::rescue(load.session.clone()));
         load.reach(first_height).await?;
         Ok(load)

@@ -2,7 +2,7 @@
 
 use crate::{
     judge::{Judge, Pause},
-    record::{self, Event, Recorder},
+    record::{self, Event, Fault, Recorder},
     report::Report,
 };
 use anyhow::{Context, Result};
@@ -16,10 +16,17 @@ use stepwise_engine::State;
 use stepwise_offline::look_up;
 
 /// Judges the records of runs on one chain that have ended, as if one client had made them all.
-/// `down` has the URLs of the nodes that need not have shown the last block.
-pub fn judge_records(paths: &[PathBuf], pauses: &[Pause], down: &[Client]) -> Result<Report> {
+/// `down` has the URLs of the nodes that need not have shown the last block, and `faults` lists all faults.
+pub fn judge_records(
+    paths: &[PathBuf],
+    pauses: &[Pause],
+    down: &[Client],
+    faults: Option<&Path>,
+) -> Result<Report> {
+    let faults = faults.map(Fault::read_file).transpose()?;
     let (start, records) = record::read(paths)?;
     let mut judge = Judge::read(start, records)?;
+    faults.into_iter().try_for_each(|faults| judge.know_faults(faults))?;
     pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
     down.iter().try_for_each(|node| judge.excuse_absence(node.url()))?;
     judge.finish(record::read(paths)?.1)

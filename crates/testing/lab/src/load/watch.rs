@@ -19,10 +19,12 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::{Client, Error};
+use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Phase,
-    api::{Cause, Stage},
+    api::{Cause, Condition, Stage},
     correction::Correcting,
+    quorum,
 };
 use tokio::time::sleep;
 
@@ -64,6 +66,31 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
                 session.recorder.add(Event::Usage { node, peak_rss_bytes, disk_bytes });
             }
         }
+    }
+}
+
+/// Asks one node how it stands, several times in each block, for ever.
+pub async fn watch_standing(session: Arc<Session>, node: usize) {
+    let (rest, slow) = ((session.params.block_time() / 12).max(REST), session.params.budget().max(POLL));
+    let mut has_served = false;
+    loop {
+        let (asked, status) = (session.now(), session.nodes[node].client().node().await.ok());
+        let at = session.now();
+        // Until then it may be on its way back from a fault that came before the run.
+        has_served |= status.as_ref().is_some_and(|it| it.condition == Condition::Serving);
+        let is_troubled = !has_served
+            || at - asked > slow.as_micros() as u64
+            || status.as_ref().is_none_or(|it| {
+                it.condition == Condition::Halted
+                    || it.voters.is_some() && it.peers + 1 < quorum(it.validators)
+            });
+        let standing = status.map(|it| Standing {
+            height: it.applied_height,
+            serves: it.condition == Condition::Serving,
+            votes: (it.voting || it.voters.is_some()).then_some(it.voting),
+        });
+        session.recorder.add(Event::Standing { asked, at, node, standing, is_troubled });
+        sleep(rest).await;
     }
 }
 
@@ -114,9 +141,6 @@ async fn ask_block(session: &Session, node: usize, height: Height, wait: Duratio
             let work_ms = block.work.map(|work| work.total_ms);
             if let Some(ms) = block.work.map(|work| work.recovery_ms).filter(|ms| *ms > 0.0) {
                 session.recorder.add(Event::Recovered { node, height, ms });
-            }
-            if block.work.is_some_and(|work| work.catching_up) {
-                session.recorder.add(Event::Replayed { node, height });
             }
             target.floor.fetch_max(height, Relaxed);
             session.tip.send_if_modified(|tip| raise(tip, &block.header, work_ms));

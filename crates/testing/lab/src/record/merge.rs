@@ -64,10 +64,14 @@ impl Shift {
         if let Event::Read { number, .. } = &mut event {
             *number = number.saturating_add(self.reads);
         }
+        if let Event::Standing { asked, .. } = &mut event {
+            *asked = asked.saturating_add(self.time);
+        }
         let (time, node) = match &mut event {
             Event::Submitted { at, node, .. }
             | Event::Read { at, node, .. }
             | Event::Status { at, node, .. }
+            | Event::Standing { at, node, .. }
             | Event::Block { at, node, .. } => (Some(at), Some(node)),
             Event::Signed { due: at, .. } | Event::End { at, .. } => (Some(at), None),
             Event::Order { node, .. }

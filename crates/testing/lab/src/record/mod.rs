@@ -1,14 +1,17 @@
 //! What a load run sent and was told: one JSON event a line, and all that the judge sees.
 
+mod faults;
 mod file;
 mod merge;
 
+pub use faults::Fault;
 pub use file::{Recorder, Recording};
 pub use merge::{Part, read};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::time::Duration;
+use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Params, Transaction,
     governance::{Decision, Upgrade},
@@ -67,8 +70,13 @@ pub enum Event {
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
     /// The snapshot's answer to a query for an account, hold or currency that the run touched.
     Opening { request: String, row: Value },
-    /// A fault of the run's own making had this node stopped or behind, from the latest final block
-    /// when it landed to the block that was under way when the node had caught up.
+    /// A node's word on itself, or its silence, at some moment between `asked` and `at`. It is troubled if it is
+    /// silent or slow to answer, has halted, or hears no quorum.
+    Standing { asked: Micros, at: Micros, node: usize, standing: Option<Standing>, is_troubled: bool },
+    /// Faults that were caused on purpose. A record with such a line lists them all.
+    Faults(Vec<Fault>),
+    /// A fault had this node stopped or behind, from the latest final block when it landed to the block that was
+    /// under way when the node had caught up. Only releases before 0.7.0 write it.
     Away {
         node: usize,
         first: Height,
@@ -78,9 +86,9 @@ pub enum Event {
     },
     /// The tester has said that this node may be down when the run ends.
     Down { node: usize },
-    /// A block waited this long for staging, which the node puts down to a fault and leaves out of its time.
+    /// A block waited this long for staging, which the node leaves out of its time.
     Recovered { node: usize, height: Height, ms: f64 },
-    /// The node ran this block while it was catching up.
+    /// The node says that it ran this block while catching up. Only releases before 0.7.0 write it.
     Replayed { node: usize, height: Height },
     /// The accounts that this block's calls of a correction wrote.
     Corrected { height: Height, accounts: Vec<String> },

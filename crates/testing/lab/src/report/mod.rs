@@ -5,7 +5,8 @@ mod text;
 pub use stepwise_offline::report::Spread;
 
 use serde::Serialize;
-use std::fmt::Display;
+use std::{fmt::Display, time::Duration};
+use stepwise_timekeeper::Absence;
 use stepwise_types::{Hash, Height, Progress};
 
 /// The problems of each kind that a report spells out. The rest are only counted.
@@ -26,7 +27,7 @@ pub struct Report {
     pub items: Progress,
     /// Each migration that was open in a block of the run, in order.
     pub migrations: Vec<Migration>,
-    /// Wall time for a block, with its wait for staging, over every node and block.
+    /// Wall time for a block, over every node and block. It has the wait for staging, unless the node was catching up.
     pub block_ms: Option<Spread>,
     /// The most that a node may spend on a block.
     pub budget_ms: u64,
@@ -34,6 +35,10 @@ pub struct Report {
     pub over_budget_blocks: u64,
     /// Those of them on which each slow node has an excuse.
     pub over_budget_explained: u64,
+    /// The blocks over the budget if the waits of nodes that were catching up count too, as they did in 0.6.0.
+    pub over_budget_with_waits: u64,
+    /// Each time that a node came back from a fault.
+    pub returns: Vec<Return>,
     /// What would have failed the run, but for a fault or the operators.
     pub excused: Excused,
     /// From a transaction's scheduled send until a node showed its block as final.
@@ -81,6 +86,39 @@ pub struct Migration {
     pub items: Progress,
     /// The ledger root at the finish height.
     pub ledger_root: Option<Hash>,
+    /// The 99th percentile of the time to finality in its blocks.
+    pub finality_p99_ms: Option<f64>,
+}
+
+/// How a node came back from a fault, or from several with no time to catch up between them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Return {
+    /// Its place in `nodes`.
+    pub node: usize,
+    /// The latest final block when the fault landed.
+    pub height: Height,
+    /// How long the fault lasted.
+    pub away_seconds: f64,
+    /// From its end until the node had caught up, if the run saw that.
+    pub back_seconds: Option<f64>,
+    /// The most that this may be.
+    pub allowed_seconds: f64,
+}
+
+impl Return {
+    /// Nothing if the fault never ended.
+    pub(crate) fn of(
+        node: usize,
+        Absence { span, height, caught_up, allowed, .. }: &Absence,
+    ) -> Option<Self> {
+        (span.end < Duration::MAX).then(|| Self {
+            node,
+            height: *height,
+            away_seconds: (span.end - span.start).as_secs_f64(),
+            back_seconds: caught_up.map(|time| (time - span.end).as_secs_f64()),
+            allowed_seconds: allowed.as_secs_f64(),
+        })
+    }
 }
 
 /// What a run let pass, by kind. A block counts once for each node.
@@ -88,7 +126,7 @@ pub struct Migration {
 pub struct Excused {
     /// Blocks over the budget in which the node's process was paused: one for each pause at most.
     pub paused_blocks: u64,
-    /// Blocks over the budget that the node ran while it caught up after a fault.
+    /// Always zero, since a replayed block must keep the budget too. Readers of 0.6.0's reports expect the field.
     pub replayed_blocks: u64,
     /// Blocks over the budget only by their wait for staging, before the node was back from a fault.
     pub restaged_blocks: u64,
@@ -179,7 +217,7 @@ pub struct NodeCoverage {
     pub untimed_blocks: u64,
     /// Requests that it did not answer at all.
     pub silent_requests: u64,
-    /// Its waits for staging after a fault. Its own figures leave them out, and this report's include them.
+    /// All its waits for staging.
     pub recovery_ms: f64,
 }
 

@@ -66,8 +66,17 @@ impl Report {
             if self.over_budget_explained > 0 {
                 budget += &format!(", {} of them excused", self.over_budget_explained);
             }
+            if self.over_budget_with_waits > self.over_budget_blocks {
+                budget += &format!("; {} with the waits of catching up", self.over_budget_with_waits);
+            }
             lines
                 .push(("Block time", format!("p50 {p50:.0} ms, p99 {p99:.0} ms, max {max:.0} ms; {budget}")));
+        }
+        let shares = self.returns.iter().filter_map(|it| Some((it.back_seconds?, it.allowed_seconds)));
+        if let Some((back, allowed)) = shares.clone().max_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1))) {
+            let text =
+                format!("{}; the closest to its deadline took {back:.1} s of {allowed:.1} s", shares.count());
+            lines.push(("Returns", text));
         }
         let finality = &self.finality_ms;
         let all = [
@@ -124,10 +133,9 @@ impl Display for Migration {
 }
 
 impl Excused {
-    fn by_kind(&self) -> [(u64, &'static str); 9] {
+    fn by_kind(&self) -> [(u64, &'static str); 8] {
         [
             (self.paused_blocks, "slow blocks in a pause"),
-            (self.replayed_blocks, "slow blocks in catching up"),
             (self.restaged_blocks, "blocks that waited for staging"),
             (self.skipped_in_fault, "blocks skipped in a fault"),
             (self.skipped_in_silence, "blocks skipped by a silent node"),

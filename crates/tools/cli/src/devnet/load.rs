@@ -35,7 +35,12 @@ fn pause(text: &str) -> Result<Pause> {
 pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
     if !arguments.judge.is_empty() {
         return print_report(
-            &load::judge_records(&arguments.judge, &arguments.paused, &arguments.job.down)?,
+            &load::judge_records(
+                &arguments.judge,
+                &arguments.paused,
+                &arguments.job.down,
+                arguments.job.faults.as_deref(),
+            )?,
             output,
         );
     }

@@ -1,6 +1,8 @@
 //! Slow and skipped blocks, and what a fault excuses.
 
 use super::*;
+use crate::{record::Fault, report::Return};
+use stepwise_timekeeper::{FaultKind, Standing};
 
 #[test]
 fn a_wait_that_a_node_leaves_out_of_its_time_counts_once() {
@@ -18,13 +20,13 @@ fn a_wait_for_staging_breaks_the_budget_unless_the_node_is_not_yet_back_from_a_f
     caught(after(|run| run.extra.extend(waits())), Check::Budget, "spent 1002 ms on block 3");
     caught(after(|run| run.extra.extend(waits().chain(away_until(2)))), Check::Budget, "spent 1002 ms");
     let report = after(|run| run.extra.extend(waits().chain(away_until(3))));
-    assert_eq!((report.passed, report.over_budget_blocks), (true, 1));
+    assert_eq!((report.passed, report.over_budget_blocks, report.over_budget_with_waits), (true, 0, 1));
     assert_eq!(report.excused, Excused { restaged_blocks: 2, ..Excused::default() });
     assert!(report.to_string().contains("2 blocks that waited for staging"), "{report}");
 }
 
 #[test]
-fn a_fault_excuses_one_block_for_a_pause_and_those_that_are_replayed() {
+fn a_fault_excuses_one_block_for_a_pause_and_none_for_being_replayed() {
     let slow_in_3_and_4 = |was_paused, replayed: &[Height]| {
         let replays = replayed.iter().map(|&height| Event::Replayed { node: 1, height });
         let slow_down = |event: &mut Event| {
@@ -42,9 +44,7 @@ fn a_fault_excuses_one_block_for_a_pause_and_those_that_are_replayed() {
     };
     caught(slow_in_3_and_4(true, &[]), Check::Budget, "spent 1500 ms on block 4");
     caught(slow_in_3_and_4(false, &[4]), Check::Budget, "spent 9000 ms on block 3");
-    let report = slow_in_3_and_4(true, &[4]);
-    assert!(report.passed, "{report}");
-    assert_eq!(report.excused, Excused { paused_blocks: 1, replayed_blocks: 1, ..Excused::default() });
+    caught(slow_in_3_and_4(true, &[4]), Check::Budget, "spent 1500 ms on block 4");
 }
 
 #[test]
@@ -96,4 +96,70 @@ fn a_fault_explains_a_slow_block_only_on_its_own_node_and_in_its_own_blocks() {
             0
         );
     }
+}
+
+/// Node 1 is silent from 2.1 s to 2.6 s if `is_silent`, waits 1.4 s for block 3, and has it after 4.6 s.
+fn returning(is_silent: bool, serves_meanwhile: bool, faults: Option<Vec<Fault>>) -> Report {
+    let look = |tenth: u64| {
+        let (at, is_behind) = (tenth * SECOND / 10, (21..46).contains(&tenth));
+        let height = if is_behind { 2 } else { tenth / 10 };
+        let standing = Standing { height, serves: !is_behind || serves_meanwhile, votes: Some(!is_behind) };
+        let is_troubled = is_silent && (21..26).contains(&tenth);
+        Event::Standing {
+            asked: at,
+            at,
+            node: 1,
+            standing: Some(standing).filter(|_| !is_troubled),
+            is_troubled,
+        }
+    };
+    let wait = Event::Recovered { node: 1, height: 3, ms: 1400.0 };
+    let tell_later = |event: &mut Event| {
+        if let Event::Block { node: 1, height: 3 | 4, at, .. } = event {
+            *at = 46 * SECOND / 10;
+        }
+    };
+    judge(
+        |run| run.extra.extend((10..55).map(look).chain([wait]).chain(faults.map(Event::Faults))),
+        |events| events.iter_mut().for_each(tell_later),
+    )
+}
+
+fn outage(node: &str) -> Option<Vec<Fault>> {
+    Some(vec![Fault { node: node.to_owned(), kind: FaultKind::Outage, from: 2.1, until: Some(2.6) }])
+}
+
+#[test]
+fn once_faults_are_listed_only_a_listed_one_excuses_a_wait() {
+    let report = returning(false, false, outage("two"));
+    assert!(report.passed, "{report}");
+    assert_eq!((report.over_budget_blocks, report.over_budget_with_waits), (0, 1));
+    let back =
+        Return { node: 1, height: 2, away_seconds: 0.5, back_seconds: Some(2.0), allowed_seconds: 30.5 };
+    assert_eq!(report.returns, [back]);
+    for faults in [Some(Vec::new()), outage("one")] {
+        caught(returning(true, false, faults), Check::Budget, "waited 1400 ms for staging");
+    }
+}
+
+#[test]
+fn without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait() {
+    let report = returning(true, false, None);
+    assert!(report.passed && report.to_string().contains("Nobody listed the faults"), "{report}");
+    caught(returning(false, false, None), Check::Budget, "waited 1400 ms for staging");
+}
+
+#[test]
+fn a_node_that_serves_while_it_stages_a_missed_block_fails_the_run() {
+    caught(returning(true, true, outage("two")), Check::Answers, "answered clients while it staged block 3");
+}
+
+#[test]
+fn a_bad_line_of_faults_is_named() {
+    let line = |rest| format!("\n{{\"node\": \"http://one:1\", \"kind\": {rest}}}");
+    assert_eq!(Fault::read(line(r#""pause", "from": 5"#).as_bytes()).unwrap()[0].until, None);
+    for bad in [r#""nap", "from": 5"#, r#""pause", "from": 5, "until": 4"#, r#""pause", "from": 1e13"#] {
+        assert!(Fault::read(line(bad).as_bytes()).unwrap_err().to_string().contains("line 2"), "{bad}");
+    }
+    assert!(Fault::read(std::io::repeat(b' ')).unwrap_err().to_string().contains("more than"));
 }

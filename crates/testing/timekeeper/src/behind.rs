@@ -1,0 +1,42 @@
+//! Checks what a node does while it lacks a final block.
+
+use crate::{Absence, Breach, Chain, Log, Spent, Standing, log::Stretch};
+use std::time::Duration;
+use stepwise_types::lag::stale_after;
+
+/// A node has one budget to notice that it is behind, and at least this long.
+const LEAST_NOTICE: Duration = Duration::from_millis(300);
+
+/// Each wait for a final block's staging during which the node voted or answered.
+pub fn deeds<'a>(chain: &'a Chain, log: &'a Log) -> impl Iterator<Item = Breach> + 'a {
+    let notice = chain.budget.max(LEAST_NOTICE);
+    log.blocks.iter().filter(move |it| it.wait > notice).filter_map(move |spent| {
+        let Spent { height, told_at, work, wait } = *spent;
+        // The last look without the block and the first with it bound the moment at which it was stored.
+        let last = log.stretches.iter().rposition(|it| it.from <= told_at && it.standing.height < height)?;
+        let (lacking, holding) = (log.stretches[last], log.stretches.get(last + 1)?);
+        let (began, ended) =
+            (holding.from.saturating_sub(work.saturating_add(wait)), lacking.until.saturating_sub(work));
+        let faults = log.faults.iter().filter(|it| it.span.start <= ended).map(|it| it.span.end);
+        let noticed = faults.chain([began, chain.final_at(height)?]).max()?.saturating_add(notice);
+        let mut waiting = log.since(noticed).take_while(|it| it.from <= ended && noticed < ended);
+        let deed = waiting.find_map(|it| match it.standing {
+            Standing { serves: true, .. } => Some("answered clients"),
+            Standing { votes: Some(true), .. } => Some("voted"),
+            _ => None,
+        })?;
+        Some(Breach::ActedBehind { height, deed })
+    })
+}
+
+/// The first time that the node was further behind than a serving node may be, outside its absences.
+pub fn lags(chain: &Chain, log: &Log, absences: &[Absence]) -> Option<Breach> {
+    // It may still be on its way from a fault that came before the first look.
+    let mut watched = log.stretches.iter().skip_while(|it| !it.standing.serves);
+    watched.find_map(|&Stretch { standing, until, .. }| {
+        let height = standing.height + 1;
+        let time = until.saturating_sub(chain.final_at(height)?);
+        (time > stale_after(chain.block_time) && !absences.iter().any(|it| it.covers(until)))
+            .then_some(Breach::FellBehind { height, time })
+    })
+}

@@ -1,0 +1,68 @@
+//! Counts each block's time against the budget.
+
+use crate::{Absence, Breach, Chain, FaultKind, Log, Spent};
+use std::time::Duration;
+
+/// A node's time on a block, as it counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Charged {
+    /// What the node told.
+    pub spent: Spent,
+    /// Its work, and its wait for staging unless it was catching up.
+    pub time: Duration,
+    /// How that compares with the budget.
+    pub charge: Charge,
+}
+
+/// How a block stands to the budget. Release 0.6.0 counted all but the first as overruns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Charge {
+    /// It fits, even with its wait.
+    Fits,
+    /// It fits without the wait, which was part of catching up.
+    CatchingUp,
+    /// It fits without the time for which the process was paused.
+    Paused,
+    /// It does not fit.
+    Overrun,
+}
+
+impl Charged {
+    pub(crate) fn overrun(&self) -> Option<Breach> {
+        let Self { spent: Spent { height, work, .. }, time, charge } = *self;
+        (charge == Charge::Overrun).then_some(Breach::Overrun { height, time, wait: time - work })
+    }
+}
+
+pub fn charge(chain: &Chain, log: &Log, absences: &[Absence]) -> Vec<Charged> {
+    // The node may be the first to have a block, before the observer knows that it is final.
+    let is_in = |absence: &Absence, spent: &Spent| {
+        spent.told_at >= absence.span.start
+            && absence.caught_up.is_none_or(|time| spent.height <= chain.tip_at(time) + 1)
+    };
+    let charge = |&spent: &Spent| {
+        let whole = spent.work.saturating_add(spent.wait);
+        let time = if absences.iter().any(|it| is_in(it, &spent)) { spent.work } else { whole };
+        let charge = match (whole <= chain.budget, time <= chain.budget) {
+            (true, _) => Charge::Fits,
+            (false, true) => Charge::CatchingUp,
+            (false, false) => Charge::Overrun,
+        };
+        Charged { spent, time, charge }
+    };
+    let mut blocks = Vec::from_iter(log.blocks.iter().map(charge));
+    // A pause falls in one block, which is taken to be the slowest that it can explain.
+    for pause in &log.faults {
+        let Some(absence) = absences.iter().rfind(|it| it.span.start <= pause.span.start) else { continue };
+        let longest = match pause.kind {
+            FaultKind::Pause => chain.budget.saturating_add(pause.span.end.saturating_sub(pause.span.start)),
+            FaultKind::UntimedPause => Duration::MAX,
+            FaultKind::Outage | FaultKind::DataLoss => continue,
+        };
+        let slow = blocks.iter_mut().filter(|it| it.charge == Charge::Overrun && it.time <= longest);
+        if let Some(block) = slow.filter(|it| is_in(absence, &it.spent)).max_by_key(|it| it.time) {
+            block.charge = Charge::Paused;
+        }
+    }
+    blocks
+}
