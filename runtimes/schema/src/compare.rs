@@ -3,7 +3,7 @@
 use crate::description::{position, split_header};
 use crate::expression::{Expression, Scope};
 use crate::plan::{Plan, Rule, unstated};
-use crate::{Item, Problem, Root, Upgrade, Value};
+use crate::{Item, Problem, Root, Upgrade, Value, is_within};
 
 type Report<'r> = dyn FnMut(Problem) + 'r;
 
@@ -42,6 +42,15 @@ impl Upgrade {
                 Err(reason) => reason,
             };
             report(Problem::new("entry-added", reason));
+        }
+    }
+
+    /// Checks a whole converted account against the invariants that define its added fields. Any other invariant may
+    /// have been broken before the conversion.
+    pub fn check_added_fields(&self, account: &str, new: &[Item], report: &mut dyn FnMut(Problem)) {
+        let defines = |field: &str| self.by_invariant.iter().any(|added| is_within(added, field));
+        for invariant in self.new.invariants.iter().filter(|it| defines(&it.field)) {
+            self.new.check(invariant, account, new, report);
         }
     }
 

@@ -232,7 +232,7 @@ pub(crate) fn includes(whole: &Json, part: &Json) -> bool {
 }
 
 /// `path` and the paths of all that `json` contains. In a request, a string may be the name of a variant.
-fn paths(path: &str, json: &Json, is_request: bool) -> Vec<String> {
+pub(crate) fn paths(path: &str, json: &Json, is_request: bool) -> Vec<String> {
     let inner = match json {
         Json::Object(fields) => {
             fields.iter().flat_map(|(name, it)| paths(&format!("{path}.{name}"), it, is_request)).collect()

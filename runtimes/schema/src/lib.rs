@@ -2,7 +2,8 @@
 //!
 //! A module carries a [`Description`]: a [`Schema`], which is derived from its code, and the [`Expectations`] that
 //! its author wrote. An [`Upgrade`] compares two descriptions and the records under them, and a [`Review`] is all
-//! that can be checked without a ledger. The tools and an author's native tests both use this crate, and no node does.
+//! that can be checked without a ledger. The tools, an author's native tests and the validators' trial use this
+//! crate. No block's result depends on it.
 
 mod compare;
 mod coverage;
@@ -21,6 +22,7 @@ mod shape;
 mod upgrade;
 mod value;
 mod vary;
+mod verdict;
 
 pub use description::{Description, Schema};
 pub use example::{Module, Records, TRAPPED};
@@ -31,6 +33,7 @@ pub use review::{Review, Subject};
 pub use shape::Shape;
 pub use upgrade::Upgrade;
 pub use value::Value;
+pub use verdict::{accepts, accepts_in_call, changed_outcome, is_same_error, is_trap};
 
 use serde::Serialize;
 use std::fmt;

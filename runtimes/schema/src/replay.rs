@@ -5,7 +5,7 @@ use crate::example::{Shown, TRAPPED, includes, paired};
 use crate::expectations::Step;
 use crate::probes::probes;
 use crate::vary::at_thresholds;
-use crate::{CORRECT, Problem, Records, Subject, Upgrade, is_within};
+use crate::{CORRECT, Problem, Records, Subject, Upgrade, changed_outcome, is_trap, is_within};
 use serde_json::Value as Json;
 use stepwise_abi::Block;
 
@@ -105,11 +105,7 @@ impl Replay<'_> {
         let new = if is_same_layout { old.clone() } else { self.new.module.convert(old)? };
         for (account, [was, is]) in paired([old, &new]) {
             self.upgrade.compare(account, &was, &is, &mut |problem| found.push(problem));
-            // Any other invariant may rightly rule out a made-up value.
-            let defines = |field: &str| self.upgrade.by_invariant.iter().any(|added| is_within(added, field));
-            for invariant in self.new.description.invariants.iter().filter(|it| defines(&it.field)) {
-                self.new.description.check(invariant, account, &is, &mut |problem| found.push(problem));
-            }
+            self.upgrade.check_added_fields(account, &is, &mut |problem| found.push(problem));
         }
         Ok(new)
     }
@@ -129,13 +125,10 @@ impl Replay<'_> {
                 self.unlike(&old, &new).into_iter().map(other).collect()
             }
             [Ok(was), Ok(is)] => vec![(kind, format!("gave {was} and gives {is}"))],
-            [Err(was), is] if was.starts_with(TRAPPED) || is.as_ref() == Err(was) => Vec::new(),
-            [Err(was), Ok(_)] => {
-                vec![(format!("no longer fails: {was}"), format!("failed with {was:?} and succeeds"))]
-            }
-            [Ok(_), Err(is)] => vec![(format!("fails: {is}"), format!("succeeded and fails with {is:?}"))],
-            [Err(was), Err(is)] => {
-                vec![(format!("error: {was} -> {is}"), format!("failed with {was:?} and fails with {is:?}"))]
+            [Err(was), _] if is_trap(was) => Vec::new(),
+            _ => {
+                let [was, is] = outcomes.each_ref().map(|it| it.as_ref().err().map(String::as_str));
+                Vec::from_iter(changed_outcome(was, is).map(|it| (it.kind, it.reason)))
             }
         };
         let reason = |what| format!("{} {what}, and {}", step.in_words(), self.upgrade.lacks_declaration());

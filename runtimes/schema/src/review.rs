@@ -5,7 +5,7 @@ use crate::example::{Shown, TRAPPED, accounts};
 use crate::probes::{probes, truncating, untested_limits};
 use crate::replay::Replay;
 use crate::vary::{Variation, variations};
-use crate::{Description, Module, Problem, Records, Upgrade, is_within};
+use crate::{Description, Module, Problem, Records, Upgrade, accepts, is_within};
 use serde::Serialize;
 use std::collections::BTreeSet;
 
@@ -75,7 +75,7 @@ impl Review {
             review.undeclared.clone_from(&upgrade.undeclared);
             review.unstated.extend_from_slice(&upgrade.unstated);
             Replay { old, new, upgrade: &upgrade, found: &mut review.undeclared }.run();
-            review.undeclared.retain(|problem| !upgrade.accepted().contains(&problem.kind));
+            review.undeclared.retain(|problem| !accepts(upgrade.accepted(), &problem.kind));
             review.differences = upgrade.lines;
         }
         let mut kinds = BTreeSet::new();

@@ -101,6 +101,11 @@ impl Upgrade {
         &self.accepted
     }
 
+    /// What the new module says about itself.
+    pub fn new_description(&self) -> &Description {
+        &self.new
+    }
+
     /// Whether a stored field is one that the old module has too, perhaps in another place.
     pub(crate) fn carries_over(&self, field: &str) -> bool {
         self.plans.iter().any(|plan| plan.carries_over(field, &self.new.schema))

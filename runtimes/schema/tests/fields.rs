@@ -158,3 +158,20 @@ fn a_faulty_expression_or_record_never_passes() {
         assert!(broken("true", damaged).unwrap().contains("do not match"));
     }
 }
+
+#[test]
+fn a_difference_in_a_call_is_declared_by_its_kind_or_by_that_call() {
+    let accepted =
+        ["fails: over {} by {}", "call.pay.writes.header.count", "call.pay.memo-gone"].map(String::from);
+    for (call, kind, is_declared) in [
+        ("{}", "fails: over 5 by 1", true),
+        ("{}", "no longer fails: over 5 by 1", false),
+        (r#"{"pay": {}}"#, "header.count-diverges", true),
+        (r#"{"open": {}}"#, "header.count-diverges", false),
+        (r#"{"pay": {"memo": 1}}"#, "fails: unknown field", true),
+        (r#"{"pay": {"memo": 1}}"#, "header.owner-diverges", false),
+        (r#"{"pay": {}}"#, "fails: unknown field", false),
+    ] {
+        assert_eq!(stepwise_schema::accepts_in_call(&accepted, call, kind), is_declared, "{kind} in {call}");
+    }
+}

@@ -93,11 +93,7 @@ impl Reverter {
     }
 
     /// Fails a call of `running` that wrote a record which cannot return. The check may use as much gas as a call.
-    pub(crate) fn check_writes(
-        &mut self,
-        running: &Runtime,
-        writes: &WriteSet,
-    ) -> Result<Metered<()>, Fault> {
+    pub fn check_writes(&mut self, running: &Runtime, writes: &WriteSet) -> Result<Metered<()>, Fault> {
         let is_first = running.hash() == self.modules[0].runtime().hash();
         let (mut body, mut checked) = (std::mem::take(&mut self.body), Metered { gas: 0, result: Ok(()) });
         for written in writes.audited() {

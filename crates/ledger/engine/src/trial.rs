@@ -42,8 +42,7 @@ impl State {
                 "a call of the code might take {needed} KiB of stack, and gets {limit}"
             )));
         }
-        let mut system = (*self.system).clone();
-        system.enact_code(pending.upgrade.height, u64::MAX);
+        let system = self.as_if_enacted().system;
         // A repair's conversion is not sampled: no item that converts today can fail for its sake.
         match system.open_migration() {
             _ if pending.upgrade.skip_trial => Ok(None),
@@ -54,24 +53,20 @@ impl State {
         }
     }
 
-    /// Code that keeps the layout's number must read the same money in the items that have it.
+    /// This state with the pending code in force and nothing converted. It only says which modules would run.
+    pub fn as_if_enacted(&self) -> Self {
+        let mut state = self.clone();
+        if let Some(pending) = &self.system.pending {
+            Arc::make_mut(&mut state.system).enact_code(pending.upgrade.height, u64::MAX);
+        }
+        state
+    }
+
     fn sample_reading(&self, code: &Hash) -> Result<Option<String>, Fault> {
-        let layout = self.system.layout;
-        let (mut old, mut new) = (self.runtime()?.instance()?, self.compiled(code)?.instance()?);
-        self.sample(|item| {
-            let read = |instance: &mut Instance| {
-                let mut holdings = Vec::new();
-                let call = instance.holdings(layout, item.entry, item.is_settings(), item.body, &mut holdings)?;
-                Ok::<_, Fault>(call.result.ok().map(|()| holdings))
-            };
-            let differs = item.layout == layout && {
-                let before = read(&mut old)?;
-                before.is_some() && before != read(&mut new)?
-            };
-            Ok(differs.then(|| {
-                format!("the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion")
-            }))
-        })
+        let mut readers = [self.runtime()?.instance()?, self.compiled(code)?.instance()?];
+        self.sample(
+            |item| if item.layout == self.system.layout { misreading(&mut readers, item) } else { Ok(None) },
+        )
     }
 
     fn sample_conversion(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
@@ -204,4 +199,18 @@ impl State {
         state.system = Arc::new(system);
         Ok(Ok(state))
     }
+}
+
+/// Code that keeps a layout's number must read the same money in its items. Says so unless `new` does.
+pub fn misreading([old, new]: &mut [Instance; 2], item: &Item<'_>) -> Result<Option<String>, Fault> {
+    let Item { layout, entry, body, .. } = *item;
+    let read = |instance: &mut Instance| {
+        let mut holdings = Vec::new();
+        let call = instance.holdings(layout, entry, item.is_settings(), body, &mut holdings)?;
+        Ok::<_, Fault>(call.result.ok().map(|()| holdings))
+    };
+    let before = read(old)?;
+    Ok((before.is_some() && before != read(new)?).then(|| {
+        format!("the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion")
+    }))
 }

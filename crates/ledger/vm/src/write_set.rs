@@ -62,7 +62,8 @@ impl WriteSet {
         })
     }
 
-    pub(crate) fn owned(&self) -> Writes {
+    /// A copy that outlives the call.
+    pub fn owned(&self) -> Writes {
         self.iter().map(|(place, body)| (Place::from(place), body.map(<[u8]>::to_vec))).collect()
     }
 

@@ -7,7 +7,10 @@ mod section;
 mod wasm;
 
 pub use section::{describe, embed};
-pub use stepwise_schema::{Description, Expectations, Item, Problem, Review, Schema, Shape, Upgrade, Value};
+pub use stepwise_schema::{
+    Description, Expectations, Item, Problem, Review, Schema, Shape, Upgrade, Value, accepts,
+    accepts_in_call, changed_outcome, is_same_error, is_trap,
+};
 
 use stepwise_schema::Subject;
 use wasm::Wasm;

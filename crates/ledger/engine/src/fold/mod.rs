@@ -7,11 +7,13 @@ mod access;
 mod accounts;
 mod job;
 mod jobs;
+mod piecewise;
 
 pub(crate) use access::{Obstacle, Restructured};
 pub(crate) use accounts::{Accounts, InOrder, Whole};
 pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};
+pub use piecewise::PartialFold;
 
 use crate::{
     Converter, Fault,

@@ -1,12 +1,13 @@
 //! Runs the same calls under the old and the new logic.
 
-use super::{Comparison, Terms, is_same_error, shortened, writes::written};
+use super::{Comparison, Terms, shortened, writes::written};
 use crate::{
     Error, Finding,
     ledger::{reader::Logic, scan::account},
 };
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{Proposal, State};
+use stepwise_inspect::{accepts, changed_outcome};
 use stepwise_types::{Outcome, Transaction, limits::EXPIRY_WINDOW, reason::in_words};
 
 /// The new code, and the terms on which it is compared with the old.
@@ -112,7 +113,7 @@ impl Comparison<'_> {
             calls.retain(|call| {
                 let changed = receipts.next().and_then(|(was, is)| new_outcome(&was.outcome, &is.outcome));
                 let is_accepted =
-                    changed.is_some_and(|(kind, _)| self.accepted.contains(&kind) && self.count(kind, 1));
+                    changed.is_some_and(|(kind, _)| accepts(self.accepted, &kind) && self.count(kind, 1));
                 compared.extend(is_accepted.then_some(call.nonce.0));
                 !is_accepted
             });
@@ -146,21 +147,9 @@ pub fn account_in(request: &str) -> String {
 
 /// The kind and the description of a change from success to failure, back, or to another error.
 pub fn new_outcome(was: &Outcome, is: &Outcome) -> Option<(String, String)> {
-    match (was, is) {
-        (Outcome::Succeeded, Outcome::Failed(reason)) => {
-            let reason = in_words(reason.clone());
-            Some((format!("fails: {reason}"), format!("succeeded, and now fails: {reason}")))
-        }
-        (Outcome::Failed(reason), Outcome::Succeeded) => {
-            let reason = in_words(reason.clone());
-            Some((format!("no longer fails: {reason}"), format!("now succeeds, and failed: {reason}")))
-        }
-        (Outcome::Failed(was), Outcome::Failed(is)) => {
-            let [was, is] = [was, is].map(|reason| in_words(reason.clone()));
-            (!is_same_error(&was, &is)).then(|| {
-                (format!("error: {was} -> {is}"), format!("failed with {was:?}, and now with {is:?}"))
-            })
-        }
-        (Outcome::Succeeded, Outcome::Succeeded) => None,
-    }
+    let [was, is] = [was, is].map(|outcome| match outcome {
+        Outcome::Succeeded => None,
+        Outcome::Failed(reason) => Some(in_words(reason.clone())),
+    });
+    changed_outcome(was.as_deref(), is.as_deref()).map(|problem| (problem.kind, problem.reason))
 }

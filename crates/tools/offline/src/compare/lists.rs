@@ -72,7 +72,9 @@ impl Comparison<'_> {
             }
             // Whoever accepts a change of a hold's field accepts it in the list too.
             let mut breaking = Differences::between(was.get(), is.get()).breaking;
-            breaking.retain(|difference| !self.accepted.contains(&format!("hold{}", difference.suffix)));
+            breaking.retain(|difference| {
+                !stepwise_inspect::accepts(self.accepted, &format!("hold{}", difference.suffix))
+            });
             if let Some(reason) = self.unaccepted("holds", Differences { breaking, ..Differences::default() })
             {
                 return Some(reason);

@@ -29,9 +29,8 @@ use indicatif::HumanCount;
 use serde::Serialize;
 use std::{collections::BTreeMap, fmt};
 use stepwise_engine::{QueryError, State};
-use stepwise_inspect::Problem;
+use stepwise_inspect::{Problem, accepts, is_same_error, is_trap};
 use stepwise_types::reason::in_words;
-use stepwise_vm::Failure;
 
 /// The query that lists an account's holds, in pages.
 const LISTING: &str = "holds";
@@ -104,7 +103,7 @@ impl<'a> Comparison<'a> {
 
     /// Counts differences of one kind, and says whether that kind is accepted.
     pub fn count(&mut self, kind: String, count: u64) -> bool {
-        let accepted = self.accepted.contains(&kind);
+        let accepted = accepts(self.accepted, &kind);
         self.changes.entry(kind).or_insert(Change { count: 0, accepted }).count += count;
         accepted
     }
@@ -166,16 +165,6 @@ impl<'a> Comparison<'a> {
 
 /// An answer or a rejection, or nothing if the item is parked or its account is large and not converted.
 type Answer = Option<Result<String, String>>;
-
-/// Whether the code broke down, and gave no reason of its own.
-fn is_trap(error: &str) -> bool {
-    [Failure::Trapped(String::new()), Failure::OutOfGas].iter().any(|it| error.starts_with(&it.to_string()))
-}
-
-/// An error's text is all that tells a client the cause. A trap's has line numbers, which every build may move.
-fn is_same_error(was: &str, is: &str) -> bool {
-    was == is || is_trap(was) && is_trap(is)
-}
 
 /// Whether a call trapped, or the host failed it. Only the host's reasons are coded, such as that it would create money.
 pub fn is_breakdown(stored: &str) -> bool {

@@ -21,7 +21,6 @@ use std::{
     convert::identity,
 };
 use stepwise_engine::{State, Traced};
-use stepwise_inspect::Problem;
 
 /// The accounts that one thread compares at a time.
 const ACCOUNTS_TOGETHER: usize = 256;
@@ -133,11 +132,9 @@ impl Comparison<'_> {
                 .map_or(Ok(()), |sides| self.same_added_answers(old, sides.into(), requests));
         };
         let [later, first] = [later, first].map(|side| side.map_or(Ok(Vec::new()), |side| side.items()));
-        for problem in description.differing(account, &later?, &first?) {
-            if !self.count(format!("{}-diverges", problem.kind), 1) {
-                let reason =
-                    format!("with the calls before the upgrade and with them after it, {}", problem.reason);
-                self.fields.push(finding(account, Problem { reason, ..problem }, ""));
+        for problem in description.diverging(account, &later?, &first?) {
+            if !self.count(problem.kind.clone(), 1) {
+                self.fields.push(finding(account, problem, ""));
             }
         }
         Ok(())
