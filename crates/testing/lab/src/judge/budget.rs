@@ -36,7 +36,7 @@ pub struct Budget {
     pub silences: BTreeSet<(usize, Micros)>,
     /// By node, what it showed of itself, and the faults that this suggests.
     logs: BTreeMap<usize, Log>,
-    /// The blocks through which faults had each node away, once the times are checked.
+    /// The blocks through which listed faults had each node away, once the times are checked.
     absences: Vec<(usize, RangeInclusive<Height>)>,
 }
 
@@ -85,7 +85,8 @@ impl Budget {
             }
             for absence in &verdict.absences {
                 let last = absence.caught_up.map_or(Height::MAX, |time| chain.tip_at(time) + 1);
-                self.absences.push((node, absence.height..=last));
+                let is_listed = self.faults.is_some() || self.aways.iter().any(|it| it.node == node);
+                self.absences.extend(is_listed.then_some((node, absence.height..=last)));
                 report.returns.extend(self.aways.is_empty().then(|| Return::of(node, absence)).flatten());
             }
             charges.extend(verdict.blocks.into_iter().map(|it| ((it.spent.height, node), it)));
