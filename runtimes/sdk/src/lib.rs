@@ -29,7 +29,7 @@ pub use describe::Stored;
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
-pub use revert::Revert;
+pub use revert::{Revert, lossless};
 pub use stepwise_abi::Bucket;
 pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};

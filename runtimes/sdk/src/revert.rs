@@ -1,8 +1,9 @@
 //! The way back from an upgrade.
 
 use crate::ledger::{decode, encode};
-use crate::{Entry, Header, Layout, Result, Setting, Upgrade};
+use crate::{Entry, Header, Layout, Result, Setting, Upgrade, require};
 use alloc::vec::Vec;
+use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_abi::Item;
 
 /// The inverse of an [`Upgrade`], with which operators can propose it as provisional and return from it.
@@ -29,4 +30,17 @@ pub(crate) fn revert<R: Revert>(item: Item, new: &[u8]) -> Result<Vec<u8>> {
         (true, None) => Ok(Vec::new()),
         (true, Some(key)) => encode(&R::revert_setting(key, decode(new)?)?),
     }
+}
+
+/// Takes a record back by `revert`, and refuses it unless `convert` would restore it exactly. So a field that the old
+/// layout lacks can have only the value that the conversion gives it.
+pub fn lossless<New: BorshSerialize, Old: BorshSerialize + BorshDeserialize>(
+    new: New,
+    revert: impl FnOnce(New) -> Result<Old>,
+    convert: impl FnOnce(Old) -> Result<New>,
+) -> Result<Old> {
+    let (stored, old) = (encode(&new)?, revert(new)?);
+    let restored = convert(decode(&encode(&old)?)?)?;
+    require(encode(&restored)? == stored, "the old layout cannot hold this record")?;
+    Ok(old)
 }

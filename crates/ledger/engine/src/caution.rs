@@ -141,7 +141,7 @@ impl State {
         match self.compiled(&pending.upgrade.code_hash) {
             // No validator is ready for it.
             Err(Fault::Vm(_)) => Ok(false),
-            code => Ok(!code?.manifest().names_kinds),
+            code => Ok(!code?.shows_kinds()),
         }
     }
 

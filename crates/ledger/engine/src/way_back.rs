@@ -3,7 +3,7 @@
 //! A return is an upgrade to the old hash, and its migration is the first one with the layouts swapped. From its first
 //! block the ledger means the inverse of the state before it. [`crate::inverse`] says why that always exists.
 
-use crate::{Fault, Inverse, System};
+use crate::{Fault, Inverse, State, System};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::{
     Hash, Height, Layout,
@@ -106,6 +106,15 @@ impl System {
             // Nothing checks that what such a repair converts can return.
             way.is_open = reverts || !is_migrating;
         }
+    }
+}
+
+impl State {
+    /// The same items under the code and the conversion with which the next block starts. It is for reading alone.
+    pub fn as_enacted(&self) -> Result<Self, Fault> {
+        let mut state = self.clone();
+        state.system = self.next_system()?.into();
+        Ok(state)
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::host::{self, Host};
 use crate::limits::NATIVE_STACK_BYTES;
 use crate::machine::Machine;
-use crate::totals::buckets_of;
+use crate::totals::{buckets_of, is_first_module};
 use crate::{Fault, Instance, Manifest, Refusal, check, instrument, stack};
 use parking_lot::Mutex;
 use std::fmt;
@@ -68,6 +68,11 @@ impl Runtime {
     /// The most native stack that any call can use, if that is known. It is on x86-64.
     pub fn native_stack_bytes(&self) -> Option<u64> {
         self.0.native_stack
+    }
+
+    /// Whether [`Instance::kinds`] knows every call that a call contains. Those of the first module contain none.
+    pub fn shows_kinds(&self) -> bool {
+        self.manifest().names_kinds || is_first_module(&self.hash())
     }
 
     /// How its buckets add up, if the host can check its totals.

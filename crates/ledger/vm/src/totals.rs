@@ -12,10 +12,14 @@ use stepwise_types::{Hash, reason::Reason};
 /// The hash of the released `marrow-v1`. Every genesis names it, and it is older than the section of buckets.
 const FIRST_MODULE: &str = "a23698512b031569953ea8f3e0947d5a38d73b86d38ab71ca834ec7398734446";
 
+pub(crate) fn is_first_module(hash: &Hash) -> bool {
+    hash.to_string() == FIRST_MODULE
+}
+
 /// The buckets that a module describes, or that the first one would have.
 pub(crate) fn buckets_of(hash: &Hash, manifest: &Manifest) -> Option<Vec<abi::Bucket>> {
     let first = || vec![abi::Bucket::sum("held"), abi::Bucket::detail("hold")];
-    manifest.buckets.clone().or((hash.to_string() == FIRST_MODULE).then(first))
+    manifest.buckets.clone().or(is_first_module(hash).then(first))
 }
 
 impl Instance {

@@ -37,6 +37,7 @@ pub fn status(app: &App, state: &State) -> api::Status {
         payments: Some(app.payments.latest()),
         migration: views::migration(app, state),
         upgrade: upgrade.map(|it| views::abridged(it, node.identity)),
+        provisional: views::provisional(state),
         lapsed_upgrade: system.ended.as_ref().filter(|_| system.pending.is_none()).and_then(views::lapse),
         motions: motions(app, state),
         rules: views::rules(app, state, &absent),

@@ -72,7 +72,10 @@ impl Recent {
     /// not progress, but work that is left.
     pub fn projection(&self) -> Option<Projection> {
         let blocks = self.0.lock();
-        let mut running = blocks.iter().rev().take_while(|block| block.migration.phase == Phase::Migrating);
+        // A return begins anew, with another total.
+        let sweep = (Phase::Migrating, blocks.back()?.migration.total);
+        let mut running =
+            blocks.iter().rev().take_while(|it| (it.migration.phase, it.migration.total) == sweep);
         let (last, first) = (running.next()?, running.take(PACE_BLOCKS).last()?);
         let items = last.migration.done().saturating_sub(first.migration.done());
         let elapsed_ms = last.time_ms.saturating_sub(first.time_ms);

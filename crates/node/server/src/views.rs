@@ -43,6 +43,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
     api::Migration {
         progress,
         permille_done: api::Migration::permille(&progress),
+        is_return: migration.is_return(),
         enactment_height: Some(migration.enacted_at),
         finish_height: migration.finished_at,
         cursor: match &migration.cursor {
@@ -105,6 +106,7 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
         motions: motions.collect(),
         pending: system.pending.as_ref().map(|it| pending(app, state, it, height, absent)),
         ended: system.ended.as_ref().map(|it| ended(app, state, it)),
+        provisional: provisional(state),
         migration: migration(app, state),
         decisions: Vec::new(),
     }
@@ -174,6 +176,15 @@ pub fn correction(state: &State) -> Option<Correcting> {
     state.system().v2.correction.clone().map(|mut correction| {
         correction.failure.iter_mut().for_each(|failure| failure.reason = in_words(failure.reason.clone()));
         correction
+    })
+}
+
+pub fn provisional(state: &State) -> Option<api::Provisional> {
+    state.system().provisional().map(|way| api::Provisional {
+        enactment_height: way.enacted_at,
+        old_code_hash: way.old_code,
+        old_layout: way.old_layout,
+        notice_blocks: state.params().repair_notice_blocks,
     })
 }
 

@@ -7,20 +7,72 @@ use stepwise_client::{
     governance::{Target, Wish},
 };
 use stepwise_types::{
-    Hash, Protocol,
-    api::{Cause, Governance, Status},
-    governance::{Action, Motion, ProtocolChange},
+    Hash, Height, Protocol,
+    api::{Cause, Governance, Provisional, Status},
+    governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
+    reason::{Reason, in_words},
 };
 use stepwise_vm::Manifest;
 
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
-pub fn check_follows(chain: &Governance, manifest: &Manifest) -> Result<()> {
+pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Result<()> {
+    if mode == Mode::Provisional {
+        ensure!(
+            manifest.layout != chain.layout || chain.provisional.is_some(),
+            in_words(Reason::SameLayout.into())
+        );
+        ensure!(manifest.reverts || manifest.converts_from.is_none(), stepwise_vm::NO_INVERSE);
+    }
     ensure!(manifest.buckets.is_some() || !chain.rules.in_force().checks_totals, stepwise_vm::UNCHECKED);
     // An open migration may have finished by the time that the approvals are in.
-    Chain { layout: chain.layout, is_migrating: false, repaired: None }
+    Chain { layout: chain.layout, is_migrating: false, is_provisional: false, repaired: None }
         .effect(manifest)
         .map(drop)
         .map_err(anyhow::Error::msg)
+}
+
+/// What the operators must know before they sign, if enacting the module would confirm the provisional upgrade.
+pub fn loss_of_way_back(status: &Status, manifest: &Manifest) -> Option<&'static str> {
+    Chain::of(status).loss_of_way_back(manifest)
+}
+
+/// The terms of a return from the provisional upgrade, given their height.
+pub fn return_terms(chain: &Governance, ceiling: Ceiling) -> Result<impl Fn(Height) -> Upgrade + use<>> {
+    let Provisional { old_code_hash, old_layout, .. } = provisional(chain)?;
+    if let Some(other) = chain.pending.as_ref().filter(|it| it.terms.mode != Mode::Return) {
+        bail!(
+            "another upgrade is pending for height {}: cancel it first, or wait for it",
+            other.terms.height
+        );
+    }
+    Ok(move |height| Upgrade {
+        ceiling,
+        mode: Mode::Return,
+        ..Upgrade::new(old_code_hash, height, old_layout)
+    })
+}
+
+/// The action that confirms the provisional upgrade, or that has just confirmed the latest one.
+pub fn confirmation(chain: &Governance) -> Result<Action> {
+    if let Some(pending) = chain.pending.as_ref().filter(|it| it.terms.mode == Mode::Return) {
+        bail!(in_words(Reason::ReturnPending.with(&[&pending.terms.height])));
+    }
+    let is_decided = |action: &Action| {
+        chain.decisions.iter().any(|it| it.motion.action == *action && it.refusal.is_none())
+    };
+    let decided = chain.migration.enactment_height.map(Action::Confirm).filter(is_decided);
+    decided.map_or_else(|| Ok(Action::Confirm(provisional(chain)?.enactment_height)), Ok)
+}
+
+fn provisional(chain: &Governance) -> Result<Provisional> {
+    let why = match &chain.pending {
+        Some(pending) if pending.terms.mode == Mode::Provisional => {
+            "the pending one has not begun, and `stepwise upgrade cancel` withdraws it until it locks in"
+        }
+        _ if chain.migration.is_return => "the chain has returned from the last one",
+        _ => "only one that was proposed with --provisional is, until it is confirmed",
+    };
+    chain.provisional.with_context(|| format!("no upgrade is provisional: {why}"))
 }
 
 /// A node's status, and the module that its chain runs. A node of 0.6.0 does not serve the module.

@@ -2,7 +2,7 @@
 
 use addr2line::{Context, gimli};
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Layout, limits::MAX_CODE_BYTES};
+use stepwise_types::{Layout, api::Status, limits::MAX_CODE_BYTES};
 use stepwise_vm::Manifest;
 use wasmparser::{Parser, Payload};
 
@@ -13,6 +13,9 @@ const FLOATS: &str = "A runtime may not use `f32` or `f64`, which can differ bet
 const UNSEEN_REPAIR: &str = "a migration is open, and the module's conversion will NOT be used where an enacted \
     one succeeds, even wrongly. Only the records can show whether it repairs anything: save a snapshot, and \
     check with --snapshot";
+
+const CONFIRMS: &str = "WARNING: enacting this module CONFIRMS THE PROVISIONAL UPGRADE, as any new layout or repair \
+    without an inverse does. The operators then cannot return from that upgrade";
 
 /// What to do about a refusal that has these words.
 const ADVICE: [(&str, &str); 7] = [
@@ -99,11 +102,26 @@ pub struct Chain {
     pub layout: Layout,
     /// Whether a migration to it is open.
     pub is_migrating: bool,
+    /// Whether the operators can still return from that layout.
+    pub is_provisional: bool,
     /// The records that the module converts and no enacted one does, if the chain's records were read.
     pub repaired: Option<u64>,
 }
 
 impl Chain {
+    /// The chain of a node.
+    pub fn of(status: &Status) -> Self {
+        let (is_migrating, is_provisional) =
+            (status.migration.progress.phase.is_open(), status.provisional.is_some());
+        Self { layout: status.layout, is_migrating, is_provisional, repaired: None }
+    }
+
+    /// A warning, if enacting the module would confirm the provisional upgrade.
+    pub fn loss_of_way_back(&self, manifest: &Manifest) -> Option<&'static str> {
+        let repairs_one_way = self.is_migrating && manifest.converts_from.is_some() && !manifest.reverts;
+        (self.is_provisional && (manifest.layout > self.layout || repairs_one_way)).then_some(CONFIRMS)
+    }
+
     /// What enacting the module would do, or why the chain would not take it.
     pub fn effect(&self, manifest: &Manifest) -> Result<String, String> {
         let (now, new) = (self.layout, manifest.layout);

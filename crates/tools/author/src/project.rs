@@ -112,6 +112,9 @@ impl Project {
             ("{header}", "account(old)".to_owned()),
             ("{entry}", "hold(old)".to_owned()),
             ("{setting}", "old".to_owned()),
+            ("{header back}", "account(new)".to_owned()),
+            ("{entry back}", "hold(new)".to_owned()),
+            ("{setting back}", "new".to_owned()),
         ];
         let fill = |file| fill(file, &[from.trim_start_matches("marrow-"), &convert], &words);
         let mut files = vec![
@@ -127,6 +130,9 @@ impl Project {
         ];
         if self.convert != Conversion::Nothing {
             files.push(("src/convert.rs".to_owned(), fill("convert.rs.in")));
+        }
+        if self.convert == Conversion::Records {
+            files.push(("src/revert.rs".to_owned(), fill("revert.rs.in")));
         }
         for (folder, source) in &CRATES[..=last_crate] {
             copy(source, &format!("vendor/{folder}"), &mut files);

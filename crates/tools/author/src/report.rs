@@ -28,6 +28,8 @@ pub struct Report {
     layout: Layout,
     converts_from: Option<Layout>,
     folds: bool,
+    /// Whether it can be proposed as provisional.
+    reverts: bool,
     /// Whether the host fails its calls if they change a total, from protocol 2 on.
     totals_checked: bool,
     has_schema: bool,
@@ -62,6 +64,7 @@ impl Report {
             layout: manifest.layout,
             converts_from: manifest.converts_from,
             folds: manifest.folds,
+            reverts: manifest.reverts,
             totals_checked: manifest.buckets.is_some(),
             has_schema: describe(&code).map_err(Refused)?.is_some(),
             effect: None,
@@ -85,13 +88,12 @@ impl Report {
     /// Checks that it can follow a module whose migration has finished, and reviews it.
     pub fn follow_module(&mut self, old: &[u8]) -> Result<(), Refused> {
         let layout = crate::check(old).map_err(Refused)?.layout;
-        self.follow(Chain { layout, is_migrating: false, repaired: None }, Some(old))
+        self.follow(Chain { layout, is_migrating: false, is_provisional: false, repaired: None }, Some(old))
     }
 
     /// The same for a node's chain, which runs `old`.
     pub fn follow_node(&mut self, status: &Status, old: Option<&[u8]>) -> Result<(), Refused> {
-        let is_migrating = status.migration.progress.phase.is_open();
-        self.follow(Chain { layout: status.layout, is_migrating, repaired: None }, old)
+        self.follow(Chain::of(status), old)
     }
 
     /// The same for a state, on whose records it also runs the validators' trial.
@@ -100,7 +102,12 @@ impl Report {
         let (system, is_migrating) = (state.system(), state.header().migration.phase.is_open());
         let old = state.code(&system.code_hash)?.context("the snapshot lacks the code that it runs")?;
         self.follow(
-            Chain { layout: system.layout, is_migrating, repaired: Some(overruled.repaired) },
+            Chain {
+                layout: system.layout,
+                is_migrating,
+                is_provisional: system.provisional().is_some(),
+                repaired: Some(overruled.repaired),
+            },
             Some(&old),
         )?;
         let pending = state.rehearsal(&self.code, Ceiling::default(), *state.params())?.map_err(Refused)?;
@@ -126,7 +133,9 @@ impl Report {
     }
 
     fn follow(&mut self, chain: Chain, old: Option<&[u8]>) -> Result<(), Refused> {
-        self.effect = Some(chain.effect(&self.manifest).map_err(Refused)?);
+        let mut effect = chain.effect(&self.manifest).map_err(Refused)?;
+        effect.extend(chain.loss_of_way_back(&self.manifest).map(|warning| format!("\n{warning}")));
+        self.effect = Some(effect);
         self.review(old)
     }
 
@@ -170,6 +179,7 @@ impl fmt::Display for Report {
                 ", converted from {old} one {} at a time",
                 if self.folds { "account" } else { "record" }
             )?;
+            f.write_str(if self.reverts { ", with a way back" } else { ", with no way back" })?;
         }
         f.write_str(match self.totals_checked {
             true => "\nmoney   from protocol 2 on, a call fails if it changes a total without declaring that",

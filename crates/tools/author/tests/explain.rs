@@ -42,11 +42,27 @@ fn a_module_is_judged_against_the_chains_layout() {
         (1, None, false, false, "cannot go back"),
     ] {
         let manifest = Manifest { layout, converts_from, ..check(V2).unwrap() };
-        let effect = Chain { layout: 2, is_migrating, repaired: Some(3) }.effect(&manifest);
+        let effect =
+            Chain { layout: 2, is_migrating, is_provisional: false, repaired: Some(3) }.effect(&manifest);
         assert_eq!(effect.is_ok(), is_accepted, "{effect:?}");
         assert!(effect.clone().unwrap_or_else(|reason| reason).contains(words), "{effect:?}");
     }
-    let effect = |repaired| Chain { layout: 2, is_migrating: true, repaired }.effect(&check(V2).unwrap());
+    let effect = |repaired| {
+        Chain { layout: 2, is_migrating: true, is_provisional: false, repaired }.effect(&check(V2).unwrap())
+    };
     assert!(effect(Some(0)).unwrap().contains("would convert nothing"));
     assert!(effect(None).unwrap_err().contains("--snapshot"));
+}
+
+#[test]
+fn a_module_that_would_confirm_the_provisional_upgrade_says_so() {
+    for (layout, reverts, is_migrating, confirms) in
+        [(3, true, false, true), (2, false, true, true), (2, true, true, false), (2, false, false, false)]
+    {
+        let manifest = Manifest { layout, reverts, ..check(V2).unwrap() };
+        for is_provisional in [false, true] {
+            let chain = Chain { layout: 2, is_migrating, is_provisional, repaired: None };
+            assert_eq!(chain.loss_of_way_back(&manifest).is_some(), is_provisional && confirms);
+        }
+    }
 }

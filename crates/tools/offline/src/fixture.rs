@@ -19,7 +19,7 @@ use stepwise_signer::Keys;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
     Genesis, Hash, Height, Newcomer, Nonce, Params, Phase, Protocol, RosterChange, SecretKey, Transaction,
-    governance::{Action, Ceiling, Message, Motion, ProtocolChange, Readiness, Upgrade},
+    governance::{Action, Ceiling, Message, Mode, Motion, ProtocolChange, Readiness, Upgrade},
 };
 use tempfile::TempDir;
 
@@ -308,12 +308,18 @@ impl Chain {
 
     /// Takes `code` through governance up to H-1, and returns H. The sweep passes 100 items a block.
     pub fn authorize(&mut self, code: &[u8]) -> Height {
+        self.authorize_as(code, Mode::Final)
+    }
+
+    /// The same for an upgrade of any mode.
+    pub fn authorize_as(&mut self, code: &[u8], mode: Mode) -> Height {
         let (height, sequence) = (self.state.height() + 6, self.state.system().ballots.sequence);
         let (layout, ceiling) =
             (stepwise_vm::check(code).unwrap().layout, Ceiling { steps: None, items: Some(100) });
         self.decide(Action::Upgrade(Upgrade {
             ceiling,
             skip_trial: true,
+            mode,
             ..Upgrade::new(Hash::of(code), height, layout)
         }));
         self.block(vec![Message::Upload(code.to_vec())]);

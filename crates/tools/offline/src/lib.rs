@@ -48,7 +48,7 @@ pub use migrate::{
 };
 pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
-    RehearseOptions, Speed, Wait, Writes, calibrate, rehearse,
+    RehearseOptions, Returned, Speed, Wait, Writes, calibrate, rehearse,
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,

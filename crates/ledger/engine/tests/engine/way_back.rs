@@ -313,3 +313,16 @@ fn staged_work_and_proofs_hold_in_both_directions() {
         }
     }
 }
+
+#[test]
+fn neither_a_pause_nor_a_hold_on_one_kind_keeps_the_first_module_from_returning() {
+    let mut chain = Chain::new(&accounts(300, 0));
+    go_forward(&mut chain, "faulty/marrow-v2-trap-transfer");
+    chain.block(2, &[]);
+    assert_eq!(
+        [Action::Pause, Action::Hold(Some("transfer".into()))].map(|it| chain.decide(it)),
+        [None, None]
+    );
+    chain.prepare_as("marrow-v1", Mode::Return);
+    assert_eq!((chain.state.obstacle_of_holds().unwrap(), chain.sweep()), (None, Phase::Finished));
+}

@@ -1,8 +1,8 @@
 //! Answers about the chain's head and the node itself.
 
 use super::{
-    HeldCalls, Lapse, Leave, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Scheduled,
-    Staged, Voters,
+    HeldCalls, Lapse, Leave, MotionSummary, Notice, Payments, PendingUpgrade, ProtocolStatus, Provisional,
+    Scheduled, Staged, Voters,
 };
 use crate::{
     Hash, Height, Layout, Progress, PublicKey, RosterChange, Void, correction::Correcting,
@@ -26,7 +26,7 @@ pub struct Status {
     pub ledger_root: Hash,
     /// The runtime that ran the block.
     pub code_hash: Hash,
-    /// The layout that the runtime stores.
+    /// The layout that the runtime stores. It falls when the operators return from a provisional upgrade.
     pub layout: Layout,
     /// The least time between two blocks.
     pub block_time_ms: u64,
@@ -40,6 +40,9 @@ pub struct Status {
     pub migration: Migration,
     /// The authorized upgrade that is not enacted yet.
     pub upgrade: Option<PendingUpgrade>,
+    /// The upgrade that the operators can still return from.
+    #[serde(default)]
+    pub provisional: Option<Provisional>,
     /// The last authorized upgrade, if it lapsed.
     pub lapsed_upgrade: Option<Lapse>,
     /// The three open motions with the most approvals. `GET /v1/upgrade` has them all.
@@ -78,6 +81,9 @@ pub struct Migration {
     /// The thousandths of its items that are done. It is rounded down, so 1,000 always means all.
     #[serde(default)]
     pub permille_done: u64,
+    /// Whether it takes items back to the layout before a provisional upgrade.
+    #[serde(default)]
+    pub is_return: bool,
     /// The block that opened it.
     pub enactment_height: Option<Height>,
     /// The first block after which no old item was stored.

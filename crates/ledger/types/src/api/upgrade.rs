@@ -66,10 +66,36 @@ pub struct Governance {
     pub pending: Option<PendingUpgrade>,
     /// What became of the last authorization that is no longer pending.
     pub ended: Option<EndedUpgrade>,
+    /// The upgrade that the operators can still return from.
+    #[serde(default)]
+    pub provisional: Option<Provisional>,
     /// The latest migration.
     pub migration: Migration,
     /// The latest decisions, newest first. `GET /v1/decisions/SEQUENCE` has them all.
     pub decisions: Vec<Decision>,
+}
+
+/// An enacted upgrade that the operators can still return from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Provisional {
+    /// Its first block.
+    pub enactment_height: Height,
+    /// The code that a return brings back.
+    pub old_code_hash: Hash,
+    /// That code's layout.
+    pub old_layout: Layout,
+    /// The least number of blocks from a decision to its return.
+    pub notice_blocks: u64,
+}
+
+impl fmt::Display for Provisional {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { enactment_height, old_code_hash, old_layout, .. } = self;
+        write!(
+            f,
+            "since height {enactment_height}; a return brings back code {old_code_hash} (layout {old_layout})"
+        )
+    }
 }
 
 /// The version of the node's own rules, and who could take a newer one.

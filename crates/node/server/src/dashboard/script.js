@@ -87,7 +87,7 @@ function showMigration(migration) {
   byId("bar-parked").style.width = parked ? `max(3px, ${(100 * parked) / total}%)` : 0;
   const limits = Object.entries(ceiling ?? {}).filter(([, limit]) => limit !== null);
   facts("counters", [
-    ["Enacted at", count(migration.enactment_height)],
+    [migration.is_return ? "Returned at" : "Enacted at", count(migration.enactment_height)],
     ["Swept", count(swept)],
     ["On access", count(on_access)],
     ["Deleted", count(deleted)],
@@ -175,7 +175,7 @@ function showChain(status) {
     ["State root", hash(status.state_root)],
     ["Ledger root", hash(status.ledger_root)],
     ["Code", hash(status.code_hash)],
-    ["Layout", status.layout],
+    ["Layout", status.provisional ? `${status.layout}, provisional` : status.layout],
     ["Protocol", status.protocol],
     ["Block time", `${count(status.block_time_ms)} ms, with a budget of ${count(status.budget_ms)} ms`],
     ["Chain id", hash(status.chain_id)],

@@ -4,6 +4,7 @@ use super::{Finding, Kind, words};
 use stepwise_types::{
     Hash, Height,
     api::{Ending, MotionSummary, PendingUpgrade, Scheduled, Stage, Status, ValidatorReadiness},
+    governance::Mode,
 };
 
 /// A lapse stays in view for a day, or until the next change of its kind is authorized.
@@ -31,7 +32,15 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
             ))
             .then("Unless that is meant, `stepwise upgrade cancel` withdraws it until its lock height.")
     });
-    [pending, untried, lapsed, protocol, roster]
+    let provisional = status.provisional.map(|it| {
+        Kind::Provisional
+            .because(format!(
+                "The upgrade of height {} can be undone. Calls that layout {} cannot hold fail until it is confirmed.",
+                it.enactment_height, it.old_layout
+            ))
+            .then("`stepwise upgrade confirm` keeps it, and `stepwise upgrade return` undoes it.")
+    });
+    [pending, provisional, untried, lapsed, protocol, roster]
         .into_iter()
         .flatten()
         .chain(status.motions.iter().map(motion))
@@ -43,7 +52,11 @@ fn code(hash: &Hash) -> String {
 
 fn upgrade(status: &Status, pending: &PendingUpgrade) -> Finding {
     let PendingUpgrade { terms, lock_height, needed, validators, unlisted, .. } = pending;
-    let (what, validators) = (code(&terms.code_hash), (&validators[..], validators.len() + unlisted));
+    let what = match terms.mode {
+        Mode::Return => format!("The return to layout {}", terms.layout),
+        Mode::Final | Mode::Provisional => code(&terms.code_hash),
+    };
+    let validators = (&validators[..], validators.len() + unlisted);
     let change = Change {
         what,
         height: terms.height,

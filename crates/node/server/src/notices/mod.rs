@@ -64,6 +64,7 @@ kinds! {
     ProtocolPending, "protocol-pending", Info, "Protocol change pending";
     RosterPending, "roster-pending", Info, "Roster change pending";
     Migrating, "migrating", Info, "Migrating";
+    Provisional, "provisional", Info, "Provisional upgrade";
     Serving, "serving", Info, "Serving";
     ValidatorsAway, "validators-away", Info, "Validators away";
     MotionOpen, "motion-open", Info, "Motion open";

@@ -132,7 +132,7 @@ async fn upgrade(
     currency: SecondCurrency,
 ) -> Result<()> {
     let nodes = devnet.connect()?;
-    let terms = load.during(devnet.upgrade(&nodes, MARROW_V2, ceiling, false)).await??;
+    let terms = load.during(devnet.upgrade(&nodes, MARROW_V2, ceiling, false, Default::default())).await??;
     line.say(format_args!(
         "The operators authorized {} for height {}, and it is uploaded",
         terms.code_hash, terms.height

@@ -3,11 +3,12 @@
 use super::Devnet;
 use anyhow::{Context, Result};
 use std::time::Duration;
-use stepwise_admin::upgrade::check_follows;
+use stepwise_admin::upgrade::{check_follows, return_terms};
 use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
-    governance::{Action, Ceiling, Decision, Upgrade},
+    api::Governance,
+    governance::{Action, Ceiling, Decision, Mode, Upgrade},
 };
 
 /// How far ahead an upgrade is proposed.
@@ -39,18 +40,33 @@ impl Devnet {
         code: &[u8],
         ceiling: Ceiling,
         skip_trial: bool,
+        mode: Mode,
     ) -> Result<Upgrade> {
         let manifest = stepwise_vm::check(code).context("this is not a usable runtime")?;
         let chain = nodes.retry(|client| async move { client.governance().await }).await?;
-        check_follows(&chain, &manifest)?;
+        check_follows(&chain, &manifest, mode)?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
         let height = chain.height + self.notice_blocks();
-        let upgrade = Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, height, manifest.layout) };
+        let upgrade =
+            Upgrade { ceiling, skip_trial, mode, ..Upgrade::new(code_hash, height, manifest.layout) };
         governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
             .await
             .context("the upgrade was not authorized")?;
         governance::upload(nodes, code).await.context("the code was not stored")?;
         Ok(upgrade)
+    }
+
+    /// Authorizes the return from the provisional upgrade, for a height a little ahead.
+    pub async fn go_back(&self, ceiling: Ceiling) -> Result<Upgrade> {
+        let chain = self.governance().await?;
+        let terms = return_terms(&chain, ceiling)?(chain.height + self.notice_blocks());
+        self.decide(Action::Upgrade(terms)).await.context("the return was not authorized")?;
+        Ok(terms)
+    }
+
+    /// The state of the chain's governance.
+    pub async fn governance(&self) -> Result<Governance> {
+        Ok(governance::view(&self.connect()?).await?)
     }
 }

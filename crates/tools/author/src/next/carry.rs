@@ -1,4 +1,4 @@
-//! Writes a conversion that carries every field of a project's records over to a copy of their types.
+//! Writes a conversion that carries every field of a project's records over to a copy of their types, and its inverse.
 
 use super::{LAYOUT, Sources};
 use anyhow::Context;
@@ -15,10 +15,12 @@ fn same_bytes<New: borsh::BorshDeserialize>(old: impl borsh::BorshSerialize) -> 
 }
 ";
 
-/// The words that `convert.rs.in` needs.
+/// The words that `convert.rs.in` and `revert.rs.in` need.
 pub(super) fn words(sources: &Sources) -> anyhow::Result<Vec<(&'static str, String)>> {
     let (mut types, mut records) = (BTreeMap::new(), BTreeMap::new());
-    for (path, text) in sources.iter().filter(|(path, _)| *path != super::CONVERT) {
+    for (path, text) in
+        sources.iter().filter(|(path, _)| ![super::CONVERT, super::REVERT].contains(&path.as_str()))
+    {
         let parts =
             path.trim_end_matches(".rs").split('/').filter(|part| !["src", "lib", "mod"].contains(part));
         let module = String::from_iter(parts.flat_map(|part| [part, "::"]));
@@ -37,17 +39,24 @@ pub(super) fn words(sources: &Sources) -> anyhow::Result<Vec<(&'static str, Stri
             }
         }
     }
-    let (mut writer, mut words) = (Writer { types: &types, functions: BTreeMap::new() }, Vec::new());
-    for (word, record) in [("{header}", "Header"), ("{entry}", "Entry"), ("{setting}", "Setting")] {
-        let stored = records.get(record).with_context(|| format!("{LAYOUT} has no `type {record}`"))?;
-        words.push((word, writer.carry(stored, "old")));
+    let mut words = vec![
+        ("{old header}", "<Previous as Layout>::Header".to_owned()),
+        ("{old entry}", "<Previous as Layout>::Entry".to_owned()),
+    ];
+    for (is_inverse, [header, entry, setting, functions]) in [
+        (false, ["{header}", "{entry}", "{setting}", "{functions}"]),
+        (true, ["{header back}", "{entry back}", "{setting back}", "{functions back}"]),
+    ] {
+        let mut writer = Writer { types: &types, functions: BTreeMap::new(), is_inverse };
+        for (word, record) in [(header, "Header"), (entry, "Entry"), (setting, "Setting")] {
+            let stored = records.get(record).with_context(|| format!("{LAYOUT} has no `type {record}`"))?;
+            words.push((word, writer.carry(stored, writer.input())));
+        }
+        words.push((
+            functions,
+            Vec::from_iter(writer.functions.into_values()).join("\n").trim_end().to_owned(),
+        ));
     }
-    words.push(("{old header}", "<Previous as Layout>::Header".to_owned()));
-    words.push(("{old entry}", "<Previous as Layout>::Entry".to_owned()));
-    words.push((
-        "{functions}",
-        Vec::from_iter(writer.functions.into_values()).join("\n").trim_end().to_owned(),
-    ));
     Ok(words)
 }
 
@@ -55,9 +64,15 @@ struct Writer<'a> {
     /// The project's own types by name, with their paths in the crate. Any other is the same in both versions.
     types: &'a BTreeMap<String, (String, Item)>,
     functions: BTreeMap<String, String>,
+    is_inverse: bool,
 }
 
 impl Writer<'_> {
+    /// What the written functions call their argument.
+    fn input(&self) -> &'static str {
+        if self.is_inverse { "new" } else { "old" }
+    }
+
     /// An expression for the new value, from that for the old one.
     fn carry(&mut self, stored: &Type, old: &str) -> String {
         self.converted(stored, old).unwrap_or_else(|| old.to_owned())
@@ -96,9 +111,11 @@ impl Writer<'_> {
 
     /// What converts one element of a collection. That of a map is a pair.
     fn closure(&mut self, parts: &[&Type]) -> Option<String> {
-        let body = if let [only] = parts { self.converted(only, "old") } else { self.tuple(parts, "old") }?;
-        let function = body.strip_suffix("(old)").filter(|name| self.functions.contains_key(*name));
-        Some(function.map_or_else(|| format!("|old| {body}"), str::to_owned))
+        let input = self.input();
+        let body = if let [only] = parts { self.converted(only, input) } else { self.tuple(parts, input) }?;
+        let function =
+            body.strip_suffix(&format!("({input})")).filter(|name| self.functions.contains_key(*name));
+        Some(function.map_or_else(|| format!("|{input}| {body}"), str::to_owned))
     }
 
     fn tuple(&mut self, parts: &[&Type], old: &str) -> Option<String> {
@@ -111,6 +128,8 @@ impl Writer<'_> {
     /// Writes the function for one of the project's types, and gives its name.
     fn function(&mut self, path: &str, item: &Item) -> String {
         let new = if path.starts_with("layout::") { path.to_owned() } else { format!("crate::{path}") };
+        let (input, old) = (self.input(), format!("previous::{path}"));
+        let (from, to) = if self.is_inverse { (new, old) } else { (old, new) };
         let is_public = |visibility: &Visibility| matches!(visibility, Visibility::Public(_));
         let body = match item {
             Item::Struct(it)
@@ -118,19 +137,18 @@ impl Writer<'_> {
                     && it.generics.params.is_empty()
                     && it.fields.iter().all(|it| is_public(&it.vis)) =>
             {
-                self.literal(&new, &it.fields, |name| format!("old.{name}"))
+                self.literal(&to, &it.fields, |name| format!("{input}.{name}"))
             }
             Item::Enum(it) if is_public(&it.vis) && it.generics.params.is_empty() => {
                 let arms = it.variants.iter().map(|syn::Variant { ident, fields, .. }| {
-                    let bound = |name: &str| format!("old_{}", name.trim_start_matches("r#"));
-                    let pattern =
-                        literal(&format!("previous::{path}::{ident}"), fields, |name, _| bound(name));
+                    let bound = |name: &str| format!("{input}_{}", name.trim_start_matches("r#"));
+                    let pattern = literal(&format!("{from}::{ident}"), fields, |name, _| bound(name));
                     format!(
                         "        {pattern} => {},\n",
-                        self.literal(&format!("{new}::{ident}"), fields, bound)
+                        self.literal(&format!("{to}::{ident}"), fields, bound)
                     )
                 });
-                format!("match old {{\n{}    }}", String::from_iter(arms))
+                format!("match {input} {{\n{}    }}", String::from_iter(arms))
             }
             _ => {
                 self.functions.insert("same_bytes".to_owned(), SAME_BYTES.to_owned());
@@ -138,11 +156,13 @@ impl Writer<'_> {
             }
         };
         let mut name = path.rsplit("::").next().unwrap_or(path).to_snake_case();
-        if syn::parse_str::<syn::Ident>(&name).is_err() || ["old", "key", "new"].contains(&name.as_str()) {
+        if syn::parse_str::<syn::Ident>(&name).is_err()
+            || ["old", "key", "new", "lossless"].contains(&name.as_str())
+        {
             name.insert_str(0, "carry_");
         }
         self.functions
-            .insert(name.clone(), format!("fn {name}(old: previous::{path}) -> {new} {{\n    {body}\n}}\n"));
+            .insert(name.clone(), format!("fn {name}({input}: {from}) -> {to} {{\n    {body}\n}}\n"));
         name
     }
 

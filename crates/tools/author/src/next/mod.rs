@@ -18,6 +18,7 @@ pub(crate) type Sources = BTreeMap<String, String>;
 const LIBRARY: &str = "src/lib.rs";
 const LAYOUT: &str = "src/layout.rs";
 const CONVERT: &str = "src/convert.rs";
+const REVERT: &str = "src/revert.rs";
 const TESTS: &str = "tests/upgrade.rs";
 
 /// What to start.
@@ -73,18 +74,29 @@ impl Next {
         }
         manifest["dependencies"][&kept] = value(InlineTable::from_iter([("path", &kept)]));
         files.push(("Cargo.toml".to_owned(), manifest.to_string()));
-        let had_conversion = sources.remove(CONVERT).is_some();
-        sources.extend(
-            (self.convert != Conversion::Nothing).then(|| (CONVERT.to_owned(), filled("convert.rs.in"))),
-        );
+        let mut outdated = Vec::new();
+        for (path, template, is_wanted) in [
+            (CONVERT, "convert.rs.in", self.convert != Conversion::Nothing),
+            (REVERT, "revert.rs.in", self.reverts()),
+        ] {
+            match is_wanted {
+                true => drop(sources.insert(path.to_owned(), filled(template))),
+                false => outdated.extend(sources.remove(path).map(|_| path)),
+            }
+        }
         for path in others {
             write_files(&self.dir, [(format!("{kept}/{path}"), fs::read(self.dir.join(&path))?)])?;
         }
         write_files(&self.dir, files.into_iter().chain(sources))?;
-        if had_conversion && self.convert == Conversion::Nothing {
-            fs::remove_file(self.dir.join(CONVERT)).with_context(|| format!("cannot remove {CONVERT}"))?;
+        for path in outdated {
+            fs::remove_file(self.dir.join(path)).with_context(|| format!("cannot remove {path}"))?;
         }
         Ok((name, kept))
+    }
+
+    /// Whether the next version gets an inverse. The SDK of 0.6.0 or earlier cannot have one.
+    fn reverts(&self) -> bool {
+        self.convert == Conversion::Records && self.dir.join("vendor/sdk").join(REVERT).exists()
     }
 
     /// Gives the sources the next name, layout and entry points, and returns the words for the templates.
@@ -107,8 +119,12 @@ impl Next {
         library.replace_range(place, name);
         let place = between(library, "export_runtime!(Rules", ")")
             .with_context(|| format!("{LIBRARY} does not export `Rules`"))?;
-        library.replace_range(place, [", converts", ", folds", ""][self.convert as usize]);
-        *library = library.replace("mod convert;\n", "");
+        let of_records = if self.reverts() { ", converts, reverts" } else { ", converts" };
+        library.replace_range(place, [of_records, ", folds", ""][self.convert as usize]);
+        *library = library.replace("mod convert;\n", "").replace("mod revert;\n", "");
+        if self.reverts() {
+            *library = library.replacen("pub mod layout;", "pub mod layout;\nmod revert;", 1);
+        }
         if converts {
             let place = library
                 .find("pub mod layout;")

@@ -11,7 +11,7 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::{check_is_proposed, running_module};
+use stepwise_admin::upgrade::{check_is_proposed, loss_of_way_back, running_module};
 use stepwise_author::Report;
 use stepwise_client::{
     governance::{self, Plan, Proposal, Tally, Wish},
@@ -19,7 +19,7 @@ use stepwise_client::{
 };
 use stepwise_types::{
     api::Governance,
-    governance::{Action, Approval},
+    governance::{Action, Approval, Mode},
 };
 
 pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
@@ -121,11 +121,15 @@ pub struct Approve {
 impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let proposal = read_proposal(&self.proposal)?;
+        let is_new_code =
+            matches!(proposal.motion.action, Action::Upgrade(terms) if terms.mode != Mode::Return);
         if let Some(path) = &self.code {
             let mut module = read_module(path)?;
             check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;
-            self.replaced.compare(&mut module, self.out.is_none().then_some(&self.connection)).await?;
-        } else if matches!(proposal.motion.action, Action::Upgrade(_)) {
+            if is_new_code {
+                self.replaced.compare(&mut module, self.out.is_none().then_some(&self.connection)).await?;
+            }
+        } else if is_new_code {
             note("give --code to see what this upgrade changes");
         }
         let approvals = sign(&proposal, &self.key, self.yes)?;
@@ -156,7 +160,11 @@ impl Replaced {
     pub async fn compare(&self, new: &mut Report, connection: Option<&Connection>) -> anyhow::Result<()> {
         let old = match (&self.against, connection) {
             (Some(path), _) => Some(read_code(path)?),
-            (None, Some(connection)) => running_module(&connection.for_reading()?).await?.1,
+            (None, Some(connection)) => {
+                let (status, running) = running_module(&connection.for_reading()?).await?;
+                loss_of_way_back(&status, &new.manifest).into_iter().for_each(note);
+                running
+            }
             (None, None) => None,
         };
         new.review(old.as_deref())?;

@@ -12,18 +12,22 @@ use crate::{
 };
 use anyhow::Context;
 use std::path::PathBuf;
-use stepwise_admin::upgrade::{change_protocol, check_follows, known_protocol};
+use stepwise_admin::upgrade::{change_protocol, check_follows, confirmation, known_protocol, return_terms};
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
     Protocol, PublicKey,
     api::Governance,
-    governance::{Action, Approval, ChangeKind, Upgrade},
+    governance::{Action, Approval, ChangeKind, Mode, Upgrade},
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Draft a motion to run new code from a height
     Propose(Propose),
+    /// Draft a motion to undo the provisional upgrade from a height. Every payment stands
+    Return(Return),
+    /// Draft a motion to make the provisional upgrade final
+    Confirm(Draft),
     /// Draft a motion to change the node's own rules from a height
     #[command(after_help = known_protocols())]
     Protocol(ChangeProtocol),
@@ -131,6 +135,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             }
         }
         Command::Propose(propose) => return propose.run(output).await,
+        Command::Return(back) => return back.run(output).await,
+        Command::Confirm(draft) => return draft.run(output, confirmation).await,
         Command::Approve(approve) => return approve.run(output).await,
         Command::Ready(ready) => return ready.run(output).await,
         Command::Show { proposal } => {
@@ -210,6 +216,9 @@ pub struct Propose {
     height: Target,
     #[command(flatten)]
     ceiling: CeilingOptions,
+    /// Keep a way back until `upgrade confirm`. The module must change the layout, and have an inverse
+    #[arg(long)]
+    provisional: bool,
     /// Have validators report ready even if the module fails their trial on real items
     #[arg(long)]
     unsafe_skip_trial: bool,
@@ -224,10 +233,36 @@ impl Propose {
         module.examples_hold()?;
         let (code_hash, manifest) = (module.code_hash, module.manifest);
         let choose = |chain: &Governance| {
-            check_follows(chain, &manifest)?;
+            let mode = Mode::forward(self.provisional);
+            check_follows(chain, &manifest, mode)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
-            let terms =
-                |height| Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, height, manifest.layout) };
+            let terms = |height| Upgrade {
+                ceiling,
+                skip_trial,
+                mode,
+                ..Upgrade::new(code_hash, height, manifest.layout)
+            };
+            Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
+        };
+        self.draft.wish(output, choose).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Return {
+    /// The first block that runs the old code again: a height, or +N for N blocks from now
+    #[arg(long)]
+    height: Target,
+    #[command(flatten)]
+    ceiling: CeilingOptions,
+    #[command(flatten)]
+    draft: Draft,
+}
+
+impl Return {
+    async fn run(self, output: Output) -> anyhow::Result<()> {
+        let choose = |chain: &Governance| {
+            let terms = return_terms(chain, self.ceiling.get())?;
             Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
         };
         self.draft.wish(output, choose).await

@@ -7,9 +7,10 @@ use std::{
     env,
     path::{Path, PathBuf},
 };
+use stepwise_admin::upgrade::confirmation;
 use stepwise_lab::network::{Devnet, Lifetime, Plan};
 use stepwise_offline::MARROW_V2;
-use stepwise_types::governance::Action;
+use stepwise_types::governance::{Action, Mode};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,7 +38,19 @@ pub enum Command {
         /// Have validators report ready even if the module fails their trial on real items
         #[arg(long)]
         skip_trial: bool,
+        /// Keep a way back until `devnet confirm`
+        #[arg(long)]
+        provisional: bool,
     },
+    /// Undo the provisional upgrade at a height about 10 blocks ahead
+    Return {
+        #[command(flatten)]
+        folder: Folder,
+        #[command(flatten)]
+        ceiling: CeilingOptions,
+    },
+    /// Make the provisional upgrade final
+    Confirm(Folder),
     /// Replace a validator, by a motion, with one that has new keys, a new address and an empty disk
     Replace {
         #[command(flatten)]
@@ -88,13 +101,27 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             let stopped = Devnet::open(&folder.dir)?.stop()?;
             return output.print(&json!({ "stopped": stopped }), format_args!("Stopped {stopped} nodes."));
         }
-        Command::Upgrade { folder, code, ceiling, skip_trial } => {
+        Command::Upgrade { folder, code, ceiling, skip_trial, provisional } => {
             let code = code.as_deref().map_or(Ok(MARROW_V2.to_vec()), read_code)?;
             let devnet = Devnet::open(&folder.dir)?;
-            let terms = devnet.upgrade(&devnet.connect()?, &code, ceiling.get(), skip_trial).await?;
+            let terms = devnet
+                .upgrade(&devnet.connect()?, &code, ceiling.get(), skip_trial, Mode::forward(provisional))
+                .await?;
             let text =
                 format!("Authorized and uploaded {}. It starts at height {}.", terms.code_hash, terms.height);
             return output.print(&terms, text);
+        }
+        Command::Return { folder, ceiling } => {
+            let terms = Devnet::open(&folder.dir)?.go_back(ceiling.get()).await?;
+            let text = format!(
+                "Authorized the return to {}. It starts at height {}.",
+                terms.code_hash, terms.height
+            );
+            return output.print(&terms, text);
+        }
+        Command::Confirm(folder) => {
+            let action = confirmation(&Devnet::open(&folder.dir)?.governance().await?)?;
+            (folder, action, "The upgrade is confirmed")
         }
         Command::Replace { folder, node } => {
             let mut devnet = Devnet::open(&folder.dir)?;

@@ -18,6 +18,7 @@ pub fn status(status: &Status) -> String {
         rows.push(row("payments", flow(&payments.now)));
         rows.extend(payments.before.as_ref().map(|before| row("  before", flow(before))));
     }
+    rows.extend(status.provisional.map(|it| row("provisional", it)));
     rows.extend(migration(&status.migration));
     rows.extend(status.upgrade.as_ref().map(pending));
     rows.extend(protocol(&status.rules));

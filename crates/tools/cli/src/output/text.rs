@@ -51,7 +51,10 @@ pub fn migration(migration: &Migration) -> Vec<String> {
         (progress.remaining, "remaining"),
     ];
     let counts = counts.map(|(count, name)| format!("{} {name}", HumanCount(count)));
-    let mut rows = vec![row("migration", line), row("items", counts.join(", "))];
+    let mut rows = vec![
+        row(if migration.is_return { "return" } else { "migration" }, line),
+        row("items", counts.join(", ")),
+    ];
     rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", it)));
     rows.extend(migration.held_by_name.as_ref().map(|name| row("pace held by", name)));
     let staged = Vec::from_iter(migration.staged.iter().map(|it| format!("{} {}", it.name, it.steps)));
@@ -145,6 +148,7 @@ pub fn governance(chain: &Governance) -> String {
     );
     rows.extend(protocol(&chain.rules));
     rows.extend(chain.roster_change.iter().flat_map(|change| scheduled(change, &"a new roster")));
+    rows.extend(chain.provisional.map(|it| row("provisional", it)));
     rows.extend(migration(&chain.migration));
     rows.extend(chain.correction.as_ref().map(|correction| row("correction", correction)));
     for open in &chain.motions {

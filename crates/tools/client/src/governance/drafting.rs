@@ -11,7 +11,7 @@ use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
-    governance::{Action, ChangeKind, Decision, Motion},
+    governance::{Action, ChangeKind, Decision, Mode, Motion},
 };
 
 /// A drafted motion expires at a multiple of this, unless its action's height comes first.
@@ -187,6 +187,13 @@ fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
             rules.version
         )));
     }
+    if matches!(action, Action::Upgrade(terms) if !terms.mode.is_final()) && !rules.returns {
+        return Err(Failure::Declined(format!(
+            "the chain is at protocol {}, which has no provisional upgrades, so nothing was signed. First move it \
+             to the newest with `stepwise upgrade protocol`",
+            rules.version
+        )));
+    }
     Ok(())
 }
 
@@ -205,10 +212,16 @@ fn is_alike(one: &Action, other: &Action) -> bool {
     timeless(one) == timeless(other)
 }
 
-/// Only new code may have the short notice of a repair.
+/// Only a change of code may have the short notice of a repair.
 fn earliest_height(chain: &Governance, action: &Action) -> Height {
-    let full = if matches!(action, Action::Upgrade(_)) { 0 } else { chain.change_notice_blocks };
-    chain.height + 1 + chain.notice_blocks.max(full)
+    let notice = match (action, chain.provisional) {
+        (Action::Upgrade(terms), Some(provisional)) if terms.mode == Mode::Return => {
+            provisional.notice_blocks
+        }
+        (Action::Upgrade(_), _) => chain.notice_blocks,
+        _ => chain.notice_blocks.max(chain.change_notice_blocks),
+    };
+    chain.height + 1 + notice
 }
 
 /// The recent decision that `is_meant`, if what it did is still so.

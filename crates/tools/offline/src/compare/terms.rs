@@ -23,7 +23,9 @@ fn first_described<'a>(
 
 /// The modules that have converted to a state's layout, the latest first.
 fn converters(state: &State) -> impl Iterator<Item = &Hash> {
-    state.system().migration.iter().flat_map(|migration| migration.converters.iter().rev())
+    // The inverses of a return describe the layout that it leaves.
+    let forward = state.system().migration.iter().filter(|migration| !migration.is_return());
+    forward.flat_map(|migration| migration.converters.iter().rev())
 }
 
 /// Describes a state's records. If its code has no schema, any other module of that layout will do.

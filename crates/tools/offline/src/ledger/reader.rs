@@ -7,7 +7,7 @@ use crate::{
 use bytes::Bytes;
 use std::borrow::Cow;
 use stepwise_engine::{
-    Conversion, Converter, Folded, State, Unfolded,
+    Conversion, Converter, Folded, Migration, State, Unfolded,
     item::{ENTRY_PREFIX_BYTES, Item},
 };
 use stepwise_state::{Range, Tree};
@@ -27,11 +27,22 @@ pub struct Logic {
 
 impl Logic {
     pub fn of(state: &State) -> Result<Self, Error> {
-        let migration = match state.system().open_migration() {
+        Self::with(state, state.system().open_migration())
+    }
+
+    fn with(state: &State, migration: Option<&Migration>) -> Result<Self, Error> {
+        let migration = match migration {
             Some(migration) => Some((state.compiled(&migration.old_code)?, state.conversion_of(migration)?)),
             None => None,
         };
         Ok(Self { current: state.runtime()?, migration })
+    }
+
+    /// The logic of the next block, even if that begins a migration which has nothing to convert.
+    pub fn of_next_block(state: &State) -> Result<Self, Error> {
+        let next = state.as_enacted()?;
+        let begins = next.system().layout != state.system().layout;
+        Self::with(&next, next.system().migration.as_ref().filter(|it| begins || it.is_open()))
     }
 
     /// The logic once `next` is enacted: a new migration, a repair of the open one, or only new rules.

@@ -31,6 +31,21 @@ pub fn ledger_bytes(tree: &Tree) -> u64 {
     LEDGER.iter().map(|range| tree.totals(*range).bytes).sum()
 }
 
+/// Counts the headers and entries that are stored in `layout`.
+pub fn items_of_layout(tree: &Tree, layout: stepwise_types::Layout) -> Result<u64, Error> {
+    let count = |stretch: Stretch| {
+        let has_it = |(range, key, value)| Ok(u64::from(Item::parse(range, key, value)?.layout == layout));
+        let items = stretch.read()?;
+        items.iter().map(has_it).sum()
+    };
+    let mut total = 0;
+    scan_stretches(tree, count, |items: u64| {
+        total += items;
+        Ok(())
+    })?;
+    Ok(total)
+}
+
 /// What converts together: one item or, in a fold, an account.
 pub struct Unit {
     /// The range of `first`.

@@ -10,10 +10,12 @@ mod report;
 mod tests;
 mod validator;
 mod waits;
+mod way_back;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use waits::Wait;
+pub use way_back::Returned;
 
 use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
@@ -38,6 +40,7 @@ use pool::Pool;
 use std::{
     collections::BTreeSet,
     fs::File,
+    mem::take,
     num::NonZeroUsize,
     path::{Path, PathBuf},
     sync::Arc,
@@ -46,7 +49,10 @@ use std::{
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
 use stepwise_state::{Store, TOLERATED_PERCENT};
-use stepwise_types::{Genesis, Header, Params, Phase, Transaction, governance::Ceiling};
+use stepwise_types::{
+    Genesis, Header, Params, Phase, Transaction,
+    governance::{Ceiling, Mode},
+};
 use validator::{Peaks, Validator};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
@@ -60,6 +66,9 @@ const UNUSED_CONVERSION: &str = "unused-conversion";
 
 /// What no rehearsal covers.
 const UNTRIED: &str = "calls that are in neither the traffic, a script nor an example";
+
+/// What only a provisional one covers.
+const NO_RETURN: &str = "the way back, which --provisional rehearses";
 
 /// Consensus's folder was measured at 8 to 24 times the size of a block.
 const CONSENSUS_BLOCKS: u64 = 24;
@@ -91,6 +100,9 @@ pub struct RehearseOptions {
     /// Wait out idle time too. It takes as long as the live migration, and loads the disk as that would
     #[arg(long)]
     pub real_time: bool,
+    /// Enact the module as a provisional upgrade, and afterwards rehearse the return from it
+    #[arg(long)]
+    pub provisional: bool,
     /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
     #[arg(long = "accept", value_name = "KIND")]
     pub accepted: Vec<String>,
@@ -111,11 +123,14 @@ fn node(url: &str) -> Result<Arc<dyn Source>, stepwise_client::Error> {
 /// be in a tokio runtime's context, on a thread that may block.
 pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Result<Rehearsal, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
-    let logic = Logic::of(snapshot.state())?.upgraded(crate::compile(code)?)?;
+    Logic::of(snapshot.state())?.upgraded(crate::compile(code)?)?;
     let threads = options.threads.unwrap_or_else(|| validator_cores(snapshot.genesis()));
     let params = params(snapshot.state(), options, threads)?;
     let old = snapshot.state();
-    let enacting = |state: &State| state.rehearsal(code, options.ceiling, params)?.map_err(Error::Refused);
+    let mode = Mode::forward(options.provisional);
+    let enacting =
+        |state: &State| state.rehearsal_as(code, mode, options.ceiling, params)?.map_err(Error::Refused);
+    let logic = Logic::of_next_block(&enacting(old)?)?;
     let sides = Sides { states: [old.unhindered(params)?, enacting(old)?], time_ms: old.header().time_ms };
     let enacted = sides.after_a_block()?.states;
     let terms = Terms::between(&enacted[0], &enacted[1], None, &options.accepted)?;
@@ -125,7 +140,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
-    let Live { last, supplies, costs, sample, mut pool, peaks, slots } =
+    let Live { last, supplies, costs, sample, mut pool, peaks, slots, returned } =
         run_live(&snapshot, params, enacting, (options, &script), threads, &scratch, &history)?;
     scratch.remove("live")?;
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
@@ -145,7 +160,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         !accepted
     });
     let Offline { conversion, at_finish, disagreement } =
-        run_offline(&old.unhindered(params)?, rules, &last, &history, &scratch, &mut comparison)?;
+        run_offline(&enacting(old)?, rules, &last, &history, &scratch, &mut comparison)?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -177,6 +192,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             .chain(inexact.iter().map(ToString::to_string))
             .collect(),
         not_covered: (review.not_covered.iter().cloned().chain(comparison.not_covered(&terms)))
+            .chain((logic.current.manifest().reverts && !options.provisional).then(|| NO_RETURN.to_owned()))
             .chain([INTENT, UNTRIED].map(str::to_owned))
             .collect(),
         code_hash: logic.current.hash(),
@@ -224,6 +240,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         disk_bytes_before: snapshot.store().disk_bytes(),
         peak_disk_bytes,
         costs,
+        returned,
     };
     let uncompared = Vec::from_iter(outcomes.problem(options, comparison.has_parked));
     let problems = [unaccepted, report::problems(&report, disagreement), uncompared].concat();
@@ -303,6 +320,7 @@ struct Live {
     pool: Pool,
     peaks: Peaks,
     slots: Vec<Slot>,
+    returned: Option<Returned>,
 }
 
 /// Runs blocks on a copy until the sweep has nothing more to do.
@@ -337,8 +355,20 @@ fn run_live(
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
             let supplies = Supplies::of(&validator.state)?;
-            let Validator { pool, peaks, slots, .. } = validator;
-            return Ok(Live { last, supplies, costs, sample: calls.into_sample(first)?, pool, peaks, slots });
+            let (pool, peaks, slots) =
+                (take(&mut validator.pool), take(&mut validator.peaks), take(&mut validator.slots));
+            let go_back = || way_back::rehearse(validator, &mut calls, &cores, options, scratch);
+            let returned = options.provisional.then(go_back).transpose()?;
+            return Ok(Live {
+                last,
+                supplies,
+                costs,
+                sample: calls.into_sample(first)?,
+                pool,
+                peaks,
+                slots,
+                returned,
+            });
         }
         arriving = calls.arriving(last.height + 1)?;
     }

@@ -1,6 +1,6 @@
 //! What a rehearsal found.
 
-use super::{RehearseOptions, Wait};
+use super::{RehearseOptions, Returned, Wait};
 use crate::{
     Change, Converted, Findings, Money, Overruled, Played, Review,
     compare::show_changes,
@@ -109,6 +109,9 @@ pub struct Rehearsal {
     pub peak_disk_bytes: u64,
     /// Every block, in order.
     pub costs: Vec<BlockCost>,
+    /// The return that followed, if the upgrade was provisional.
+    #[serde(rename = "return")]
+    pub returned: Option<Returned>,
 }
 
 /// What one block cost.
@@ -242,6 +245,7 @@ pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String>
         .into_iter()
         .chain(others.into_iter().flatten())
         .chain(report.review.sentences())
+        .chain(report.returned.iter().flat_map(|it| it.problems.clone()))
         .collect()
 }
 
@@ -355,6 +359,7 @@ impl fmt::Display for Rehearsal {
         self.different_outcomes.show(f, "calls that end differently")?;
         self.traps.show(f, "calls that trap, or that the host fails")?;
         show_changes(f, &self.changes)?;
+        self.returned.iter().try_for_each(|returned| write!(f, "{returned}"))?;
         show_not_covered(f, &self.not_covered)?;
         self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
         show_verdict(f, &self.problems)

@@ -114,7 +114,8 @@ impl Validator {
         let disk_bytes = self.bench.store.disk_bytes() + self.bench.history.disk_bytes();
         self.peaks.disk_bytes = self.peaks.disk_bytes.max(disk_bytes);
         self.state = applied.state;
-        let before = parent.system().open_migration().map_or(0, |migration| migration.progress.done());
+        let same = parent.system().open_migration().filter(|it| it.to == self.state.system().layout);
+        let before = same.map_or(0, |migration| migration.progress.done());
         Ok(BlockCost {
             height: header.height,
             total_ms: milliseconds(work.total()),
@@ -129,6 +130,12 @@ impl Validator {
             first_account: account_at_cursor(&parent)?,
             last_account: account_at_cursor(&self.state)?,
         })
+    }
+
+    /// The block that it has made last.
+    pub fn last_block(&self) -> Result<Block, Error> {
+        let height = self.state.height();
+        self.bench.history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))
     }
 
     /// Takes one slot, with a node's timing: from one commit to the next.

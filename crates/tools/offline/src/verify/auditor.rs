@@ -4,11 +4,11 @@ use super::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, meaning::Modules, modules,
 };
 use crate::{
-    Error, Money, Totals,
+    Converted, Error, Money, Totals,
     compare::{Comparison, Invariants, Review, code, description_of},
     correct::takes_corrections,
     folder::Folder,
-    ledger::reader::Logic,
+    ledger::{reader::Logic, scan::items_of_layout},
     migrate::{
         one_shot::recount,
         reference::{Reference, Spill},
@@ -29,6 +29,8 @@ pub struct Auditor<'a> {
     reference: Option<Reference>,
     /// As of H-1 of the last migration.
     supplies: Supplies,
+    /// The items that it has to convert, as the audit has counted them.
+    old_items: u64,
     scratch: &'a Folder,
     accepted: &'a [String],
     report: &'a mut Audit,
@@ -51,6 +53,7 @@ impl<'a> Auditor<'a> {
             spill: Spill::new(store),
             reference: None,
             supplies: Supplies::default(),
+            old_items: 0,
             scratch,
             accepted,
             report,
@@ -116,9 +119,10 @@ impl<'a> Auditor<'a> {
             return Ok(());
         };
         let code_hash = pending.upgrade.code_hash;
-        let logic = Logic::of(&state)?.upgraded(state.compiled(&code_hash)?)?;
+        let logic = Logic::of_next_block(&state)?;
         let (from, to) = (state.system().layout, pending.upgrade.layout);
         let kind = match state.system().open_migration() {
+            _ if to < from => EnactmentKind::Return,
             None if from != to => EnactmentKind::Migration,
             Some(open) if pending.converts_from == Some(open.from) => EnactmentKind::Repair,
             _ => EnactmentKind::LogicOnly,
@@ -126,11 +130,16 @@ impl<'a> Auditor<'a> {
         let authorization = state.decision(pending.sequence)?;
         let authorization =
             authorization.ok_or_else(|| Error::Fault("an upgrade has no motion".to_owned()))?;
-        if kind == EnactmentKind::Migration {
-            self.end_layout()?;
+        match kind {
+            EnactmentKind::Migration => self.end_layout()?,
+            EnactmentKind::Return => modules::judge(&state, true, self.accepted, self.report)?,
+            EnactmentKind::Repair | EnactmentKind::LogicOnly => {}
         }
         let replaces = state.system().code_hash;
-        let review = Review::of(&code(&state, &replaces)?, &code(&state, &code_hash)?)?;
+        let review = match kind {
+            EnactmentKind::Return => Review::default(),
+            _ => Review::of(&code(&state, &replaces)?, &code(&state, &code_hash)?)?,
+        };
         self.report.upgrades.push(Enactment {
             height,
             kind,
@@ -141,15 +150,24 @@ impl<'a> Auditor<'a> {
             authorization,
         });
 
-        if kind == EnactmentKind::Migration {
-            let meaning = Meaning::of(&state, &Modules::first(&state, code_hash)?, self.accepted)?;
-            let (reference, converted) = Reference::build(&state, state.tree(), &logic, self.scratch)?;
+        if from != to {
+            let (meaning, (reference, converted)) = match kind {
+                EnactmentKind::Return => {
+                    (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?)
+                }
+                _ => (
+                    Meaning::of(&state, &Modules::first(&state, code_hash)?, self.accepted)?,
+                    Reference::build(&state, state.tree(), &logic, self.scratch)?,
+                ),
+            };
+            self.old_items = if to < from { items_of_layout(state.tree(), from)? } else { converted.items };
             (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
             self.report.migrations.push(MigrationAudit {
                 from,
                 to,
                 enactment_height: height,
                 finish_height: None,
+                return_height: None,
                 ledger_root_before: state.header().ledger_root,
                 conversions: vec![converted],
                 meaning,
@@ -175,12 +193,30 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
+    /// Reverts every account in one shot. Before F they come from the reference, so the cursor plays no part.
+    fn turn_back(&mut self, logic: &Logic) -> Result<(Reference, Converted), Error> {
+        let (forward, height) = (self.reference.take(), self.height() + 1);
+        let accounts = forward.as_ref().map_or(self.state.tree(), Reference::tree);
+        let (reference, reverted) = Reference::build(&self.state, accounts, logic, self.scratch)?;
+        self.report.problems.extend(reverted.failing.problem("items that cannot return"));
+        if let Some(forward) = forward {
+            forward.discard(self.scratch)?;
+            let [before, after] =
+                [&self.migration().conversions[0], &reverted].map(|it| it.totals.before.clone());
+            let money =
+                Money::between(Totals { before, after }, [&self.supplies, &Supplies::of(&self.state)?]);
+            self.migration().money = Some(money);
+        }
+        self.report.migrations.last_mut().into_iter().for_each(|it| it.return_height = Some(height));
+        Ok((reference, reverted))
+    }
+
     /// Judges what the upgrades of one layout have left, before the next migration begins or the audit ends.
     fn end_layout(&mut self) -> Result<(), Error> {
         if self.report.upgrades.is_empty() {
             return Ok(());
         }
-        modules::judge(&self.state, self.accepted, self.report)?;
+        modules::judge(&self.state, false, self.accepted, self.report)?;
         let (logic, description) = (Logic::of(&self.state)?, description_of(&self.state)?);
         let (mut found, when) =
             (Comparison::accepting(self.accepted), format!(" at height {}", self.height()));
@@ -193,7 +229,9 @@ impl<'a> Auditor<'a> {
 
     /// Records what stands of the last migration.
     fn note_last_modules(&mut self) -> Result<(), Error> {
-        let Some(migration) = self.report.migrations.last_mut() else { return Ok(()) };
+        let Some(migration) = self.report.migrations.last_mut().filter(|it| !it.is_return()) else {
+            return Ok(());
+        };
         let mut corrections = self.report.corrections.iter().map(|it| &it.progress);
         let last = corrections
             .rfind(|it| it.terms.enactment_height == migration.enactment_height && it.is_finished());
@@ -206,15 +244,18 @@ impl<'a> Auditor<'a> {
         let reference = self.reference.take().expect("a migration is open");
         let (offline_root, after) = reference.recount(&self.state.runtime()?)?;
         let mut before = Sums::default();
-        self.migration().conversions.iter().for_each(|pass| before.merge(&pass.moved));
+        let is_return = self.migration().is_return();
+        // A return does not move the items that were parked.
+        let passes = self.migration().conversions.iter();
+        passes.for_each(|pass| before.merge(if is_return { &pass.totals.before } else { &pass.moved }));
         let supplies = [&self.supplies, &Supplies::of(&self.state)?];
         self.migration().money = Some(Money::between(Totals { before, after }, supplies));
         reference.discard(self.scratch)?;
-        let (items, height) = (header.migration, header.height);
+        let (items, height, counted) = (header.migration, header.height, self.old_items);
         let migration = self.migration();
-        let counted = migration.conversions[0].items;
         let converted: u64 = migration.conversions.iter().map(|pass| pass.converted).sum();
-        migration.counts_close = [items.total, items.done(), converted] == [counted; 3];
+        migration.counts_close =
+            [items.total, items.done()] == [counted; 2] && (is_return || converted == counted);
         (migration.finish_height, migration.offline_root) = (Some(height), Some(offline_root));
         (migration.ledger_root, migration.headers, migration.seal) =
             (Some(header.ledger_root), vec![header.clone()], seal);

@@ -93,6 +93,8 @@ pub struct Meaning {
     pub different_rows: Findings,
     /// Every difference by its kind. Accepted ones are in none of the lists.
     pub changes: BTreeMap<String, Change>,
+    /// In a return, the stored fields whose values converting again would not bring back, with the number of each.
+    pub lost_fields: BTreeMap<String, u64>,
     /// What could not be compared.
     #[serde(skip)]
     pub(crate) not_covered: Vec<String>,
@@ -105,12 +107,41 @@ impl Meaning {
     /// `before` is the state of H-1.
     pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
         let converted = before.read_by(&modules.code, &modules.converters)?;
-        let terms = Terms::between(before, &converted, modules.layout.as_ref(), accepted)?;
+        let converters = modules.converters.iter().map(|code| Hash::of(code)).collect();
+        Ok(Self { converters, ..Self::between(before, &converted, modules.layout.as_ref(), accepted)? })
+    }
+
+    /// `before` is the state of R-1, whose next block returns. The old code must answer for the reverted records as the
+    /// new code does for these. A stored field that differs is one that the return loses, which its author may intend.
+    pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
+        let mut meaning = Self::between(&before.as_enacted()?, before, None, accepted)?;
+        let is_field = |kind: &String, _: &mut _| {
+            ["header", "entry", "setting"].iter().any(|it| kind.split('.').next() == Some(it))
+        };
+        meaning.lost_fields =
+            meaning.changes.extract_if(.., is_field).map(|(field, it)| (field, it.count)).collect();
+        // The new layout's invariants end here.
+        meaning.changes.retain(|kind, _| !kind.starts_with("invariant."));
+        (meaning.different_fields, meaning.broken_invariants) = Default::default();
+        meaning.converters =
+            before.system().provisional().into_iter().flat_map(|it| it.inverses.clone()).collect();
+        Ok(meaning)
+    }
+
+    /// The two states store the same items.
+    fn between(
+        old: &State,
+        new: &State,
+        layout: Option<&Description>,
+        accepted: &[String],
+    ) -> Result<Self, Error> {
+        let terms = Terms::between(old, new, layout, accepted)?;
         let mut comparison = Comparison::accepting(&terms.accepted);
-        comparison.every_record(&terms, before, &converted)?;
+        comparison.every_record(&terms, old, new)?;
         Ok(Self {
-            code_hash: Hash::of(&modules.code),
-            converters: modules.converters.iter().map(|code| Hash::of(code)).collect(),
+            code_hash: new.system().code_hash,
+            converters: Vec::new(),
+            lost_fields: BTreeMap::new(),
             not_covered: comparison.warnings().chain(comparison.not_covered(&terms)).collect(),
             has_schemas: terms.upgrade.is_some(),
             records_compared: comparison.records,
@@ -162,6 +193,12 @@ pub fn audit(
             let found = earlier.problems(migration.conversion_in_words());
             report.warnings.extend(found.map(|it| format!("until later code replaced it, there were {it}")));
         }
+        if let Some(height) = migration.return_height {
+            let found = migration.meaning.problems(migration.conversion_in_words());
+            report
+                .warnings
+                .extend(found.map(|it| format!("until the return of height {height}, there were {it}")));
+        }
         report.not_covered.extend(migration.meaning.not_covered.iter().cloned());
     }
     Ok(())
@@ -172,12 +209,15 @@ impl fmt::Display for Meaning {
         let [records, answers] = [self.records_compared, self.answers_compared].map(HumanCount);
         writeln!(
             f,
-            "  records of H-1  {records} compared field by field, with every row and {answers} answers"
+            "  records         {records} compared field by field, with every row and {answers} answers"
         )?;
         self.different_fields.show(f, "stored fields that differ")?;
         self.broken_invariants.show(f, "records that break an invariant")?;
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;
+        for (field, count) in &self.lost_fields {
+            writeln!(f, "  lost field      {field:?}: {}", HumanCount(*count))?;
+        }
         show_changes(f, &self.changes)
     }
 }

@@ -3,7 +3,7 @@
 //! The headers are checked first, to find the last block that matters. The blocks up to it then run
 //! twice. The engine runs them as a validator does, which checks signatures, approvals and counters.
 //! From each H on, their calls also run on accounts that were converted in one shot. The conversion itself is held
-//! against the old code's answers.
+//! against the old code's answers. At a return those accounts are reverted in one shot, and the calls go on from there.
 
 mod auditor;
 mod corrections;
@@ -178,7 +178,8 @@ fn audit(snapshot: &Snapshot, remote: &Remote, options: &VerifyOptions) -> Resul
     report.problems.extend(report.broken_invariants.problem("records that break an invariant"));
     report.problems.extend(report.upgrades.iter().flat_map(Enactment::problems));
     let agrees = |migration: &MigrationAudit| {
-        migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
+        migration.is_abandoned()
+            || migration.offline_root.is_some() && migration.offline_root == migration.ledger_root
     };
     report.offline_root_matches &= report.migrations.iter().all(agrees);
     report.passed = report.problems.is_empty() && report.offline_root_matches;

@@ -8,14 +8,20 @@ use crate::{
 use stepwise_engine::State;
 
 /// Settles the reviews of the upgrades that ran on the layout of `state`. A problem that the last of them does not
-/// have, such as a call that is back, is only listed.
-pub fn judge(state: &State, accepted: &[String], report: &mut Audit) -> Result<(), Error> {
-    let first = report.upgrades.iter().rposition(|it| it.kind == EnactmentKind::Migration).unwrap_or(0);
+/// have, such as a call that is back, is only listed. So are all, if the operators have `returned` from that layout.
+pub fn judge(state: &State, returned: bool, accepted: &[String], report: &mut Audit) -> Result<(), Error> {
+    let first = report
+        .upgrades
+        .iter()
+        .rposition(|it| matches!(it.kind, EnactmentKind::Migration | EnactmentKind::Return))
+        .unwrap_or(0);
     let last = state.system().code_hash;
     for upgrade in &mut report.upgrades[first..] {
         let problems = &mut upgrade.review.problems;
         problems.retain(|problem| !accepted.contains(&problem.kind));
-        if !problems.is_empty() && upgrade.code_hash != last {
+        if returned {
+            upgrade.mended = problems.drain(..).map(|problem| problem.kind).collect();
+        } else if !problems.is_empty() && upgrade.code_hash != last {
             let standing = Review::of(&code(state, &upgrade.replaces)?, &code(state, &last)?)?.problems;
             let mended = problems.extract_if(.., |problem| standing.iter().all(|it| it.kind != problem.kind));
             upgrade.mended = mended.map(|problem| problem.kind).collect();

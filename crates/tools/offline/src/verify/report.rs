@@ -107,6 +107,8 @@ pub enum EnactmentKind {
     Repair,
     /// It changed only the rules.
     LogicOnly,
+    /// It undid a provisional upgrade, by a migration to the layout before.
+    Return,
 }
 
 /// One migration, held against its offline reference.
@@ -120,6 +122,8 @@ pub struct MigrationAudit {
     pub enactment_height: Height,
     /// F, if it has come.
     pub finish_height: Option<Height>,
+    /// R, if the operators have returned from it. Before F, the return's offline root vouches for it too.
+    pub return_height: Option<Height>,
     /// The finalized ledger root at H-1.
     pub ledger_root_before: Hash,
     /// The one-shot conversion of that ledger, then one for each repair of the items that were left.
@@ -129,7 +133,7 @@ pub struct MigrationAudit {
     /// Those that ran last on the new layout.
     #[serde(skip)]
     pub(super) last_modules: Option<Modules>,
-    /// The totals at H-1 and at F, and what calls changed. Absent until F.
+    /// The totals at H-1 and at F, and what calls changed. Absent until F, or a return before it.
     #[serde(flatten)]
     pub money: Option<Money>,
     /// The chain's counters at F, or at the last block.
@@ -147,13 +151,26 @@ pub struct MigrationAudit {
 }
 
 impl MigrationAudit {
-    pub(super) fn conversion_in_words(&self) -> String {
-        format!("the conversion of height {}", self.enactment_height)
+    pub(super) fn is_return(&self) -> bool {
+        self.to < self.from
     }
 
-    /// How it changes what the old code gave.
+    /// Whether a return cut it short.
+    pub(super) fn is_abandoned(&self) -> bool {
+        self.finish_height.is_none() && self.return_height.is_some()
+    }
+
+    pub(super) fn conversion_in_words(&self) -> String {
+        format!(
+            "the {} of height {}",
+            if self.is_return() { "return" } else { "conversion" },
+            self.enactment_height
+        )
+    }
+
+    /// How it changes what the old code gave, unless a return has undone that.
     pub(super) fn problems(&self) -> impl Iterator<Item = String> {
-        self.meaning.problems(self.conversion_in_words())
+        self.meaning.problems(self.conversion_in_words()).filter(|_| self.return_height.is_none())
     }
 }
 
@@ -211,7 +228,7 @@ impl fmt::Display for Audit {
         let replayed = self.replayed_height;
         writeln!(f, "replayed {blocks} blocks with {transactions} transactions, up to height {replayed}")?;
         for Enactment { height, kind, code_hash, review, mended, authorization, .. } in &self.upgrades {
-            let kind = ["migration", "repair", "logic-only upgrade"][*kind as usize];
+            let kind = ["migration", "repair", "logic-only upgrade", "return"][*kind as usize];
             writeln!(f, "{kind} at height {height}, code {code_hash}")?;
             writeln!(f, "  authorized at height {} by", authorization.height)?;
             authorization.approvals.iter().try_for_each(|(operator, _)| writeln!(f, "    {operator}"))?;
@@ -254,9 +271,15 @@ impl fmt::Display for Audit {
 impl fmt::Display for MigrationAudit {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let finish = self.finish_height.map_or("unfinished".to_owned(), |height| format!("F = {height}"));
-        writeln!(f, "layout {} to {}: H = {}, {finish}", self.from, self.to, self.enactment_height)?;
+        let start = if self.is_return() { 'R' } else { 'H' };
+        let undone = self.return_height.map(|height| format!(", undone at {height}")).unwrap_or_default();
+        writeln!(
+            f,
+            "layout {} to {}: {start} = {}, {finish}{undone}",
+            self.from, self.to, self.enactment_height
+        )?;
         writeln!(f, "  items           {}", crate::report::counters(&self.items))?;
-        writeln!(f, "  root at H-1     {}", self.ledger_root_before)?;
+        writeln!(f, "  root at {start}-1     {}", self.ledger_root_before)?;
         if let (Some(offline), Some(finalized)) = (self.offline_root, self.ledger_root) {
             writeln!(f, "  offline root    {offline}\n  finalized root  {finalized}")?;
         }

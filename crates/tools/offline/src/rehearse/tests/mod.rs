@@ -1,5 +1,6 @@
 mod schemas;
 mod scripts;
+mod way_back;
 
 use super::*;
 use crate::{
@@ -23,6 +24,7 @@ fn options() -> RehearseOptions {
         threads: NonZeroUsize::new(2),
         block_time: Some(Duration::from_secs(60)),
         real_time: false,
+        provisional: false,
         ceiling: Ceiling { steps: None, items: Some(150) },
         accepted: Vec::new(),
         scratch: None,

@@ -1,3 +1,5 @@
+mod way_back;
+
 use super::*;
 use crate::{
     MARROW_V2,

@@ -1,0 +1,54 @@
+use super::*;
+use crate::MARROW_V1;
+use stepwise_types::governance::Mode;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_history_with_returns_before_and_after_f_passes() {
+    let mut chain = Chain::archived();
+    let first = chain.authorize_as(MARROW_V2, Mode::Provisional);
+    chain.block(Vec::new());
+    chain.decide(Action::Pause);
+    let early = chain.authorize_as(MARROW_V1, Mode::Return);
+    chain.block(Vec::new());
+    assert_fails(&audit_from_genesis(&chain).await, "unfinished");
+    chain.sweep();
+    chain.authorize_as(MARROW_V2, Mode::Provisional);
+    let finish = chain.sweep();
+    let late = chain.authorize_as(MARROW_V1, Mode::Return);
+    chain.sweep();
+    let last = chain.authorize_as(MARROW_V2, Mode::Provisional);
+    chain.decide(Action::Confirm(last));
+    chain.sweep();
+
+    let archive = |height: Height| chain.ledger.root.path().join(format!("archive/{}", height - 1));
+    let audit = audit_of(&chain, &archive(first), chain.node()).await;
+    assert!(audit.passed && audit.offline_root_matches, "{audit}");
+    let layouts = Vec::from_iter(audit.migrations.iter().map(|it| (it.to, it.return_height)));
+    assert_eq!(layouts, [(2, Some(early)), (1, None), (2, Some(late)), (1, None), (2, None)]);
+    assert_eq!([0, 2].map(|index| audit.migrations[index].finish_height), [None, Some(finish)]);
+    let back = &audit.migrations[1];
+    assert!(back.counts_close && back.items.total < back.conversions[0].converted, "{audit}");
+
+    let audit = audit_of(&chain, &archive(late), chain.node()).await;
+    assert!(audit.passed && audit.upgrades[0].kind == EnactmentKind::Return, "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_faulty_upgrade_passes_once_the_chain_has_returned_from_it() {
+    for (name, is_repaired) in
+        [("lossy", false), ("lossy", true), ("swap-owner", false), ("trap-transfer", false)]
+    {
+        let mut chain = Chain::new();
+        chain.authorize_as(&faulty(name), Mode::Provisional);
+        chain.sweep();
+        assert!(!audit_from_genesis(&chain).await.passed, "{name}");
+        if is_repaired {
+            chain.authorize(&faulty("repair"));
+            chain.sweep();
+        }
+        chain.authorize_as(MARROW_V1, Mode::Return);
+        chain.sweep();
+        let audit = audit_from_genesis(&chain).await;
+        assert!(audit.passed && audit.migrations[1].counts_close, "{name}: {audit}");
+    }
+}
