@@ -23,3 +23,13 @@ Peers had moved past H-1 by the time that the check failed.
 **Way not taken.** Checking the state when the upgrade is authorized. The notice can be ten blocks, and a repair fetches the whole state. Damage can also come after the check.
 
 **What remains.** Peers offer only their last two sealed states. So a follower that is further behind at H, or a block H-1 without its own seal, leaves nothing to lease.
+
+## And lost if the follower was behind
+
+Peers keep a state for two blocks, so a follower that reached H later found none to lease.
+
+**Fix.** It asks for the lease while the upgrade is pending, and keeps asking. A peer notes that, and grants it on reaching the height. Having every node keep H-1 unasked was rejected, since a migration then pins the whole old state on nodes that no archive needs.
+
+**Limit.** The lease still ends after two minutes without a request, when the peer restarts, or when its disk runs short.
+
+**Test.** `a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive`.

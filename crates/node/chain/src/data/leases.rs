@@ -42,6 +42,8 @@ struct Room {
 pub struct Leases {
     held: BTreeMap<Height, Lease>,
     room: Room,
+    /// A height that a peer has asked for in advance.
+    reserved: Option<Height>,
 }
 
 /// A step back of the clock counts as time passing, so that it cannot prolong a lease.
@@ -71,6 +73,18 @@ impl Leases {
             self.held.insert(height, Lease { version, granted: now, used: now });
         }
         self.renew(height, now)
+    }
+
+    /// Has [`Self::grant_reserved`] lease the state at `height`, in place of any that was reserved before.
+    pub fn reserve(&mut self, height: Height) {
+        self.reserved = Some(height);
+    }
+
+    /// Leases the reserved state, if it is among these.
+    pub fn grant_reserved(&mut self, offered: impl IntoIterator<Item = Version>, now: SystemTime) {
+        if let Some(version) = offered.into_iter().find(|it| Some(it.header.height) == self.reserved) {
+            self.grant(version, now);
+        }
     }
 
     /// The latest height that is leased.

@@ -26,7 +26,7 @@ use std::{collections::VecDeque, path::PathBuf, sync::Arc};
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::{DiskLock, Store, Tree};
 use stepwise_trust::Relation;
-use stepwise_types::{Block, Genesis, Header, Seal};
+use stepwise_types::{Block, Genesis, Header, Height, Seal};
 
 /// The sealed states that stay on offer to peers. With two, peers that are a block apart share one.
 const OFFERED_VERSIONS: usize = 2;
@@ -238,6 +238,18 @@ impl Data {
         let parent = self.0.history.header(next.height.checked_sub(1)?).ok()??;
         let opens = !parent.migration.phase.is_open() && self.0.history.last() == Some(parent.height);
         Some(archive::folder(dir, parent.height)).filter(|folder| opens && !is_finished(folder))
+    }
+
+    /// The last height before the pending upgrade, if that converts the state.
+    pub(crate) fn before_migration(&self) -> Option<Height> {
+        let state = self.state()?;
+        let pending = state.system().pending.as_ref()?;
+        (pending.converts_from == Some(state.system().layout)).then(|| pending.upgrade.height - 1)
+    }
+
+    /// That height, if the node will archive its state.
+    pub(crate) fn next_archive(&self) -> Option<Height> {
+        self.0.archive_dir.as_ref().and_then(|_| self.before_migration())
     }
 
     /// Archives the present state, which the commit of a migration's first block would otherwise do.

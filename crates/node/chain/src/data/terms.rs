@@ -42,8 +42,27 @@ impl Data {
 
     /// See [`Epochs::continued_by`].
     pub fn continued_by(&self, recoveries: &[Handover]) -> Epochs {
+        self.epochs().continued_by(recoveries, self.bound_through())
+    }
+
+    /// The height up to which the node may have gone by its terms.
+    pub(crate) fn bound_through(&self) -> Height {
         let without_state = if self.has_begun() { Height::MAX } else { 0 };
-        self.epochs().continued_by(recoveries, self.state().map_or(without_state, |state| state.height()))
+        self.state().map_or(without_state, |state| state.height())
+    }
+
+    /// Takes the terms of another branch in place of those after `kept`, unless they leave out one of the node's blocks.
+    /// It calls `before` first.
+    pub(crate) fn change_branch(
+        &self,
+        kept: Term,
+        epochs: Epochs,
+        before: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
+        let _writing = self.0.archive.lock();
+        self.check_terms_after(kept, &epochs)?;
+        before()?;
+        self.replace_epochs(epochs)
     }
 
     /// Forgets the recoveries after `term`, which [`crate::Peers::term_that_went_on`] has shown to be dead.
@@ -69,7 +88,7 @@ impl Data {
         self.check_terms_after(self.epochs().term(), extended)
     }
 
-    fn check_terms_after(&self, known: Term, extended: &Epochs) -> Result<()> {
+    pub(crate) fn check_terms_after(&self, known: Term, extended: &Epochs) -> Result<()> {
         for handover in extended.handovers().filter(|handover| handover.term() > known) {
             self.check_agrees(handover.last())?;
             if let Some(signed) = handover.recovery() {
@@ -85,9 +104,16 @@ impl Data {
             let theirs = kept.get((ours.height - last.height - 1) as usize).copied();
             if theirs == Some(ours.hash()) { Ok(()) } else { Err(conflict(&ours, theirs, last)) }
         };
-        let later = last.height.saturating_add(1)..=self.0.history.last().unwrap_or(0);
+        // A node whose handovers were damaged learns them again, and holds blocks of the very terms that are news.
+        let known = self.epochs();
+        let is_of_known_term = |it: &Sealed| known.verify(&it.header, &it.seal);
+        let through = match self.sealed_from(recovery.end().saturating_add(1))? {
+            Some(next) if !is_of_known_term(&next) => recovery.end(),
+            _ => self.0.history.last().unwrap_or(0),
+        };
+        let later = last.height.saturating_add(1)..=through;
         later.into_iter().try_for_each(|height| self.0.history.header(height)?.map_or(Ok(()), check))?;
-        let discarded = self.0.discarded.lock().clone().map(|sealed| sealed.header);
+        let discarded = self.0.discarded.lock().clone().filter(is_of_known_term).map(|sealed| sealed.header);
         discarded.filter(|ours| ours.height > last.height && !may_lose_payments).map_or(Ok(()), check)
     }
 

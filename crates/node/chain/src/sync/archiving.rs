@@ -1,7 +1,7 @@
 //! Getting the state before a migration into the archive, even if the node's own copy is damaged.
 //!
 //! Copying and checking that state can take hours, while peers keep a state for two blocks unless it is leased. So the
-//! node leases it first.
+//! node leases it first, and asks for that as soon as it knows of the upgrade, since it may be behind by then.
 
 use super::{Peers, Request, offers::Lease};
 use crate::{Data, Error, Result, snapshot::Folder};
@@ -16,6 +16,17 @@ const RENEWAL: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 10;
 
 impl Peers {
+    /// Keeps asking the peers to lease the state that the node is to archive next. They do so once they reach it.
+    pub async fn reserve_archives(&self, data: &Data) -> Infallible {
+        loop {
+            if let Some(height) = data.next_archive() {
+                let ask = |peer| self.ask(peer, Request::Lease(Some(height)));
+                join_all(self.everyone().into_iter().map(ask)).await;
+            }
+            self.host().sleep(RENEWAL.min(self.genesis().params.block_time())).await;
+        }
+    }
+
     /// Archives the node's state, if it keeps archives and `next` opens a migration. If that state is damaged, it
     /// archives the peers' instead, and then fails with [`Error::Damaged`].
     pub async fn archive_before(&self, data: &Data, next: &Header) -> Result<()> {

@@ -8,40 +8,94 @@ use super::{Peers, Request, Response, Sealed, peers::Peer};
 use crate::{Epochs, Error, Result};
 use futures::future::join_all;
 use stepwise_trust::{Relation, Side, Term};
-use stepwise_types::Header;
 
 impl Peers {
     /// Fails with [`Error::Conflict`] if the chain has gone on in a branch that can never have `last`, the node's last
-    /// sealed block, or the terms that it leads to.
+    /// sealed block, or terms that [`Self::leave_lost_terms`] cannot give up.
     pub async fn check_branch(&self, last: Option<Sealed>) -> Result<()> {
         let own = last.clone();
         let ours = self.blocking(move |peers| peers.epochs().without_proposals(own.as_ref())).await;
         // A new node may have learnt the terms of a branch before it got any seal.
         let handed_over = || Some(ours.latest().handover.as_ref()?.last().clone());
         let Some(last) = last.map(|sealed| sealed.header).or_else(handed_over) else { return Ok(()) };
+        let Some((peer, tip)) = self.abandoned(&ours).await else { return Ok(()) };
+        if let Some(kept) = self.binding_terms().await {
+            let Some(theirs) = self.all_terms_of(peer).await else { return Ok(()) };
+            if self.graft(kept, theirs, tip.clone()).await.is_some() {
+                return Ok(());
+            }
+        }
+        Err(Error::Conflict {
+            height: last.height,
+            ours: last.hash(),
+            theirs: None,
+            evidence: tip.header.into(),
+        })
+    }
+
+    /// Moves a node that knows only terms of an abandoned branch, and none of its blocks, to the live one. It first calls
+    /// `before` with the last term that stays and all the new ones. It says whether it moved.
+    pub async fn leave_lost_terms(
+        &self,
+        before: impl FnOnce(Term, &Epochs) -> Result<()> + Send + 'static,
+    ) -> Result<bool> {
+        let Some((kept, data)) = self.binding_terms().await.zip(self.data().cloned()) else {
+            return Ok(false);
+        };
+        let Some((peer, tip)) = self.abandoned(&self.epochs()).await else { return Ok(false) };
+        let (term, Some(theirs)) = (kept.term(), self.all_terms_of(peer).await) else { return Ok(false) };
+        let Some(live) = self.graft(kept, theirs, tip).await else { return Ok(false) };
+        self.blocking(move |_| data.change_branch(term, live.clone(), || before(term, &live))).await?;
+        Ok(true)
+    }
+
+    /// The terms that the node keeps whatever its peers say, if it knows others too.
+    async fn binding_terms(&self) -> Option<Epochs> {
+        let data = self.data()?.clone();
+        let kept = self.blocking(move |peers| match peers.are_named() {
+            // Upstream nodes may all lie, and have a former epoch's keys. So a follower goes back to no earlier epoch.
+            true => peers.epochs().without_proposals(data.sealed().as_ref()),
+            false => peers.epochs().reached_at(data.bound_through()),
+        });
+        Some(kept.await).filter(|kept| kept.term() < self.epochs().term())
+    }
+
+    /// `kept` with those of `theirs` that lead to `tip`, if they follow from it and leave out none of the node's blocks.
+    async fn graft(&self, kept: Epochs, theirs: Epochs, tip: Sealed) -> Option<Epochs> {
+        self.blocking(move |peers| {
+            let handovers = Vec::from_iter(theirs.handovers().cloned());
+            let live = kept.extended(kept.settled(&handovers, Some(&tip)).ok()?).ok()?;
+            peers.data()?.check_terms_after(kept.term(), &live).ok()?;
+            live.verify(&tip.header, &tip.seal).then_some(live)
+        })
+        .await
+    }
+
+    /// A peer and its latest block, if enough show that the branch of `ours` was abandoned.
+    async fn abandoned(&self, ours: &Epochs) -> Option<(Peer, Sealed)> {
         let peers = Vec::from_iter(self.everyone().into_iter().filter(|&peer| self.is_witness(peer)));
         // All nodes of a stalled chain ask this, so one peer is tried first.
         let choice = usize::from(u16::from_le_bytes(self.host().random())) % peers.len().max(1);
-        let Some(&first) = peers.get(choice) else { return Ok(()) };
-        let Some((side, tip)) = self.abandons(first, &ours).await else { return Ok(()) };
+        let &first = peers.get(choice)?;
+        let (side, tip) = self.abandons(first, ours).await?;
         let needed = match self.identity(first) {
             None => peers.len(),
             Some(_) if side == Side::Either => self.epochs().latest().committee.quorum(),
             Some(_) => self.witnesses(),
         };
-        let answers = join_all(peers.iter().map(|&peer| self.abandons(peer, &ours))).await;
+        let answers = join_all(peers.iter().map(|&peer| self.abandons(peer, ours))).await;
         if answers.iter().flatten().filter(|(it, _)| [side, Side::Ours].contains(it)).count() < needed {
             tracing::warn!("a peer is on another branch: a recovery gave up either its home or this one");
-            return Ok(());
+            return None;
         }
-        Err(Error::Conflict { height: last.height, ours: last.hash(), theirs: None, evidence: tip.into() })
+        Some((first, tip))
     }
 
     /// A peer's latest block, if its history shows that ours was abandoned, or may have been.
-    async fn abandons(&self, peer: Peer, ours: &Epochs) -> Option<(Side, Header)> {
+    async fn abandons(&self, peer: Peer, ours: &Epochs) -> Option<(Side, Sealed)> {
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return None };
         match self.relate_branches(peer, ours.clone(), (*tip).clone()).await {
-            Relation::Abandoned(side @ (Side::Ours | Side::Either)) => Some((side, tip.header)),
+            Relation::Abandoned(side @ (Side::Ours | Side::Either)) => Some((side, *tip)),
             _ => None,
         }
     }

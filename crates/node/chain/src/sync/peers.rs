@@ -292,7 +292,7 @@ impl Peers {
     }
 
     /// Whether somebody chose these peers by their URLs. Otherwise they are validators.
-    fn are_named(&self) -> bool {
+    pub(super) fn are_named(&self) -> bool {
         let first = self.0.standing.lock().current.first().copied();
         first.and_then(|peer| self.identity(peer)).is_none()
     }

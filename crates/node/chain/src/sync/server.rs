@@ -72,11 +72,13 @@ impl Server {
         Ok(if let Response::Behind | Response::Pruned = response { Response::Unavailable } else { response })
     }
 
-    /// Ends the leases that are too old, idle or costly. Call it once a block.
+    /// Ends the leases that are too old, idle or costly, and begins one that was reserved. Call it once a block.
     pub fn expire(&self, now: SystemTime) {
         // A disk that cannot say what is free is taken for full.
         let free_bytes = self.data.disks().state.free_bytes().unwrap_or(0);
-        self.data.leases().expire(now, free_bytes);
+        let (offered, mut leases) = (self.data.offered(), self.data.leases());
+        leases.expire(now, free_bytes);
+        leases.grant_reserved(offered, now);
     }
 
     fn headers(history: &History, from: Height, last: Height) -> Result<Response> {
@@ -129,6 +131,9 @@ impl Server {
 
     fn lease(&self, height: Option<Height>, now: SystemTime) -> Result<Response> {
         self.expire(now);
+        if let Some(height) = height.filter(|height| Some(*height) == self.data.before_migration()) {
+            self.data.leases().reserve(height);
+        }
         let current =
             self.data.offered().into_iter().find(|it| height.is_none_or(|height| height == it.header.height));
         let mut leases = self.data.leases();

@@ -1,7 +1,7 @@
 //! An archive keeps H-1 to F while the rest is pruned.
 
 use std::path::Path;
-use stepwise_chain::{Data, Error, Handover, Options, Retention, Snapshot};
+use stepwise_chain::{Data, Error, Handover, Options, Retention, Server, Snapshot};
 use stepwise_fixtures::{
     chain::{
         CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
@@ -94,16 +94,37 @@ fn damage(machine: &Machine) {
     }
 }
 
+fn commit_sealed_before_h(data: &Data) {
+    let block = &CHAIN.block(H - 1).0;
+    let seal = data.epochs().latest().committee.seal(&validators(), &block.header).unwrap();
+    data.commit(block, &data.state().unwrap().draft().unwrap().apply(block).unwrap(), Some(&seal)).unwrap();
+}
+
+#[test]
+fn a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 2));
+    let (data, source) =
+        (machine.open_with(options(dir.path())).unwrap(), Machine::at(H - 2).open().unwrap());
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &source)]);
+        host.timeout(std::time::Duration::from_secs(1), peers.reserve_archives(&data)).await;
+        commit_sealed_before_h(&source);
+        Server::new(source.clone()).expire(host.now());
+        advance(&source, LAST).unwrap();
+        advance(&data, H - 1).unwrap();
+        damage(&machine);
+        assert!(matches!(peers.archive_before(&data, CHAIN.header(H)).await, Err(Error::Damaged(_))));
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+    assert_state(archive.state(), H - 1);
+}
+
 #[test]
 fn the_peers_state_is_archived_in_place_of_a_damaged_one_though_they_move_on() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
     let (data, source) =
         (machine.open_with(options(dir.path())).unwrap(), Machine::at(H - 2).open().unwrap());
-    let block = &CHAIN.block(H - 1).0;
-    let seal = source.epochs().latest().committee.seal(&validators(), &block.header).unwrap();
-    source
-        .commit(block, &source.state().unwrap().draft().unwrap().apply(block).unwrap(), Some(&seal))
-        .unwrap();
+    commit_sealed_before_h(&source);
     advance(&source, H).unwrap();
     damage(&machine);
     simulate(0, async |host| {

@@ -66,6 +66,13 @@ impl Recoveries {
                 Err(reason) => tracing::warn!(%reason, "did not take a peer's recovery"),
             }
         }
+        let files = self.files.clone();
+        let note = move |kept, live: &Epochs| {
+            live.losses().pop().map_or(Ok(()), |loss| files.note_given_up(kept, loss.hash()))
+        };
+        if peers.leave_lost_terms(note).await? {
+            self.losses.forget_above(self.life.height(), peers);
+        }
         self.losses.forget_lost(peers);
         Ok(())
     }

@@ -7,7 +7,7 @@ use crate::{
 use parking_lot::Mutex;
 use std::sync::Arc;
 use stepwise_chain::Peers;
-use stepwise_types::Hash;
+use stepwise_types::{Hash, Height};
 
 /// Acts once on each accepted loss.
 pub struct Losses {
@@ -29,8 +29,13 @@ impl Losses {
         let Some(recovery) = latest.recovery().filter(|it| it.may_lose_payments) else { return };
         let term = latest.committee.id();
         if std::mem::replace(&mut *self.forgotten.lock(), term) != term {
-            self.life.tell(Event::LostAbove(recovery.end()));
-            peers.forget_final_above(recovery.end());
+            self.forget_above(recovery.end(), peers);
         }
+    }
+
+    /// Forgets that any block above `height` was said to be final.
+    pub fn forget_above(&self, height: Height, peers: &Peers) {
+        self.life.tell(Event::LostAbove(height));
+        peers.forget_final_above(height);
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Each term's last block, or its operators' recovery, names the next term. A term's keys seal nothing
 //! past its end. Knowledge only grows: no evidence replaces a term that is known, since former keys
-//! could forge it. The one exception is a validator that [gives up](Epochs::continued_by) terms on its operators' word.
+//! could forge it. The one exception is a node that [gives up](Epochs::continued_by) terms of which it holds no block.
 
 mod handover;
 mod losses;
@@ -179,10 +179,15 @@ impl Epochs {
         };
         match recoveries.last().and_then(Handover::recovery) {
             Some(signed) if goes_back(&signed.recovery) => {
-                Self { tenures: self.up_to(height.max(signed.recovery.last.height).saturating_add(1)).into() }
+                self.reached_at(height.max(signed.recovery.last.height))
             }
             _ => self.clone(),
         }
+    }
+
+    /// The terms that a state at `height` has reached.
+    pub fn reached_at(&self, height: Height) -> Self {
+        Self { tenures: self.up_to(height.saturating_add(1)).into() }
     }
 
     /// Whether this is a recovery whose term decides no height, since a later one goes on from the same block.

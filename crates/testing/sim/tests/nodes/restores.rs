@@ -5,7 +5,7 @@ use stepwise_chain::{Data, Options, Storage};
 use stepwise_consensus::{App, Committee};
 use stepwise_node::{Halt, Unavailable, recorded_halt};
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, genesis_folder, keys, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Backup, Cluster, Folders, genesis_folder, keys, simulate};
 use stepwise_state::Disk;
 use stepwise_types::{Block, Height};
 
@@ -167,8 +167,7 @@ fn a_restored_validator_that_waits_serves_nothing_on_its_way_into_the_next_epoch
 }
 
 #[test]
-#[should_panic(expected = "known issue: follower-keeps-lost-term")]
-fn known_issue_a_follower_that_knows_only_the_term_of_a_lost_recovery_follows_the_next() {
+fn a_follower_that_knows_only_the_term_of_a_lost_recovery_follows_the_next() {
     simulate(8, async |cluster| {
         let follower = cluster.add(Folders::default());
         cluster.start(follower).await;
@@ -177,14 +176,7 @@ fn known_issue_a_follower_that_knows_only_the_term_of_a_lost_recovery_follows_th
         cluster.reach(6, ALL).await;
         let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
         for is_lost_later in [true, false] {
-            cluster.crash_all(ALL).await;
-            ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
-            cluster.start_all(ALL).await;
-            let file = cluster.draft(ALL).await;
-            for &index in ALL {
-                cluster.node(index).recover(file.clone()).await.unwrap();
-            }
-            cluster.all_vote(ALL).await;
+            recover_from(cluster, &backups).await;
             if is_lost_later {
                 let handovers = Vec::from_iter(cluster.node(0).epochs().unwrap().handovers().cloned());
                 cluster.open(follower).learn(&handovers).unwrap();
@@ -193,6 +185,49 @@ fn known_issue_a_follower_that_knows_only_the_term_of_a_lost_recovery_follows_th
         cluster.start(follower).await;
         cluster.pass(30 * BLOCK_TIME).await;
         assert_eq!(recorded_halt(&cluster.sites[follower].folders.home), None);
-        assert!(cluster.height(follower).is_some(), "known issue: follower-keeps-lost-term");
+        assert!(cluster.height(follower).is_some());
+    });
+}
+
+async fn recover_from(cluster: &mut Cluster, backups: &[Backup]) {
+    cluster.crash_all(ALL).await;
+    ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+    cluster.start_all(ALL).await;
+    crate::recoveries::apply(cluster, &cluster.draft(ALL).await, ALL).await;
+    cluster.all_vote(ALL).await;
+}
+
+#[test]
+fn a_newcomer_that_knows_only_the_term_of_a_lost_change_joins_when_it_is_added_again() {
+    simulate(9, async |cluster| {
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        let new = cluster.newcomers(1, ALL).await;
+        let grown = [ALL, &new].concat();
+        cluster.change(&grown, &new, &[]).await;
+        let lost = cluster.node(0).epochs().unwrap();
+        cluster.crash(new[0]).await;
+        cluster.remake(new[0], ALL);
+        cluster.sites[new[0]].folders.disks().start_with(&lost).unwrap();
+        recover_from(cluster, &backups).await;
+        cluster.start(new[0]).await;
+        let last = cluster.schedule_in(25, 0, &new, &[]).await;
+        cluster.lock_in(0, last).await;
+        cluster.all_vote(&grown).await;
+    });
+}
+
+#[test]
+fn a_node_whose_handovers_are_damaged_does_not_take_a_past_recovery_for_the_loss_of_its_blocks() {
+    simulate(10, async |cluster| {
+        cluster.reach(3, ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        recover_from(cluster, &backups).await;
+        cluster.reach(cluster.held(0) + 3, ALL).await;
+        cluster.kill(3).await;
+        assert!(cluster.sites[3].folders.history.flip("handovers", 20));
+        cluster.start(3).await;
+        cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+        cluster.reach(cluster.held(0) + 5, ALL).await;
+        cluster.all_vote(ALL).await;
     });
 }
