@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod admission;
+mod backlog;
 mod ballots;
 mod calls;
 mod caution;
@@ -47,6 +48,7 @@ mod way_back;
 pub mod weight;
 
 pub use admission::{Checked, Rejected};
+pub use backlog::Backlog;
 pub use ballots::{Ballots, OpenMotion};
 pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};

@@ -136,6 +136,18 @@ impl Tree {
         Ok(subtree.map(|link| link.summary.totals).unwrap_or_default())
     }
 
+    /// The size of the items from the key `from` on. It reads one page.
+    pub fn totals_from(&self, range: Range, from: &[u8]) -> Result<Totals> {
+        let (mut walk, mut totals) = (self.walk(range, from), Totals::default());
+        let Some(mut first_page) = walk.next_page()?.map(Reader::new) else { return Ok(totals) };
+        while let Some((key, value)) = first_page.next_item() {
+            if key >= from {
+                totals = totals + Totals { items: 1, bytes: (key.len() + value.len()) as u64 };
+            }
+        }
+        Ok(std::iter::from_fn(|| walk.skip()).fold(totals, |sum, link| sum + link.summary.totals))
+    }
+
     /// The starts of `length` bytes that at least `items` keys share, with the size of each one's items.
     pub fn crowded(&self, range: Range, length: usize, items: u64) -> Result<Vec<(Vec<u8>, Totals)>> {
         let (mut walk, mut found) = (self.walk(range, &[]), Vec::<(Vec<u8>, Totals)>::new());

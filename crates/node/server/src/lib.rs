@@ -20,6 +20,7 @@ mod rate;
 mod recent;
 mod refusal;
 mod routes;
+mod time_left;
 mod turns;
 mod views;
 mod voters;

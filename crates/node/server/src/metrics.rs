@@ -163,6 +163,16 @@ fn register_chain(registry: &mut Registry, status: &Status) {
             "Projected time to finish",
             status.migration.seconds_left.map(|it| it as f64),
         ),
+        (
+            "migration_left_min_seconds",
+            "The shortest projection",
+            status.migration.time_left.map(|it| it.min_seconds as f64),
+        ),
+        (
+            "migration_left_max_seconds",
+            "The longest projection",
+            status.migration.time_left.map(|it| it.max_seconds as f64),
+        ),
     ];
     register_gauges(registry, &gauges);
 }

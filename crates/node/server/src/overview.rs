@@ -47,9 +47,6 @@ pub fn status(app: &App, state: &State) -> api::Status {
         void: app.node.void_after(header),
         node,
     };
-    if status.node.is_late {
-        status.migration.seconds_left = None;
-    }
     status.node.notices = notices(&status.node, &app.names, Some((&status, &app.recent.blocks())));
     status
 }

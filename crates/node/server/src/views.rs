@@ -34,7 +34,11 @@ pub fn abridged(mut upgrade: api::PendingUpgrade, own: Option<PublicKey>) -> api
 pub fn migration(app: &App, state: &State) -> api::Migration {
     let Some(migration) = &state.system().migration else { return api::Migration::default() };
     let progress = migration.progress;
-    let projection = app.recent.projection().filter(|_| progress.phase == Phase::Migrating);
+    let projection = app.recent.pace.projection().filter(|_| progress.phase == Phase::Migrating);
+    let time_left = projection
+        .as_ref()
+        .and_then(|it| it.time_left)
+        .filter(|_| !crate::voters::is_late(app, &app.node.health()));
     let mut staged = if migration.is_open() { app.node.staging().staged } else { Vec::new() };
     let held_by = app.limiter.lasting().filter(|_| progress.phase == Phase::Migrating);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
@@ -66,7 +70,8 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         held_by_name: held_by.map(|identity| app.names.of(&identity)),
         staged: staged.into_iter().take(LISTED_IN_STATUS).map(named).collect(),
         items_per_block: projection.as_ref().map(|it| it.items_per_block),
-        seconds_left: projection.and_then(|it| it.seconds_left),
+        time_left,
+        seconds_left: time_left.and_then(api::TimeLeft::seconds),
     }
 }
 

@@ -28,6 +28,13 @@ pub(crate) struct Bookmark {
     entries: u64,
 }
 
+impl Bookmark {
+    /// The key of the next old entry, once the job has begun.
+    pub fn next_key(&self) -> Option<&[u8]> {
+        self.begun.as_ref().map(|(_, key)| &key[..])
+    }
+}
+
 /// What a turn did.
 pub(crate) struct Turn {
     pub tree: Tree,

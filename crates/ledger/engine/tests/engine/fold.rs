@@ -81,6 +81,24 @@ fn a_payment_moves_a_large_account_ahead_of_the_cursor_and_runs_once_it_is_conve
 }
 
 #[test]
+fn the_backlog_falls_evenly_through_a_job_whether_or_not_it_is_in_demand() {
+    for is_demanded in [false, true] {
+        let mut chain = before("marrow-v3", &accounts(1000, 1000));
+        chain.block(0, &[]);
+        chain.govern(Vec::from_iter(is_demanded.then(|| demand("a0"))));
+        let backlogs = Vec::from_iter(std::iter::from_fn(|| {
+            chain.block(2, &[]);
+            chain.state.backlog().unwrap()
+        }));
+        for left in [0, 1].map(|at| Vec::from_iter(backlogs.iter().map(|it| [it.items, it.bytes][at]))) {
+            let falls = Vec::from_iter(left.windows(2).map(|pair| pair[0] - pair[1]));
+            let (least, most) = (*falls.iter().min().unwrap(), *falls.iter().max().unwrap());
+            assert!(falls.len() > 10 && most <= 3 * least && left[falls.len()] <= most, "{left:?}");
+        }
+    }
+}
+
+#[test]
 fn the_operators_call_raises_a_demand_as_a_payment_does() {
     let mut chain = Chain::on_v2(&accounts(2000, 0));
     let add = |number: u8| {

@@ -8,6 +8,7 @@ mod health;
 mod ledger;
 mod problem;
 mod status;
+mod time_left;
 mod upgrade;
 
 pub use checkpoint::*;
@@ -16,6 +17,7 @@ pub use health::*;
 pub use ledger::*;
 pub use problem::*;
 pub use status::*;
+pub use time_left::*;
 pub use upgrade::*;
 
 use crate::{Hash, Nonce, NonceTag, PublicKey, Signature};

@@ -106,9 +106,12 @@ pub struct Migration {
     /// How far the validators have staged, the least first, up to 100.
     #[serde(default)]
     pub staged: Vec<Staged>,
-    /// The items that each of the last few blocks converted, while the sweep runs. Parked ones do not count.
+    /// The items that each of the last few blocks converted, while the sweep runs. A large account's entries count as
+    /// its job passes them, and parked items do not.
     pub items_per_block: Option<u64>,
-    /// A projection from that pace. Null if the sweep is not advancing.
+    /// A projection from the work that is left. Null unless the sweep has been advancing for a few blocks.
+    pub time_left: Option<super::TimeLeft>,
+    /// One figure within a factor of two of all of `time_left`. Null if that is null or too wide.
     pub seconds_left: Option<u64>,
 }
 

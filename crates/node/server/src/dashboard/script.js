@@ -52,6 +52,11 @@ function duration(seconds) {
   return minutes < 90 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+function timeLeft({ min_seconds, max_seconds }) {
+  const [min, max] = [min_seconds, max_seconds].map(duration);
+  return min === max ? `about ${max} left` : `${min} to ${max} left`;
+}
+
 function size(bytes) {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
   return `${(bytes / 1024 ** power).toFixed(power ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
@@ -75,13 +80,13 @@ function showNotices([first, ...others]) {
 }
 
 function showMigration(migration) {
-  const { total, swept, on_access, deleted, parked, remaining, seconds_left, finish_height, ceiling } = migration;
+  const { total, swept, on_access, deleted, parked, remaining, time_left, finish_height, ceiling } = migration;
   const done = swept + on_access + deleted;
   const percent = migration.permille_done / 10;
   byId("percent").textContent = `${percent.toFixed(1)}%`;
   byId("done").textContent = `${count(done)} of ${count(total)} items`;
   byId("left").textContent = finish_height !== null ? `finished at height ${count(finish_height)}`
-    : seconds_left !== null ? `about ${duration(seconds_left)} left` : "time left unknown";
+    : time_left ? timeLeft(time_left) : "time left unknown";
   byId("bar").ariaValueNow = percent;
   byId("bar-done").style.width = `${percent}%`;
   byId("bar-parked").style.width = parked ? `max(3px, ${(100 * parked) / total}%)` : 0;

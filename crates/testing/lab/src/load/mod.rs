@@ -179,7 +179,7 @@ impl Load {
 
     /// Shows progress on stderr until the line is dropped.
     pub fn show_progress(&self) -> ProgressLine {
-        ProgressLine::start(self.tip(), self.session.params)
+        ProgressLine::start(self.tip(), self.session.clone())
     }
 
     /// Waits for `work`, unless the chain stalls or can no longer be followed.

@@ -1,16 +1,13 @@
 //! The live line on stderr: items, percent, time left, and block time against the budget.
 
-use super::Tip;
+use super::{Tip, session::Session};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use std::{
-    collections::VecDeque,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use stepwise_types::{Header, Params, Phase};
-use tokio::{sync::watch::Receiver, task::JoinHandle};
-
-/// The blocks whose pace gives the time left.
-const PACE_BLOCKS: usize = 8;
+use stepwise_types::{Header, Phase, api::TimeLeft};
+use tokio::{sync::watch::Receiver, task::JoinHandle, time::timeout};
 
 /// The least time between two lines when stderr is not a terminal.
 const PLAIN_INTERVAL: Duration = Duration::from_millis(1900);
@@ -22,27 +19,20 @@ pub struct ProgressLine {
 }
 
 impl ProgressLine {
-    pub(super) fn start(mut tips: Receiver<Tip>, params: Params) -> Self {
+    pub(super) fn start(mut tips: Receiver<Tip>, session: Arc<Session>) -> Self {
         let style = ProgressStyle::with_template("{wide_msg}").expect("the template is valid");
         let bar = ProgressBar::no_length().with_style(style);
         let line = bar.clone();
         let task = tokio::spawn(async move {
-            let mut recent: VecDeque<Header> = VecDeque::new();
+            let mut shown = None;
             let mut printed: Option<(Instant, Phase)> = None;
             while tips.changed().await.is_ok() {
                 // The other nodes report within moments, and the line shows the slowest.
-                tokio::time::sleep(params.budget() / 2).await;
+                tokio::time::sleep(session.params.budget() / 2).await;
                 let Tip { header, work_ms, .. } = tips.borrow_and_update().clone();
-                let is_new = recent.back().is_none_or(|last| last.height < header.height);
-                recent.retain(|old| {
-                    old.height < header.height && old.height + PACE_BLOCKS as u64 > header.height
-                });
-                // Blocks from before the migration would dilute its pace.
-                while recent.get(1).is_some_and(|next| !next.migration.phase.is_open()) {
-                    recent.pop_front();
-                }
-                let text = describe(&header, recent.front(), work_ms, params.budget_ms);
-                let phase = header.migration.phase;
+                let (is_new, phase) = (shown < Some(header.height), header.migration.phase);
+                let left = if phase == Phase::Migrating { time_left(&session).await } else { None };
+                let text = describe(&header, left, work_ms, session.params.budget_ms);
                 if !line.is_hidden() {
                     line.set_message(text);
                 } else if is_new
@@ -51,7 +41,7 @@ impl ProgressLine {
                     eprintln!("{text}");
                     printed = Some((Instant::now(), phase));
                 }
-                recent.push_back(header);
+                shown = Some(header.height);
             }
         });
         Self { bar, task }
@@ -70,7 +60,7 @@ impl Drop for ProgressLine {
     }
 }
 
-fn describe(header: &Header, earlier: Option<&Header>, work_ms: Option<f64>, budget_ms: u64) -> String {
+fn describe(header: &Header, left: Option<TimeLeft>, work_ms: Option<f64>, budget_ms: u64) -> String {
     let items = header.migration;
     let mut parts = vec![format!("#{}", header.height)];
     if items.total > 0 {
@@ -78,19 +68,14 @@ fn describe(header: &Header, earlier: Option<&Header>, work_ms: Option<f64>, bud
         parts.push(format!("{}/{} items  {percent:.1}%", HumanCount(items.done()), HumanCount(items.total)));
         parts.extend((items.phase != Phase::Migrating).then(|| items.phase.to_string()));
     }
-    if let Some(seconds) = earlier.and_then(|earlier| seconds_left(earlier, header)) {
-        parts.push(format!("{} left", humantime::format_duration(Duration::from_secs(seconds))));
-    }
+    parts.extend(left.map(|left| left.to_string()));
     parts.extend((items.parked > 0).then(|| format!("{} parked", items.parked)));
     parts.extend(work_ms.map(|ms| format!("block {ms:.0}/{budget_ms} ms")));
     parts.join("  ")
 }
 
-/// A projection from the pace since `earlier`, if the sweep is advancing.
-fn seconds_left(earlier: &Header, header: &Header) -> Option<u64> {
-    let (before, now) = (earlier.migration, header.migration);
-    let before = if before.phase.is_open() { before.done() } else { 0 };
-    let done = now.done().checked_sub(before).filter(|done| *done > 0 && now.phase == Phase::Migrating)?;
-    let ms_per_item = header.time_ms.saturating_sub(earlier.time_ms) as f64 / done as f64;
-    Some((now.remaining as f64 * ms_per_item / 1000.0).ceil() as u64)
+/// What the first node that serves projects, unless it is slow to say.
+async fn time_left(session: &Session) -> Option<TimeLeft> {
+    let client = session.nodes.iter().find(|target| target.serving.load(Relaxed))?.client();
+    timeout(session.params.budget() / 2, client.status()).await.ok()?.ok()?.migration.time_left
 }

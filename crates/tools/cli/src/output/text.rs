@@ -1,7 +1,7 @@
 //! The API's bodies in words, for a person at a terminal.
 
-use indicatif::{HumanCount, HumanDuration};
-use std::{fmt::Display, time::Duration};
+use indicatif::HumanCount;
+use std::fmt::Display;
 use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
     Names, Phase, PublicKey,
@@ -36,11 +36,7 @@ pub fn migration(migration: &Migration) -> Vec<String> {
     let tenths = Migration::permille(progress);
     let (done, total) = (HumanCount(progress.done()), HumanCount(progress.total));
     let mut line = format!("{}: {done} of {total} items ({}.{}%)", progress.phase, tenths / 10, tenths % 10);
-    line.extend(
-        migration
-            .seconds_left
-            .map(|left| format!(", about {} left", HumanDuration(Duration::from_secs(left)))),
-    );
+    line.extend(migration.time_left.map(|left| format!(", {left}")));
     line.extend(migration.paused_because.as_ref().map(|reason| format!(", {reason}")));
     line.extend(migration.finish_height.map(|height| format!(", at height {height}")));
     let counts = [
