@@ -7,6 +7,7 @@ import signal
 import subprocess
 from contextlib import ExitStack
 
+import pytest
 from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, released, running, stepwise, stop
 
 
@@ -90,3 +91,19 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         assert audit["offline_root_matches"]
     for index in range(4):
         assert "halted" not in (tmp_path / f"new{index}.log").read_text()
+
+
+@pytest.mark.parametrize("devnet", [{"options": ["--protocol=3"]}], indirect=True)
+def test_a_validator_goes_back_to_the_release_before_only_without_its_mark(devnet, tmp_path):
+    home, command = devnet.homes[3], [released(), "node", "--home", devnet.homes[3]]
+    stop(home)
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
+    assert refused.returncode == 1
+    assert "Not a directory" in refused.stderr
+
+    devnet.run("node", "release", "--home", home)
+    for program in [released(), PROGRAM]:
+        with running([program, *command[1:]], tmp_path / "node.log"):
+            eventually(
+                "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
+            )

@@ -37,6 +37,17 @@ pub struct Certificates {
     /// The view in which that was sealed.
     tip_view: u64,
     height: Height,
+    start: Start,
+}
+
+/// How far the chain may have been final when this run began.
+#[derive(Clone, Copy)]
+enum Start {
+    Unknown,
+    /// No later view was final. An absent validator may hold the seal of this one.
+    View(u64),
+    /// No later block was final.
+    Height(Height),
 }
 
 pub fn signer(vote: &Vote) -> usize {
@@ -67,6 +78,7 @@ impl Certificates {
             tip: None,
             tip_view: 0,
             height: 0,
+            start: Start::Unknown,
         }
     }
 
@@ -104,6 +116,20 @@ impl Certificates {
             self.tip_view = finalization.view().get();
         }
         self.heard_of(header.height);
+        if let Start::View(view) = self.start {
+            self.bound_start(view);
+        }
+    }
+
+    /// Notes that no view above `view` was final when this run began.
+    pub fn bound_start(&mut self, view: u64) {
+        self.start = if self.tip_view >= view { Start::Height(self.height) } else { Start::View(view) };
+    }
+
+    /// The height that the node must reach before it serves, once a seal has shown it.
+    pub fn serves_from(&self) -> Option<Height> {
+        let Start::Height(height) = self.start else { return None };
+        Some(height)
     }
 
     pub fn heard_of(&mut self, height: Height) {

@@ -4,7 +4,7 @@ use crate::{
     Memory, first,
     remote::Remote,
     slot::{Owner, Slot, Swap, bounds_votes, is_unused},
-    trail::{Holder, Trail},
+    trail::{Holder, Trail, bar_unwitnessed_votes},
     unusable,
     wire::{Answer, Claim, Deed},
     word::Word,
@@ -142,7 +142,7 @@ impl Custody {
         if receipt.is_some() {
             trail.check_receipt(receipt)?;
         }
-        Trail { is_released: true, ..trail }.write(&self.home).map(drop)
+        trail.release(&self.home).map(drop)
     }
 
     /// Whether the last witness is another than the settings name, so that no running node uses it.
@@ -170,7 +170,7 @@ impl Custody {
                 ));
             }
         }
-        Ok(state.trail.insert(Trail { is_released: true, ..trail }.write(&self.home)?).receipt())
+        Ok(state.trail.insert(trail.release(&self.home)?).receipt())
     }
 
     pub(crate) fn chain_id(&self) -> Hash {
@@ -241,6 +241,7 @@ impl Custody {
         if state.trail.as_ref().is_none_or(|trail| trail.is_released || trail.holder != holder) {
             state.trail = Some(Trail::begin(holder).write(&self.home)?);
         }
+        bar_unwitnessed_votes(&self.home)?;
         state.is_settled = true;
         Ok(())
     }

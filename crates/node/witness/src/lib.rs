@@ -9,6 +9,7 @@ mod clock;
 mod custody;
 mod desk;
 mod first;
+mod machine;
 mod memory;
 mod remote;
 mod slot;

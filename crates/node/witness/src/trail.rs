@@ -1,7 +1,7 @@
 //! `witness.json`: where a home's mark was last kept. It pins a remote witness's key, and lets `node vouch` notice
 //! that another machine may still hold the mark. It is no evidence of any vote.
 
-use crate::unusable;
+use crate::{machine, unusable};
 use serde::{Deserialize, Serialize};
 use std::{fs, io::ErrorKind, path::Path};
 use stepwise_signer::WitnessError;
@@ -9,6 +9,12 @@ use stepwise_state::{Disk, OsDisk};
 use stepwise_types::{Hash, PublicKey};
 
 const FILE: &str = "witness.json";
+
+/// 0.6.0 needs a folder of this name before it votes, and tells no witness of its votes. So a file takes the folder's
+/// place for as long as a witness may hold the mark.
+const BAR: &str = "consensus/birthmarks";
+const BAR_TEXT: &str =
+    "This file keeps 0.6.0 from voting. To go back to it, first run `stepwise node release`.\n";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trail {
@@ -21,7 +27,7 @@ pub struct Trail {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Holder {
-    /// A hash of the machine's id and the user's.
+    /// A [fingerprint](machine::fingerprint).
     Machine(Hash),
     Node {
         url: String,
@@ -30,10 +36,8 @@ pub enum Holder {
 }
 
 impl Holder {
-    /// Machines without an id, as containers often are, cannot be told apart.
     pub fn this_machine(user: u32) -> Self {
-        let id = fs::read("/etc/machine-id").unwrap_or_default();
-        Self::Machine(Hash::of_parts(&[b"stepwise-machine", &id, &user.to_be_bytes()]))
+        Self::Machine(machine::fingerprint("/".as_ref(), user))
     }
 
     /// A node is the same under any URL.
@@ -54,14 +58,23 @@ impl Trail {
     pub fn read(home: &Path) -> Result<Option<Self>, WitnessError> {
         match fs::read(home.join(FILE)) {
             Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
-            Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(named(home, error)),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(named(home, FILE, error)),
             Err(_) => Ok(None),
         }
     }
 
     pub fn write(self, home: &Path) -> Result<Self, WitnessError> {
         let text = serde_json::to_vec_pretty(&self).map_err(unusable)?;
-        OsDisk::new(home).replace(FILE, &text).map(|()| self).map_err(|error| named(home, error))
+        OsDisk::new(home).replace(FILE, &text).map(|()| self).map_err(|error| named(home, FILE, error))
+    }
+
+    /// Notes that the holder has let go of the mark, so that any release may run the home.
+    pub fn release(self, home: &Path) -> Result<Self, WitnessError> {
+        let released = Self { is_released: true, ..self }.write(home)?;
+        if home.join(BAR).is_file() {
+            fs::remove_file(home.join(BAR)).map_err(|error| named(home, BAR, error))?;
+        }
+        Ok(released)
     }
 
     pub fn check_receipt(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
@@ -93,6 +106,21 @@ impl Trail {
     }
 }
 
-fn named(home: &Path, error: std::io::Error) -> WitnessError {
-    unusable(format_args!("{}: {error}", home.join(FILE).display()))
+/// Keeps 0.6.0 out of a home, since the mark would lack that program's votes.
+pub fn bar_unwitnessed_votes(home: &Path) -> Result<(), WitnessError> {
+    let path = home.join(BAR);
+    if path.is_dir() {
+        fs::remove_dir_all(&path).map_err(|error| named(home, BAR, error))?;
+    }
+    if !path.exists() {
+        let (folder, name) = BAR.split_once('/').expect("it is in a folder");
+        fs::create_dir_all(home.join(folder))
+            .and_then(|()| OsDisk::new(home.join(folder)).replace(name, BAR_TEXT.as_bytes()))
+            .map_err(|error| named(home, BAR, error))?;
+    }
+    Ok(())
+}
+
+fn named(home: &Path, file: &str, error: std::io::Error) -> WitnessError {
+    unusable(format_args!("{}: {error}", home.join(file).display()))
 }

@@ -44,8 +44,8 @@ pub struct Findings {
     pub began: Duration,
     /// Whether an informed quorum has answered, or everybody has. The validator then follows the chain.
     pub is_answered: bool,
-    /// The height that the node must reach before it serves, once an informed quorum has shown it.
-    pub serves_from: Option<Height>,
+    /// Whether an informed quorum has answered.
+    pub is_current: bool,
 }
 
 /// Controls the task.
@@ -210,9 +210,9 @@ impl Caller {
         }
         let has_everyone = self.heard.len() + 1 == committee.members().len();
         let mut findings = *self.found.borrow();
-        // A node catches up with the first tip that it is told, so only a later one has to be waited for here.
-        let tip = || if findings.is_answered { progress.certificates().height() } else { 0 };
-        findings.serves_from = findings.serves_from.or_else(|| is_current.then(tip));
+        if is_current && !std::mem::replace(&mut findings.is_current, true) {
+            progress.certificates().bound_start(sight.notarized);
+        }
         findings.is_answered |= is_current || has_everyone;
         self.found.send_if_modified(|known| std::mem::replace(known, findings) != findings);
     }

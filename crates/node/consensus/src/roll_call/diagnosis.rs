@@ -15,9 +15,11 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
         return Some(Wait::Witness(remedy));
     }
     let (timeouts, (view, idle), own) = (Timeouts::new(committee), pacer.view(), post.standing());
-    let is_current = findings.serves_from.is_some();
+    let is_current = findings.is_current;
+    let has_arrived = progress.certificates().serves_from().is_some_and(|it| progress.applied() >= it);
+    let until_arrival = (!has_arrived).then(|| Wait::Briefly(BTreeSet::new()));
     if is_current && (view == 0 || idle < timeouts.view() + timeouts.retry) {
-        return (Some(progress.applied()) < findings.serves_from).then(|| Wait::Briefly(BTreeSet::new()));
+        return until_arrival;
     }
     // A standing may rise once its validator has heard the others, which takes it a call and us another.
     let has_lasted = |since| host.elapsed() >= since + 2 * timeouts.last_roll_call + timeouts.retry;
@@ -39,7 +41,9 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
         Some(if silent.is_empty() { Wait::LostRecords(uninformed) } else { Wait::Silent(silent) })
     } else if unmarked.contains(&identity) && !silent.is_empty() && !is_new {
         Some(Wait::Needed(silent))
-    } else if is_current || !findings.is_answered && uninformed.is_empty() {
+    } else if is_current {
+        until_arrival
+    } else if !findings.is_answered && uninformed.is_empty() {
         None
     } else if uninformed.is_empty() || silent.is_empty() {
         Some(Wait::Briefly(uninformed))

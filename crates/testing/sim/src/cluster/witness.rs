@@ -20,6 +20,8 @@ const DISTANCE: Duration = Duration::from_millis(1);
 pub struct RemoteWitness {
     /// What it holds. A restart of that machine empties it.
     pub memory: MemoryWitness,
+    /// The witness that the validator's home names as its last one, if that is another.
+    pub earlier: Option<MemoryWitness>,
     is_down: Arc<AtomicBool>,
 }
 
@@ -125,5 +127,9 @@ impl Witness for Connection {
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
         self.call(self.remote.memory.swap(expected, new)).boxed()
+    }
+
+    fn unreleased(&self) -> Option<String> {
+        self.remote.earlier.as_ref()?.get().map(|_| "release the earlier witness".to_owned())
     }
 }

@@ -13,7 +13,7 @@ mod kept_blocks;
 mod leave;
 mod motions;
 mod moves;
-mod open_marks;
+mod out_of_sight;
 mod overload;
 mod power_cuts;
 mod races;

@@ -1,0 +1,49 @@
+# Three gaps that marks left open
+
+[A trial](trial-of-witnesses.md) and [a review](review-of-replaced-tests.md) left two forks and one stale read, each with a test that was expected to fail.
+
+## Serving below an absent validator's seal
+
+Three validators voted to finalize a block and crashed. The fourth sealed it, served it, and crashed too. The three restarted, and served the block before.
+They waited for every *seal* that a quorum showed, but the argument only gives them that block's *notarization*.
+
+| Option | Verdict |
+|---|---|
+| Wait for the greatest height that the certificates can reach | It overshoots by one block for each failed view, so a start after a stall would wait long |
+| Wait for the next new block after every start | Up to one block time more for each restart, on a healthy chain too |
+| **Wait for a seal in the highest notarized view, or a later one** | On a healthy chain that seal is on its way. The node votes meanwhile, or three such nodes would wait for each other |
+
+The test passes unchanged.
+
+## Votes under 0.6.0
+
+A validator that went back to 0.6.0 kept a mark that lacked its later votes. The manual advised `node release`, and nothing enforced it.
+
+| Option | Verdict |
+|---|---|
+| Void the mark if 0.6.0 has left its notes in the machine's memory | A remote witness outlives those notes |
+| Void a mark whose home was last run by 0.6.0 | A backup from before the step back hides that |
+| Change a stored format | 0.6.0 takes some of those for damage, and fetches the data again. Nobody could ever go back |
+| **Put a file where 0.6.0 needs its folder of birthmarks, until `node release`** | 0.6.0 exits before it opens consensus. Its message is poor, so the file's text and the manual give the remedy |
+
+The first attempt put the file in the wrong folder, and the test showed 0.6.0 voting. 0.6.0 still runs on a backup of its own time, or on an emptied home. No later release can prevent that, which is limit C.
+
+## Machines with one id
+
+A recovery waits for `node release` if the home's last witness was another machine. That went by `/etc/machine-id`, which clones share and containers lack.
+
+| Option | Verdict |
+|---|---|
+| Go by the boot id | Every reboot looks like a move. Operators would give `--last-witness-is-gone` after each power cut, and so also after a move |
+| Go by the firmware's UUID | Only root can read it |
+| **Add the host name and the network cards' addresses** | Two machines that run at once differ in one of them in practice. A wrong "different" costs one command |
+
+A home that is made again from its keys names no witness, and looks exactly like one whose machine was destroyed. If a quorum of the old homes still has its marks, and
+operators accept a loss and then start those homes, the abandoned branch goes on. No node can see that beforehand, so it stays under limit B.
+
+## Replaced tests
+
+| Test | Demanded before | Demands now |
+|---|---|---|
+| `homes_left_behind_by_a_move_and_a_recovery_seal_no_rival_block` | No rival block, with moved homes that knew of no earlier witness | The same end, with homes that name it. Before the release, none of them votes or serves. `machines_with_one_id_differ_and_a_rebooted_one_does_not` checks that they do name it |
+| `validators_restored_after_a_step_back_to_0_6_0_serve_nothing_old` | No stale read after votes that a simulated mark lacked | `test_a_validator_goes_back_to_the_release_before_only_without_its_mark` demands that the real 0.6.0 cannot cast such votes |
