@@ -143,6 +143,14 @@ def test_the_same_bytes_go_to_the_next_node(nodes, fault):
     assert list(nodes[0].ran) == [sent.id]
 
 
+def test_a_queued_payment_is_watched_before_the_same_bytes_go_elsewhere(nodes):
+    nodes[0].faults[SEND] = problem(503, "queued", 5)
+    sent = payment()
+    assert connect(nodes).settle(sent, timeout=20) == Succeeded(200)
+    assert nodes[0].asked(f"{SEND}/{sent.id}")
+    assert [[body for _, body in node.asked(SEND)] for node in nodes] == [[sent.to_json()]] * 2
+
+
 def test_a_payment_leaves_a_node_that_is_cut_off(nodes):
     nodes[0].cut_off = True
     assert connect(nodes).settle(payment(), timeout=20) == Succeeded(200)

@@ -97,7 +97,7 @@ class Client:
                 return rejected
             while height < transaction.expires:
                 try:
-                    self._nodes.ask(send, lambda body: body["id"], deadline)
+                    self._nodes.ask(send, lambda body: body["id"], deadline, queued=transaction.id)
                 except Refused as refusal:
                     refused = f"; a copy was refused with {refusal}"
                 wait = min(RESEND_BLOCKS, transaction.expires - height) * block_seconds

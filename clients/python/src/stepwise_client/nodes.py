@@ -154,10 +154,19 @@ class Nodes:
             last = node or self._nodes[0]
             self._nodes = [other for other in self._nodes if other is not last] + [last]
 
-    def ask(self, request: Request, parse: Callable[[Json], T], deadline: float, agreeing: int = 1) -> T:
+    def ask(
+        self,
+        request: Request,
+        parse: Callable[[Json], T],
+        deadline: float,
+        agreeing: int = 1,
+        *,
+        queued: T | None = None,
+    ) -> T:
         """Sends the same bytes to one node after another, until `agreeing` of them give one answer.
 
-        It raises Refused only once `witnesses` nodes have refused.
+        It raises Refused only once `witnesses` nodes have refused. If `queued` is given, that is the answer
+        of a node that has queued the transaction.
         """
         not_before = dict.fromkeys(self._nodes, 0.0)
         answers: list[T] = []
@@ -186,6 +195,8 @@ class Nodes:
                 node.trouble = f"too few nodes confirm its refusal, {refusal}"
                 del not_before[node]
             except _Setback as setback:
+                if queued is not None and setback.type == PROBLEM + "queued":
+                    return queued
                 self._set_back(node, setback)
                 if setback.type == PROBLEM + "pruned":
                     pruned += 1

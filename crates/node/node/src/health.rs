@@ -76,6 +76,9 @@ pub enum Refused {
     /// It may be taken after a later block. Retryable.
     #[error("{0}")]
     Early(String),
+    /// The node keeps the transaction, which runs in its member's turn unless it expires first. Retryable.
+    #[error("it waits for its member's turn")]
+    Queued,
     /// The pool, or this member's share of it, is full. Retryable.
     #[error("the pool is full")]
     Full,
@@ -161,8 +164,8 @@ pub struct Health {
     pub voters: BTreeSet<PublicKey>,
     /// Transactions waiting.
     pub pool_transactions: usize,
-    /// Their size.
-    pub pool_bytes: usize,
+    /// Those that clients sent here, and whose they are.
+    pub pool: stepwise_types::api::PoolStatus,
     /// The size of the state store.
     pub disk_bytes: u64,
     /// The room left on its disk.

@@ -88,7 +88,7 @@ impl Node {
             connected: self.0.leave.links(),
             voters: laggards.voters(),
             pool_transactions: pool.transactions,
-            pool_bytes: pool.bytes,
+            pool: pool.status(),
             disk_bytes: chain.data().map_or(0, Data::disk_bytes),
             free_bytes: env.free_bytes(),
             over_budget_blocks: work.over_budget_blocks(),

@@ -70,6 +70,7 @@ impl Metrics {
         registry.register("staging_seconds", "Processor time of staging", self.staging.clone());
         register_node(&mut registry, node);
         register_voters(&mut registry, node);
+        register_pool(&mut registry, node);
         register_usage(&mut registry, traffic);
         if let Some(status) = status {
             register_chain(&mut registry, status);
@@ -112,6 +113,25 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
     let notices = KINDS.iter().map(|kind| (kind, node.notices.iter().any(|notice| notice.kind == *kind)));
     let notices = Vec::from_iter(notices.map(|(kind, applies)| (kind.to_string(), applies.into())));
     registry.register("notice", "1 for each notice that applies", labelled("kind", &notices));
+}
+
+fn register_pool(registry: &mut Registry, NodeStatus { pool, .. }: &NodeStatus) {
+    let gauges = [
+        ("pool_accepted", "Clients' transactions that will run soon", pool.total.accepted),
+        ("pool_queued", "Those that wait for their member's turn", pool.total.queued),
+        ("pool_bytes", "The memory that both take", pool.total.bytes),
+        ("pool_limit_bytes", "The memory past which queued ones are dropped", pool.total.limit_bytes),
+    ];
+    register_gauges(registry, &gauges.map(|(name, help, value)| (name, help, Some(value as f64))));
+    let waiting =
+        Vec::from_iter(pool.members.iter().map(|it| (it.member.to_string(), it.accepted + it.queued)));
+    registry.register(
+        "pool_member_waiting",
+        "The busiest members' transactions",
+        labelled("member", &waiting),
+    );
+    let shares = Vec::from_iter(pool.members.iter().map(|it| (it.member.to_string(), it.share)));
+    registry.register("pool_member_share", "Their shares, in transfers a block", labelled("member", &shares));
 }
 
 fn register_voters(registry: &mut Registry, node: &NodeStatus) {

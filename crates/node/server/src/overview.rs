@@ -104,6 +104,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         remotely_witnessed: health.remotely_witnessed,
         vouch_refusal: health.vouch_refusal,
         pool_transactions: health.pool_transactions,
+        pool: health.pool,
         peak_rss_bytes: peak_rss_bytes(),
         memory_room_bytes: None,
         disk_bytes: health.disk_bytes,

@@ -60,6 +60,10 @@ impl From<Refused> for Refusal {
             Refused::Stale(reason) => Problem::new(Cause::Superseded, reason),
             Refused::Early(reason) => Problem::new(Cause::NotYet, reason),
             Refused::Full => Problem::new(Cause::PoolFull, "nothing was taken; send the same bytes again"),
+            Refused::Queued => Problem {
+                retry_after: Some(5),
+                ..Problem::new(Cause::Queued, "ask for its status, or send the same bytes again")
+            },
             Refused::Unconfirmed => Problem::new(
                 Cause::AnswerLost,
                 "no upstream node has confirmed it; send the same bytes again",

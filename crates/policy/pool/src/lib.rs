@@ -1,34 +1,31 @@
-//! Admitted transactions, until they are final or expired. It has no clock, lock or I/O.
+//! The transactions that wait for a block. It has no clock, lock or I/O. `docs/internals/pool.md` explains the rules.
 //!
-//! Small and large transactions wait in separate lanes, each with its own room, its own share of what is forwarded,
-//! and half of a full block. So no flood of one size delays the other.
-//!
-//! A node uses a [`Queue`] in four ways:
-//!
-//! | To | It calls |
-//! |---|---|
-//! | Admit a transaction | [`has_room`](Queue::has_room), and then [`insert`](Queue::insert) or [`refuse`](Queue::refuse) |
-//! | Fill its own block | [`in_block_order`](Queue::in_block_order) |
-//! | Forward to a leader | [`turn_to`](Queue::turn_to) and [`outgoing`](Queue::outgoing) |
-//! | Follow the chain | [`finalized`](Queue::finalized), [`expect`](Queue::expect) and [`hold_back`](Queue::hold_back) |
+//! | Rule | Module | A node calls |
+//! |---|---|---|
+//! | Keep every valid call while memory lasts | `memory` | [`has_room`](Queue::has_room) |
+//! | A member's share follows its usual volume | `shares` | [`finalized`](Queue::finalized), [`recall`](Queue::recall) |
+//! | Accept what will run soon, and queue the rest | `accept` | [`insert`](Queue::insert) |
+//! | Blocks serve members in rounds, a share in each | `order` | [`in_block_order`](Queue::in_block_order) |
+//! | Send the leader the front of the queue | `outbox`, `copies` | [`outgoing`](Queue::outgoing), [`insert_copy`](Queue::insert_copy) |
+//! | A call that cannot run sleeps | `sleep` | [`hold_back`](Queue::hold_back), [`wake`](Queue::wake) |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
-mod admitted;
-mod lane;
-mod line;
+mod accept;
+mod copies;
+mod entry;
+mod memory;
 mod order;
 mod outbox;
 mod queue;
-mod rest;
-mod room;
-mod samples;
 mod shares;
+mod sleep;
 
-pub use admitted::{Admitted, is_large};
-pub use lane::FRONT;
+pub use accept::Answer;
+pub use entry::Label;
 pub use outbox::{BATCH_COUNT, Batch, Recipient};
 pub use queue::{BlockSize, Queue};
+pub use shares::Volume;
 
 #[cfg(test)]
 mod tests;

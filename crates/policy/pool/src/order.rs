@@ -1,80 +1,151 @@
-//! The order in which a leader takes waiting transactions.
+//! Blocks serve members in rounds, and within a round the oldest calls go first.
+//!
+//! | Round | Runs |
+//! |---|---|
+//! | 0 | The share of each member that has no late call |
+//! | 1 | The share of each other member, and one call at least |
+//! | Each further one | One more common call of every member |
+//!
+//! After round 0 the rounds alternate with the accepted calls, which the nodes give in turn. So a member's flood
+//! delays only that member, a backlog that all have in proportion runs oldest first, and what a node has accepted runs
+//! whatever other nodes claim.
 
 use crate::{
-    admitted::size,
-    lane::{Entry, Lane, Shelf, Turn},
+    entry::{COMMON_COST, Entry},
     queue::Queue,
-    room::LATE_BLOCKS,
 };
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap, HashSet},
+    iter,
+    sync::Arc,
+};
 use stepwise_engine::Checked;
+use stepwise_types::{Hash, Height};
 
-/// An entry, with what ordering needs at hand.
-#[derive(Clone, Copy)]
-struct Offered<'a> {
-    turn: Turn,
-    size: usize,
-    entry: &'a Entry,
-}
+/// Whether a transaction could be in the coming block.
+pub type CanRun<'a> = &'a dyn Fn(&Checked) -> bool;
 
 impl Queue {
     /// The arrival number of the latest transaction. The first has number 1.
     pub fn latest(&self) -> u64 {
-        self.next_number
+        self.latest
     }
 
-    /// What has arrived `after` that number, is on offer and `can_run`. Small and large transactions each get half
-    /// of any block, by size.
-    pub fn in_block_order(&self, after: u64, can_run: impl Fn(&Checked) -> bool) -> Vec<&Arc<Checked>> {
-        let [mut small, large] = self.lanes.each_ref().map(|lane| lane.offered(after, &can_run));
-        // A few recent large ones delay nobody, so they stay in place among their senders' small ones.
-        let lane = &self.lanes[0];
-        let are_few = 4 * large.iter().map(|it| it.size).sum::<usize>() <= lane.room.block();
-        let lines = if are_few && large.iter().all(|entry| entry.turn.0 + LATE_BLOCKS >= lane.height) {
-            small.extend(large);
-            vec![small]
-        } else {
-            vec![small, large]
+    /// The first `most` of what has arrived `after` that number, is awake and `can_run`, from clients and from peers.
+    pub fn in_block_order(&self, after: u64, most: usize, can_run: CanRun<'_>) -> Vec<&Arc<Checked>> {
+        let is_wanted = |entry: &&Entry| entry.is_awake() && can_run(&entry.checked);
+        let own = match after == 0 && self.entries.len() > most {
+            true => {
+                let accepted = self.entries.values().filter(|it| it.is_accepted).filter(is_wanted);
+                by_arrival(self.in_rounds(true, can_run).take(most).chain(accepted.take(most)))
+            }
+            false => self.entries.range(after + 1..).map(|(_, entry)| entry).filter(is_wanted).collect(),
         };
-        let mut places = Vec::from_iter(lines.into_iter().flat_map(|line| placed(by_age_and_node(line))));
-        places.sort_by_key(|(place, _)| *place);
-        places.into_iter().map(|(_, it)| &it.entry.checked).collect()
+        let copies = self.copies.after(after).filter(|(_, entry)| is_wanted(entry));
+        let all = own.into_iter().map(|entry| (None, entry)).chain(copies.map(|(peer, it)| (Some(peer), it)));
+
+        // Of two calls that are due at one height, the older has less before it at its own node.
+        let mut nodes = BTreeMap::new();
+        let mut in_turn =
+            Vec::from_iter(all.map(|(node, it)| (add(nodes.entry(node).or_default(), it.cost), it)));
+        in_turn.sort_by_key(|(before, entry)| (*before, entry.number));
+        let mut by_age = Vec::from_iter(in_turn.iter().map(|(_, entry)| (entry.due(), *entry)));
+        by_age.sort_by_key(|(due, _)| *due);
+
+        let mut members = BTreeMap::new();
+        let mut rounds = Vec::from_iter(by_age.into_iter().map(|(_, entry)| {
+            let signer = &entry.checked.signer;
+            let turn = members.entry(signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
+            (turn.round(entry, self.height), entry)
+        }));
+        rounds.sort_by_key(|(round, _)| *round);
+
+        let accepted = in_turn.iter().filter(|(_, entry)| entry.is_accepted);
+        let mut block = Block { most, ..Block::default() };
+        block.share([&mut rounds.iter().take_while(|(round, _)| *round == 0).map(|(_, entry)| *entry)]);
+        block.share([&mut rounds.iter().map(|(_, entry)| *entry), &mut accepted.map(|(_, entry)| *entry)]);
+        block.calls
+    }
+
+    /// Clients' calls that are awake and `can_run`: in rounds `by_share`, or else all in one round, and so oldest first.
+    /// The work grows with the members and with what is taken, not with the queue.
+    pub(crate) fn in_rounds<'a>(
+        &'a self,
+        by_share: bool,
+        can_run: CanRun<'_>,
+    ) -> impl Iterator<Item = &'a Entry> {
+        let mut lines = Vec::from_iter(self.members.iter().map(move |(key, member)| {
+            let mut turn = Turn::new(self.shares.of(key));
+            let line = member.line.iter().map(|(_, number)| &self.entries[number]);
+            line.filter(move |entry| can_run(&entry.checked))
+                .map(move |it| (if by_share { turn.round(it, self.height) } else { 0 }, it.due(), it.number))
+        }));
+        let firsts =
+            lines.iter_mut().enumerate().filter_map(|(index, line)| Some(Reverse((line.next()?, index))));
+        let mut heads = BinaryHeap::from_iter(firsts);
+        iter::from_fn(move || {
+            let Reverse(((.., number), index)) = heads.pop()?;
+            heads.extend(lines[index].next().map(|place| Reverse((place, index))));
+            Some(&self.entries[&number])
+        })
     }
 }
 
-impl Lane {
-    fn offered(&self, after: u64, can_run: impl Fn(&Checked) -> bool) -> Vec<Offered<'_>> {
-        let all = [Shelf::Own, Shelf::Copies].into_iter().flat_map(|shelf| self.shelf(shelf));
-        let offered = all.filter(|((_, number), entry)| *number > after && can_run(&entry.checked));
-        offered.map(|(turn, entry)| Offered { turn: *turn, size: size(&entry.checked), entry }).collect()
+/// Deals one member's calls into rounds.
+struct Turn {
+    share: u64,
+    cost: u64,
+    is_behind: bool,
+}
+
+impl Turn {
+    fn new(share: u64) -> Self {
+        Self { share, cost: 0, is_behind: false }
+    }
+
+    /// The round of its next oldest call.
+    fn round(&mut self, entry: &Entry, height: Height) -> u64 {
+        self.cost += entry.cost;
+        self.is_behind |= entry.is_late(height);
+        match self.cost <= self.share && !self.is_behind {
+            true => 0,
+            false => 1 + self.cost.saturating_sub(self.share.max(COMMON_COST)).div_ceil(COMMON_COST),
+        }
     }
 }
 
-/// Half goes to the oldest, and half to the nodes in turn. Both keep each node's own order.
-///
-/// By age, nothing that a node has accepted is overtaken by a later flood elsewhere. But age is the
-/// sender's word, so the turns keep validators that back-date a flood from taking everything.
-fn by_age_and_node(mut line: Vec<Offered<'_>>) -> impl Iterator<Item = Offered<'_>> {
-    line.sort_by_key(|it| it.turn);
-    let mut sent = BTreeMap::new();
-    let in_node = line.into_iter().map(|it| (add(sent.entry(it.entry.peer).or_default(), it.size), it));
-    let mut places = Vec::from_iter(in_node);
-    places.sort_by_key(|(in_node, _)| *in_node);
-    let (mut by_turn, mut by_age) = (0, 0);
-    places.iter_mut().for_each(|(place, it)| *place = add(&mut by_turn, it.size));
-    // Those of one age stay in the nodes' turns, or each node's would run in a lump.
-    places.sort_by_key(|(_, it)| it.turn.0);
-    places.iter_mut().for_each(|(place, it)| *place = add(&mut by_age, it.size).min(*place));
-    places.sort_by_key(|(place, _)| *place);
-    places.into_iter().map(|(_, it)| it)
+#[derive(Default)]
+struct Block<'a> {
+    most: usize,
+    calls: Vec<&'a Arc<Checked>>,
+    /// Never iterated.
+    ids: HashSet<Hash>,
 }
 
-/// Each entry with its place, which is the size of the line up to its end.
-fn placed<'a>(line: impl Iterator<Item = Offered<'a>>) -> impl Iterator<Item = (usize, Offered<'a>)> {
-    line.scan(0, |sum, it| Some((add(sum, it.size), it)))
+impl<'a> Block<'a> {
+    /// Takes an equal cost from each line until all have ended, and each call once.
+    fn share<const N: usize>(&mut self, lines: [&mut dyn Iterator<Item = &'a Entry>; N]) {
+        let mut lines = lines.map(|line| (Some(0), line));
+        while self.calls.len() < self.most
+            && let Some((taken, line)) = lines.iter_mut().filter(|it| it.0.is_some()).min_by_key(|it| it.0)
+        {
+            let next = line.find(|entry| self.ids.insert(entry.checked.id()));
+            *taken = taken.zip(next).map(|(taken, entry)| taken + entry.cost);
+            self.calls.extend(next.map(|entry| &entry.checked));
+        }
+    }
 }
 
-fn add(sum: &mut usize, size: usize) -> usize {
-    *sum += size;
-    *sum
+/// Each entry once, in the order of arrival.
+pub fn by_arrival<'a>(entries: impl Iterator<Item = &'a Entry>) -> Vec<&'a Entry> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_by_cached_key(|entry| entry.number);
+    entries.dedup_by_key(|entry| entry.number);
+    entries
+}
+
+/// Adds to a sum, and gives what it was before.
+pub fn add(sum: &mut u64, part: u64) -> u64 {
+    std::mem::replace(sum, *sum + part)
 }

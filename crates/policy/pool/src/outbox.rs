@@ -1,53 +1,67 @@
-//! What each leader, or upstream node, has yet to be sent. Each gets clients' transactions in their turn.
+//! A node sends each leader the front of its queue, and a follower does the same for its upstream node.
+//!
+//! The front is a window of the first calls by rounds, and a window of the oldest. A node needs both, since it sees
+//! only its own part of each member's queue. The nodes' rates add up to about a block, so a leader gets a few blocks
+//! however many nodes there are. Accepted calls go too, until they are late.
 
 use crate::{
-    admitted::size,
-    lane::{FRONT, Lane, Shelf, Turn},
+    entry::{Entry, Label},
+    order::{CanRun, add},
     queue::Queue,
 };
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::Arc,
+};
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height};
+use stepwise_types::Hash;
 
-/// A batch holds this many transactions at most, and is closed to each lane at this size.
+/// A batch holds this many transactions at most, and is closed at this size.
 pub const BATCH_COUNT: usize = 4096;
 const BATCH_BYTES: usize = 512 << 10;
 
-/// One recipient's progress in one lane.
+/// A window is so many times the node's rate, so that the rate can grow.
+const WINDOW_BLOCKS: u64 = 2;
+
+/// One recipient's progress, by arrival numbers.
 #[derive(Default)]
 pub struct Outbox {
-    /// Some of these may have left the lane since.
-    unsent: BinaryHeap<Reverse<Turn>>,
-    /// The fresh transactions that were sent, and that `head` has not run.
-    sent: Vec<Arc<Checked>>,
-    sent_bytes: usize,
-    head: Hash,
+    /// The block after which the front was chosen.
+    head: Option<Hash>,
+    /// Some of these may have left the queue since.
+    unsent: BTreeSet<u64>,
+    /// Never iterated.
+    sent: HashSet<u64>,
+    /// What the window has left for queued calls that come later.
+    spare: u64,
 }
 
 impl Outbox {
-    pub fn add(&mut self, turn: Turn) {
-        self.unsent.push(Reverse(turn));
+    /// Takes in an entry that is new or has changed.
+    pub fn note(&mut self, entry: &Entry) {
+        if entry.is_awake() && (entry.is_accepted || self.spare > 0) && !self.sent.contains(&entry.number) {
+            self.spare = self.spare.saturating_sub(entry.cost);
+            self.unsent.insert(entry.number);
+        }
     }
 }
 
 /// Whom a batch is for.
 #[derive(Clone, Copy)]
 pub struct Recipient<'a> {
-    /// A view, or a round of relaying. A new number is sent everything again.
+    /// A view, or a round of relaying. A new number is sent the whole front again.
     pub number: u64,
-    /// Whether it is sent no more than its block can use.
-    pub is_leader: bool,
-    /// The block that the next one will probably extend, and whether a transaction can still run after it.
+    /// The block that the next one will probably extend.
     pub head: Hash,
     /// Whether a transaction could be in the block after the head.
-    pub can_run: &'a dyn Fn(&Checked) -> bool,
+    pub can_run: CanRun<'a>,
 }
 
 /// Transactions to send together, in the order of their arrival.
 #[derive(Default)]
 pub struct Batch {
-    entries: Vec<(Turn, Arc<Checked>)>,
-    /// Whether more small ones are ready to go.
+    entries: Vec<(u64, Label, Arc<Checked>)>,
+    /// Whether more are ready to go.
     pub has_more: bool,
 }
 
@@ -57,74 +71,63 @@ impl Batch {
         self.entries.is_empty()
     }
 
-    /// Each with the height since which it waits.
-    pub fn transactions(&self) -> impl Iterator<Item = (Height, &Checked)> {
-        self.entries.iter().map(|((since, _), checked)| (*since, &**checked))
+    /// Each with its label.
+    pub fn transactions(&self) -> impl Iterator<Item = (Label, &Arc<Checked>)> {
+        self.entries.iter().map(|(_, label, checked)| (*label, checked))
     }
 }
 
 impl Queue {
-    /// A recipient's next batch. Large transactions go only with the last of the small ones.
-    pub fn outgoing(&mut self, recipient: Recipient<'_>) -> Batch {
-        let [small, large] = &mut self.lanes;
-        let mut entries = Vec::new();
-        let has_more = small.fill(recipient, &mut entries);
-        if !has_more {
-            large.fill(recipient, &mut entries);
+    /// A recipient's next batch.
+    pub fn outgoing(&mut self, Recipient { number, head, can_run }: Recipient<'_>) -> Batch {
+        let mut outbox = self.outboxes.remove(&number).unwrap_or_default();
+        if outbox.head.replace(head) != Some(head) {
+            self.choose_front(&mut outbox, can_run);
         }
-        entries.sort_by_key(|((_, number), _)| *number);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        while bytes < BATCH_BYTES
+            && entries.len() < BATCH_COUNT
+            && let Some(next) = outbox.unsent.pop_first()
+        {
+            if let Some(entry) = self.entries.get(&next).filter(|it| it.is_awake() && can_run(&it.checked)) {
+                bytes += entry.checked.encoded_size();
+                outbox.sent.insert(next);
+                entries.push((next, entry.label(), entry.checked.clone()));
+            }
+        }
+        let has_more = !outbox.unsent.is_empty();
+        self.outboxes.insert(number, outbox);
         Batch { entries, has_more }
+    }
+
+    fn choose_front(&self, outbox: &mut Outbox, can_run: CanRun<'_>) {
+        let window = WINDOW_BLOCKS * self.rate();
+        let is_fresh = |entry: &&Entry| entry.is_accepted && !entry.is_late(self.height);
+        let mut front = Vec::from_iter(self.entries.values().filter(is_fresh).map(|entry| entry.number));
+        for by_share in [true, false] {
+            let mut sum = 0;
+            let first =
+                self.in_rounds(by_share, can_run).take_while(|entry| add(&mut sum, entry.cost) < window);
+            front.extend(first.map(|entry| entry.number));
+            outbox.spare = window.saturating_sub(sum);
+        }
+        let is_owed = |entry: &&Entry| entry.is_accepted && entry.is_awake() && can_run(&entry.checked);
+        let (owed, mut sum) = (self.entries.values().filter(is_owed), 0);
+        front.extend(owed.take_while(|entry| add(&mut sum, entry.cost) < window).map(|entry| entry.number));
+        outbox.unsent = front.into_iter().filter(|number| !outbox.sent.contains(number)).collect();
     }
 
     /// Takes back the batch that could not be sent just now.
     pub fn take_back(&mut self, recipient: u64, batch: Batch) {
-        for (turn, checked) in batch.entries {
-            let lane = self.lane_mut(&checked);
-            let is_fresh = lane.get(&checked.id()).is_some_and(|entry| entry.is_fresh());
-            let outbox = lane.outboxes.get_mut(&recipient).expect("the batch came from it");
-            outbox.add(turn);
-            // The batch's fresh transactions are the last that were noted.
-            if is_fresh && let Some(noted) = outbox.sent.pop() {
-                outbox.sent_bytes -= size(&noted);
-            }
+        let outbox = self.outboxes.get_mut(&recipient).expect("the batch came from it");
+        for (number, ..) in batch.entries {
+            outbox.sent.remove(&number);
+            outbox.unsent.insert(number);
         }
     }
 
     /// Forgets the recipients before this one.
     pub fn turn_to(&mut self, recipient: u64) {
-        self.lanes.iter_mut().for_each(|lane| lane.outboxes.retain(|number, _| *number >= recipient));
-    }
-}
-
-impl Lane {
-    /// Adds to a batch, and says whether that is full.
-    fn fill(&mut self, recipient: Recipient<'_>, batch: &mut Vec<(Turn, Arc<Checked>)>) -> bool {
-        let window = if recipient.is_leader { self.room.window() } else { usize::MAX };
-        let own = &self.shelves[Shelf::Own as usize];
-        let everything =
-            || Outbox { unsent: own.keys().copied().map(Reverse).collect(), ..Outbox::default() };
-        let outbox = self.outboxes.entry(recipient.number).or_insert_with(everything);
-        if outbox.head != recipient.head {
-            outbox.sent.retain(|checked| (recipient.can_run)(checked));
-            (outbox.head, outbox.sent_bytes) = (recipient.head, outbox.sent.iter().map(|it| size(it)).sum());
-        }
-        let mut bytes = 0;
-        while let Some(&Reverse(turn)) = outbox.unsent.peek()
-            && (outbox.sent_bytes < window || turn.0 == FRONT)
-        {
-            if bytes >= BATCH_BYTES || batch.len() == BATCH_COUNT {
-                return true;
-            }
-            outbox.unsent.pop();
-            if let Some(entry) = own.get(&turn).filter(|entry| (recipient.can_run)(&entry.checked)) {
-                bytes += size(&entry.checked);
-                batch.push((turn, entry.checked.clone()));
-                if entry.is_fresh() {
-                    outbox.sent_bytes += size(&entry.checked);
-                    outbox.sent.push(entry.checked.clone());
-                }
-            }
-        }
-        false
+        self.outboxes.retain(|number, _| *number >= recipient);
     }
 }

@@ -1,205 +1,268 @@
-//! The two lanes, as one queue.
+//! Holds the transactions that clients sent to this node, and follows the chain.
 
 use crate::{
-    admitted::{Admitted, COMMON_BYTES, is_large, size},
-    lane::{BLOCKS_IN_MEMORY, Entry, Lane},
-    line::Line,
-    rest::Wait,
+    copies::Copies,
+    entry::{COMMON_COST, Entry, memory},
+    outbox::Outbox,
+    shares::{Shares, Volume},
 };
-use std::sync::Arc;
-use stepwise_engine::{Checked, weight};
-use stepwise_types::{Hash, Height, PublicKey, Receipt, Transaction, limits::PROMISED_EXPIRY};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
+use stepwise_engine::Checked;
+use stepwise_types::{
+    Hash, Height, PublicKey, Receipt,
+    api::{MemberQueue, PoolTotals},
+};
 
-/// About what a byte of a large call weighs at least, since the runtime also has to parse it.
-const LARGE_BYTE_WEIGHT: u64 = weight::CALL_BYTE * 4 / 3;
-
-/// Blocks show an overload if most of what they run was signed over so many blocks before, to judge by the usual expiry.
-const OLD_BLOCKS: Height = 4;
-
-/// What the network's coming blocks may hold.
-#[derive(Clone, Copy)]
+/// What the network's coming blocks may hold, and who shares them.
+#[derive(Clone, Copy, Default)]
 pub struct BlockSize {
-    /// Common calls.
+    /// The common calls that fit a block's time.
     pub calls: usize,
     /// What one of them weighs.
     pub call_weight: u64,
-    /// The protocol's limit on transactions' bytes.
-    pub max_bytes: usize,
-    /// How many validators share them.
+    /// What a block may weigh.
+    pub block_weight: u64,
+    /// How many validators there are.
     pub validators: usize,
+    /// How many members there are.
+    pub members: usize,
 }
 
-/// The waiting transactions.
+impl BlockSize {
+    /// The common calls that fit a block's weight. Unlike those that fit its time, this is no estimate.
+    pub(crate) fn most_calls(&self) -> u64 {
+        self.block_weight / self.call_weight.max(1)
+    }
+
+    /// The cost that a block is expected to hold.
+    pub(crate) fn cost(&self) -> u64 {
+        self.most_calls().min(self.calls as u64).max(1) * COMMON_COST
+    }
+}
+
+/// One member's transactions at this node.
+#[derive(Default)]
+pub struct Member {
+    /// Those that are awake, oldest first: when each is due, and its number.
+    pub line: BTreeSet<(Height, u64)>,
+    /// The numbers of those that are not accepted.
+    pub queued: BTreeSet<u64>,
+    pub count: usize,
+    pub bytes: u64,
+    /// The load of those that wait only for their turn.
+    pub load: u64,
+    /// Whether the last block left one of those late.
+    pub is_behind: bool,
+    /// What the last two that were tried weighed.
+    pub tried: [u64; 2],
+}
+
+/// Sums over all members. Loads count only what waits for nothing but its turn.
+#[derive(Default)]
+pub struct Sums {
+    pub bytes: u64,
+    pub load: u64,
+    pub accepted: u64,
+    pub accepted_bytes: u64,
+    pub accepted_load: u64,
+    pub held_back: u64,
+}
+
+/// The waiting transactions. It keeps nothing until it is told what to [`expect`](Self::expect).
+#[derive(Default)]
 pub struct Queue {
-    /// Small transactions, and large ones.
-    pub(crate) lanes: [Lane; 2],
-    pub(crate) next_number: u64,
-    salt: [u8; 16],
+    /// The finalized height.
+    pub(crate) height: Height,
+    pub(crate) size: BlockSize,
+    pub(crate) shares: Shares,
+    /// By number. Every entry comes in through [`Self::put`] and leaves through [`Self::take`], which keep the rest true.
+    pub(crate) entries: BTreeMap<u64, Entry>,
+    /// Never iterated.
+    numbers: HashMap<Hash, u64>,
+    pub(crate) members: BTreeMap<PublicKey, Member>,
+    pub(crate) sums: Sums,
+    pub(crate) latest: u64,
+    /// The cost that the last block took from this node, or half of the figure before if that is more.
+    pub(crate) carried: u64,
+    /// Whether the last block was nearly full, or left a call late here.
+    pub(crate) is_crowded: bool,
+    is_backlogged: bool,
+    /// If memory has run out since the last block, the bytes for each unit of share that members were cut back to.
+    pub(crate) ceiling: Option<u64>,
+    pub(crate) copies: Copies,
+    /// By recipient.
+    pub(crate) outboxes: BTreeMap<u64, Outbox>,
 }
 
 impl Queue {
-    /// It takes nothing until it is told what to [`expect`](Self::expect). The `salt` must be secret.
-    pub fn new(salt: [u8; 16]) -> Self {
-        Self { lanes: [Lane::new(), Lane::new()], next_number: 0, salt }
+    /// Takes the size of the coming blocks.
+    pub fn expect(&mut self, size: BlockSize) {
+        self.size = size;
+        self.shares.divide(size.cost(), size.members);
     }
 
-    /// Sizes the room for the coming blocks.
-    pub fn expect(&mut self, BlockSize { calls, call_weight, max_bytes, validators }: BlockSize) {
-        let small = (calls.saturating_mul(COMMON_BYTES), call_weight / COMMON_BYTES as u64);
-        let large =
-            (((calls as u64).saturating_mul(call_weight) / LARGE_BYTE_WEIGHT) as usize, LARGE_BYTE_WEIGHT);
-        for (lane, (block, byte_weight)) in self.lanes.iter_mut().zip([small, large]) {
-            lane.room.expect(block.min(max_bytes), validators);
-            lane.samples.expect(byte_weight);
-            lane.max_bytes = BLOCKS_IN_MEMORY * max_bytes;
+    /// Learns the shares afresh from stored blocks, oldest first, if there are any.
+    pub fn recall(&mut self, blocks: &[Volume]) {
+        if !blocks.is_empty() {
+            self.shares = Shares::default();
+            blocks.iter().for_each(|volume| self.shares.learn(volume, false));
+            self.expect(self.size);
         }
-    }
-
-    /// Notes that clients may have been unable to get anything in until now.
-    pub fn note_outage(&mut self) {
-        self.lanes.iter_mut().for_each(|lane| lane.line = Some(Line::after(lane.height, self.salt)));
-    }
-
-    /// Whether this transaction waits here.
-    pub fn contains(&self, id: &Hash) -> bool {
-        self.lanes.iter().any(|lane| lane.get(id).is_some())
-    }
-
-    /// How many transactions wait.
-    pub fn count(&self) -> usize {
-        self.lanes.iter().map(Lane::count).sum()
-    }
-
-    /// Their size.
-    pub fn bytes(&self) -> usize {
-        self.lanes.iter().map(Lane::bytes).sum()
-    }
-
-    /// Clients' transactions that wait for something other than their turn.
-    pub fn held_back(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.held_back).sum()
-    }
-
-    /// Whether blocks are full, and leave this node's transactions waiting.
-    pub fn is_backlogged(&self) -> bool {
-        self.lanes.iter().any(|lane| lane.room.is_backlogged())
-    }
-
-    /// Who signed the transactions that clients sent here.
-    pub fn signers(&self) -> impl Iterator<Item = &PublicKey> {
-        self.lanes.iter().flat_map(|lane| lane.members.keys())
-    }
-
-    /// All that wait.
-    pub fn transactions(&self) -> impl Iterator<Item = &Checked> {
-        self.lanes.iter().flat_map(Lane::entries).map(|entry| &*entry.checked)
-    }
-
-    /// The same, oldest first.
-    pub fn by_arrival(&self) -> Vec<&Checked> {
-        let mut entries = Vec::from_iter(self.lanes.iter().flat_map(Lane::entries));
-        entries.sort_unstable_by_key(|entry| entry.turn.1);
-        entries.into_iter().map(|entry| &*entry.checked).collect()
-    }
-
-    /// Those that a block has left out, and that the state is not known to keep out.
-    pub fn left_out(&self) -> impl Iterator<Item = &Checked> {
-        let is_left_out = |it: &&Entry| it.passed_over > 0 && !matches!(it.wait, Some(Wait::Release));
-        self.lanes.iter().flat_map(Lane::entries).filter(is_left_out).map(|entry| &*entry.checked)
-    }
-
-    /// For each lane, clients' transactions on offer that are late if the next block leaves them, in their turn.
-    pub fn due(&self) -> impl Iterator<Item = impl Iterator<Item = &Checked>> {
-        self.lanes.iter().map(|lane| lane.due().map(|entry| &*entry.checked))
-    }
-
-    /// Whether the transaction would be taken now, from a client or as a peer's copy.
-    pub fn has_room(&self, transaction: &Transaction, forwarded: Option<(PublicKey, Height)>) -> bool {
-        let lane = &self.lanes[usize::from(is_large(transaction))];
-        forwarded
-            .map_or_else(|| lane.has_room(transaction), |(peer, since)| lane.has_room_for_copy(&peer, since))
-    }
-
-    /// Notes that a client's transaction finds no room. It says whether to check it and [`insert`](Self::insert) it
-    /// all the same, since a few must show what waits outside.
-    pub fn refuse(&mut self, transaction: &Transaction, id: &Hash) -> bool {
-        self.lane_mut(transaction).line.as_mut().is_some_and(|line| line.refuse(id, transaction.expires))
-    }
-
-    /// Has `weigh` try a few of the new transactions from clients that there is room for. The dearer those are, the
-    /// more room the next ones take.
-    pub fn sample(&mut self, checked: &Checked, weigh: impl FnOnce() -> Option<u64>) {
-        let lane = self.lane_mut(checked);
-        if lane.samples.picks(&checked.id())
-            && lane.get(&checked.id()).is_none()
-            && lane.has_room(checked)
-            && let Some(weight) = weigh()
-        {
-            lane.samples.observe(size(checked), weight);
-        }
-    }
-
-    /// Adds a transaction, and says whether it is now held.
-    pub fn insert(&mut self, admitted: Admitted) -> bool {
-        self.next_number += 1;
-        let number = self.next_number;
-        self.lane_mut(&admitted.checked).insert(admitted, number)
-    }
-
-    /// Drops a transaction that was not accepted after all.
-    pub fn withdraw(&mut self, checked: &Checked) {
-        self.lane_mut(checked).take(&checked.id());
     }
 
     /// Takes out what a finalized block ran or left expired, and gives clients' transactions among that.
-    pub fn finalized(
-        &mut self,
-        height: Height,
-        receipts: &[Receipt],
-        has_parked_items: bool,
-    ) -> Vec<Arc<Checked>> {
-        let is_old = |receipt: &&Receipt| receipt.expires + OLD_BLOCKS < height + PROMISED_EXPIRY;
-        let old = receipts.iter().filter(is_old).count();
-        // A fast node may expect several times the calls that slower ones, or heavy calls, allow.
-        let is_crowded =
-            2 * old > receipts.len() && 8 * receipts.len() * COMMON_BYTES >= self.lanes[0].room.block();
-        let finalize = |lane: &mut Lane| lane.finalized(height, receipts, has_parked_items, is_crowded);
-        self.lanes.iter_mut().flat_map(finalize).collect()
+    pub fn finalized(&mut self, height: Height, receipts: &[Receipt], volume: &Volume) -> Vec<Arc<Checked>> {
+        receipts.iter().for_each(|receipt| self.copies.take(&receipt.id));
+        let ran = Vec::from_iter(receipts.iter().filter_map(|receipt| self.take(&receipt.id)));
+        self.carried = ran.iter().map(|entry| entry.cost).sum::<u64>().max(self.carried / 2);
+        let mut gone = self.remove(height, |_| false);
+        self.is_crowded = self.is_backlogged || 8 * volume.cost() > 7 * self.size.cost();
+        self.shares.learn(volume, self.is_crowded || self.sums.load > volume.cost());
+        gone.extend(ran.into_iter().map(|entry| entry.checked));
+        gone
     }
 
     /// Moves to a height, drops what `is_done` or has expired, and gives clients' transactions among that.
     pub fn remove(&mut self, height: Height, is_done: impl Fn(&Checked) -> bool) -> Vec<Arc<Checked>> {
-        let remove = |lane: &mut Lane| [lane.advance(height), lane.remove(|entry| is_done(&entry.checked))];
-        self.lanes.iter_mut().flat_map(remove).flatten().collect()
+        (self.height, self.ceiling) = (height, None);
+        let is_gone = |entry: &Entry| entry.lapses <= height || is_done(&entry.checked);
+        self.copies.remove(is_gone);
+        let ids = Vec::from_iter(self.entries.values().filter(|it| is_gone(it)).map(|it| it.checked.id()));
+        let gone = ids.iter().filter_map(|id| self.take(id)).map(|entry| entry.checked).collect();
+        for member in self.members.values_mut() {
+            let mut line = member.line.iter().map(|(_, number)| &self.entries[number]);
+            member.is_behind = line.any(|it| it.is_late(height));
+        }
+        self.is_backlogged = self.members.values().any(|member| member.is_behind);
+        gone
     }
 
-    /// Rests transactions that this node's own proposal could not run.
-    pub fn set_aside(&mut self, ids: &[Hash]) {
-        for lane in &mut self.lanes {
-            ids.iter().for_each(|id| lane.pass_over(id, lane.height + 1));
+    /// Drops a transaction that no validator has taken after all.
+    pub fn withdraw(&mut self, id: &Hash) {
+        self.take(id);
+    }
+
+    /// The transaction with this id, if a client or a peer has sent it here.
+    pub fn get(&self, id: &Hash) -> Option<&Arc<Checked>> {
+        self.own(id).or_else(|| self.copies.get(id)).map(|entry| &entry.checked)
+    }
+
+    /// How many transactions wait, from clients and from peers.
+    pub fn count(&self) -> usize {
+        self.entries.len() + self.copies.count()
+    }
+
+    /// Clients' transactions that wait for something other than their turn.
+    pub fn held_back(&self) -> usize {
+        self.sums.held_back as usize
+    }
+
+    /// Whether the last block left any of this node's transactions late.
+    pub fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    /// Who signed the transactions that clients sent here.
+    pub fn signers(&self) -> impl Iterator<Item = &PublicKey> {
+        self.members.keys()
+    }
+
+    /// All that wait: peers' copies, and then clients' in the order of their arrival.
+    pub fn transactions(&self) -> impl Iterator<Item = &Checked> {
+        self.all_entries().map(|entry| &*entry.checked)
+    }
+
+    /// The same, all in the order of their arrival.
+    pub fn by_arrival(&self) -> Vec<&Checked> {
+        let mut entries = Vec::from_iter(self.all_entries());
+        entries.sort_by_key(|entry| entry.number);
+        entries.into_iter().map(|entry| &*entry.checked).collect()
+    }
+
+    /// What clients have waiting here.
+    pub fn totals(&self) -> PoolTotals {
+        let Sums { accepted, bytes, .. } = self.sums;
+        PoolTotals { accepted, queued: self.entries.len() as u64 - accepted, bytes, limit_bytes: self.room() }
+    }
+
+    /// The `most` members with the longest queues here, and after those with the largest shares.
+    pub fn busiest(&self, most: usize) -> Vec<MemberQueue> {
+        let idle = self.shares.known().filter(|key| !self.members.contains_key(key));
+        let mut members = Vec::from_iter(self.members.keys().chain(idle).map(|key| self.queue_of(*key)));
+        members.sort_by_key(|it| Reverse((it.accepted + it.queued, it.share)));
+        members.truncate(most);
+        members
+    }
+
+    /// One member's queue here, and its share.
+    pub fn queue_of(&self, member: PublicKey) -> MemberQueue {
+        let (count, queued) = self.members.get(&member).map_or((0, 0), |it| (it.count, it.queued.len()));
+        let share = (self.shares.of(&member) / COMMON_COST).max(1);
+        MemberQueue { member, accepted: (count - queued) as u64, queued: queued as u64, share }
+    }
+
+    pub(crate) fn all_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.copies.after(0).map(|(_, entry)| entry).chain(self.entries.values())
+    }
+
+    pub(crate) fn own(&self, id: &Hash) -> Option<&Entry> {
+        self.numbers.get(id).map(|number| &self.entries[number])
+    }
+
+    /// The cost that this node can count on in each block: an even part, or what blocks have been taking from it.
+    pub(crate) fn rate(&self) -> u64 {
+        self.carried.max(self.size.cost().div_ceil(self.size.validators.max(1) as u64))
+    }
+
+    pub(crate) fn put(&mut self, entry: Entry) {
+        let member = self.members.entry(entry.checked.signer).or_default();
+        member.count += 1;
+        member.line.extend(entry.is_awake().then(|| (entry.due(), entry.number)));
+        member.queued.extend((!entry.is_accepted).then_some(entry.number));
+        parts(&entry, member, &mut self.sums).into_iter().for_each(|(sum, part)| *sum += part);
+        self.outboxes.values_mut().for_each(|outbox| outbox.note(&entry));
+        self.numbers.insert(entry.checked.id(), entry.number);
+        self.entries.insert(entry.number, entry);
+    }
+
+    pub(crate) fn take(&mut self, id: &Hash) -> Option<Entry> {
+        let entry = self.entries.remove(&self.numbers.remove(id)?).expect("each number has its entry");
+        let member = self.members.get_mut(&entry.checked.signer).expect("each entry has its member");
+        member.count -= 1;
+        member.line.remove(&(entry.due(), entry.number));
+        member.queued.remove(&entry.number);
+        parts(&entry, member, &mut self.sums).into_iter().for_each(|(sum, part)| *sum -= part);
+        if member.count == 0 {
+            self.members.remove(&entry.checked.signer);
+        }
+        Some(entry)
+    }
+
+    /// Changes a client's entry.
+    pub(crate) fn change(&mut self, id: &Hash, change: impl FnOnce(&mut Entry)) {
+        if let Some(mut entry) = self.take(id) {
+            change(&mut entry);
+            self.put(entry);
         }
     }
+}
 
-    /// Takes in transactions on offer that the state blocks, each with whether it needs a repair.
-    pub fn block(&mut self, blocked: &[(Hash, bool)]) {
-        for lane in &mut self.lanes {
-            blocked.iter().for_each(|(id, needs_repair)| lane.block(id, *needs_repair));
-        }
-    }
-
-    /// Ends every rest, since new code may have repaired what they were waiting for.
-    pub fn wake(&mut self) {
-        self.lanes.iter_mut().for_each(Lane::wake);
-    }
-
-    /// Takes the state's word on whether each of these must wait, and holds it back or lets it go.
-    pub fn hold_back(&mut self, verdicts: impl IntoIterator<Item = (Hash, bool)>) {
-        for (id, must_wait) in verdicts {
-            self.lanes.iter_mut().for_each(|lane| lane.hold_back(&id, must_wait));
-        }
-    }
-
-    pub(crate) fn lane_mut(&mut self, transaction: &Transaction) -> &mut Lane {
-        &mut self.lanes[usize::from(is_large(transaction))]
-    }
+/// Each sum, with what an entry adds to it.
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 8] {
+    let (bytes, accepted, ready) = (memory(&entry.checked), entry.is_accepted.into(), entry.wait.is_none());
+    let load = if ready { entry.load } else { 0 };
+    [
+        (&mut member.bytes, bytes),
+        (&mut member.load, load),
+        (&mut sums.bytes, bytes),
+        (&mut sums.load, load),
+        (&mut sums.accepted, accepted),
+        (&mut sums.accepted_bytes, accepted * bytes),
+        (&mut sums.accepted_load, accepted * load),
+        (&mut sums.held_back, (!ready).into()),
+    ]
 }

@@ -1,91 +1,94 @@
-//! Divides bounded room among the keys that ask for it.
+//! A member's share follows its usual volume. Every node learns that from the same finalized blocks.
 
+use crate::entry::cost;
 use std::collections::BTreeMap;
-use stepwise_types::PublicKey;
+use stepwise_types::{PublicKey, Transaction};
 
-/// The bytes that members, or peers, hold in the pool.
+/// The usual volume is a mean over about so many blocks.
+const MEMORY_BLOCKS: u64 = 32;
+
+/// A block with room to spare counts so many times as much as a full one. So a flood hardly raises its member's share,
+/// and yet a chain that is always nearly full still learns.
+const CALM: u64 = 64;
+
+/// The mean is over this many blocks at least, so that the first ones of a new chain decide little.
+const LEAST_BLOCKS: u64 = 4;
+
+/// A share has room for this many standard deviations of calls that come at random.
+const DEVIATIONS: u64 = 3;
+
+/// The signer and cost of each transaction in one block.
+#[derive(Default)]
+pub struct Volume(Vec<(PublicKey, u64)>);
+
+impl Volume {
+    /// The blocks before a start that are worth recalling.
+    pub const RECALLED_BLOCKS: usize = MEMORY_BLOCKS as usize;
+
+    /// That of a block with these transactions.
+    pub fn of<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Self {
+        Self(transactions.into_iter().map(|it| (it.signer, cost(it))).collect())
+    }
+
+    /// How many transactions the block has.
+    pub fn calls(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn cost(&self) -> u64 {
+        self.0.iter().map(|(_, cost)| cost).sum()
+    }
+}
+
+/// Sums over recent blocks, in which older ones count for less and less.
 #[derive(Default)]
 pub struct Shares {
-    held: BTreeMap<PublicKey, usize>,
-    /// How many keys hold each amount.
-    holders: BTreeMap<usize, usize>,
-    bytes: usize,
+    /// For each member, the sum of its calls' costs, and that of their squares.
+    costs: BTreeMap<PublicKey, [u64; 2]>,
+    total: u64,
+    blocks: u64,
+    /// What every member has beside its usual volume.
+    even: u64,
 }
 
 impl Shares {
-    /// Whether a key holds under a quarter of the average.
-    pub fn is_modest(&self, key: &PublicKey) -> bool {
-        self.held.get(key).is_none_or(|held| 4 * held * self.held.len() < self.bytes)
-    }
-
-    /// Whether a key holds over six times the others' average, and over a third of all.
-    pub fn is_dominant(&self, key: &PublicKey) -> bool {
-        let held = self.held_by(key);
-        held * self.count().saturating_sub(1) > 6 * (self.bytes - held) && 3 * held > self.bytes
-    }
-
-    /// Whether a key holds over a quarter as much as the largest holder.
-    pub fn is_large(&self, key: &PublicKey) -> bool {
-        4 * self.held_by(key) > self.largest()
-    }
-
-    fn largest(&self) -> usize {
-        self.holders.last_key_value().map_or(1, |(held, _)| *held)
-    }
-
-    /// Whether some of `room` is left for a key. Anyone may fill three quarters. Of the rest, the largest holder gets
-    /// nothing, one with half as much gets half, and so on. So the more a key holds, the sooner it is refused.
-    pub fn leaves(&self, key: &PublicKey, room: usize) -> bool {
-        let [bytes, room, held, largest] =
-            [self.bytes, room, self.held_by(key), self.largest()].map(|it| it as u128);
-        4 * bytes * largest < room * (4 * largest - held)
-    }
-
-    pub fn held_by(&self, key: &PublicKey) -> usize {
-        self.held.get(key).copied().unwrap_or(0)
-    }
-
-    pub fn take(&mut self, key: PublicKey, bytes: usize) {
-        let held = self.held.entry(key).or_default();
-        let before = std::mem::replace(held, *held + bytes);
-        self.recount(before, before + bytes);
-        self.bytes += bytes;
-    }
-
-    pub fn release(&mut self, key: PublicKey, bytes: usize) {
-        let left = subtract(&mut self.held, key, bytes);
-        self.recount(left + bytes, left);
-        self.bytes -= bytes;
-    }
-
-    fn recount(&mut self, before: usize, after: usize) {
-        if before > 0 {
-            subtract(&mut self.holders, before, 1);
+    /// Takes in a block. An empty one says nothing about who sends how much.
+    pub fn learn(&mut self, volume: &Volume, is_full: bool) {
+        if volume.0.is_empty() {
+            return;
         }
-        if after > 0 {
-            *self.holders.entry(after).or_default() += 1;
+        let counts = if is_full { 1 } else { CALM };
+        let faded = |sum: u64| sum - (sum * counts).div_ceil(CALM * MEMORY_BLOCKS);
+        self.costs.retain(|_, sums| {
+            *sums = sums.map(faded);
+            sums[0] > 0
+        });
+        for (member, cost) in &volume.0 {
+            let [sum, squares] = self.costs.entry(*member).or_default();
+            *sum += counts * cost;
+            *squares += counts * cost * cost;
         }
+        (self.total, self.blocks) =
+            (self.costs.values().map(|[sum, _]| sum).sum(), faded(self.blocks) + counts);
     }
 
-    /// How many keys hold any.
-    pub fn count(&self) -> usize {
-        self.held.len()
+    /// Divides a quarter of the usual volume evenly, and no less than a sixteenth of a `block`.
+    pub fn divide(&mut self, block: u64, members: usize) {
+        self.even = (self.mean(self.total) / 4).max(block / 16).div_ceil(members.max(1) as u64);
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.held.keys()
+    fn mean(&self, sum: u64) -> u64 {
+        sum / self.blocks.max(CALM * LEAST_BLOCKS)
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    /// The cost that a member may run in a block before any other gets more than its own share.
+    pub fn of(&self, member: &PublicKey) -> u64 {
+        let [usual, variance] = self.costs.get(member).unwrap_or(&[0; 2]).map(|sum| self.mean(sum));
+        usual + DEVIATIONS * variance.isqrt() + self.even
     }
-}
 
-/// Takes back what was added to a sum, and gives what is left. A sum that comes to zero is forgotten.
-pub fn subtract<K: Ord>(sums: &mut BTreeMap<K, usize>, key: K, amount: usize) -> usize {
-    let std::collections::btree_map::Entry::Occupied(mut sum) = sums.entry(key) else {
-        panic!("only what was added is taken back")
-    };
-    *sum.get_mut() -= amount;
-    if *sum.get() == 0 { sum.remove() } else { *sum.get() }
+    /// The members that have had calls in recent blocks.
+    pub fn known(&self) -> impl Iterator<Item = &PublicKey> {
+        self.costs.keys()
+    }
 }

@@ -1,75 +1,147 @@
 //! A queue with made-up transactions and blocks.
 
 mod floods;
+mod network;
 mod order;
 mod outage;
-mod rest;
 mod room;
+mod sleep;
 
-use super::{
-    admitted::COMMON_BYTES,
-    lane::{COPY_BLOCKS, Shelf},
-    *,
+use super::*;
+use std::{
+    collections::{BTreeSet, HashSet},
+    iter,
+    ops::{Deref, DerefMut},
+    sync::Arc,
 };
-use std::{collections::BTreeSet, iter};
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, Height, Nonce, Outcome, PublicKey, Receipt, Transaction};
 
 const CAPACITY: usize = 100;
 const VALIDATORS: usize = 20;
+const MEMBERS: usize = 256;
 const MEMO: usize = 16 << 10;
-const MAX_BYTES: usize = 28 << 20;
-
-/// So heavy that only `MAX_BYTES` limits a block of large calls.
-const CALL_WEIGHT: u64 = 8 << 20;
+const CALL_WEIGHT: u64 = 40_000;
 
 /// Tests know a transaction by its number, which is its nonce.
 fn number(checked: &Checked) -> u64 {
     u128::from_be_bytes(checked.nonce.0) as u64
 }
 
-fn sized(member: u8, number: u64, expires: Height, bytes: usize) -> Admitted {
+fn key(member: u16) -> PublicKey {
+    PublicKey(std::array::from_fn(|index| member.to_be_bytes()[index % 2]))
+}
+
+fn signed(member: u16, number: u64, expires: Height, bytes: usize) -> Arc<Checked> {
     let transaction = Transaction {
-        signer: PublicKey([member; 32]),
+        signer: key(member),
         expires,
         nonce: Nonce(u128::from(number).to_be_bytes()),
         call: " ".repeat(bytes),
         signature: Default::default(),
     };
-    Admitted { checked: Checked::vouched(&Hash::default(), transaction).into(), forwarded: None }
+    Checked::vouched(&Hash::default(), transaction).into()
 }
 
-fn admitted(member: u8, number: u64, expires: Height) -> Admitted {
+fn sized(member: u8, number: u64, expires: Height, bytes: usize) -> Arc<Checked> {
+    signed(member.into(), number, expires, bytes)
+}
+
+fn admitted(member: u8, number: u64, expires: Height) -> Arc<Checked> {
     sized(member, number, expires, 2)
 }
 
-fn copy(peer: u8, since: Height, number: u64) -> Admitted {
-    Admitted { forwarded: Some((PublicKey([peer; 32]), since)), ..admitted(0, number, 50) }
-}
-
+/// Blocks that are limited by their weight and by their time to so many calls.
 fn blocks_of(calls: usize) -> BlockSize {
-    BlockSize { calls, call_weight: CALL_WEIGHT, max_bytes: MAX_BYTES, validators: VALIDATORS }
+    let block_weight = calls as u64 * CALL_WEIGHT;
+    BlockSize { calls, call_weight: CALL_WEIGHT, block_weight, validators: VALIDATORS, members: MEMBERS }
 }
 
-fn queue() -> Queue {
+fn receipts(block: &[Arc<Checked>]) -> Vec<Receipt> {
+    block.iter().map(|it| Receipt { id: it.id(), expires: it.expires, outcome: Outcome::Succeeded }).collect()
+}
+
+fn volume(block: &[Arc<Checked>]) -> Volume {
+    Volume::of(block.iter().map(|it| &***it))
+}
+
+/// One node's queue, as its clients see it.
+#[derive(Default)]
+struct Node {
+    queue: Queue,
+    /// The numbers that have been answered with 202, or have run.
+    confirmed: HashSet<u64>,
+    /// The member of each call that has expired, accepted or not.
+    expired: Vec<PublicKey>,
+}
+
+impl Deref for Node {
+    type Target = Queue;
+
+    fn deref(&self) -> &Queue {
+        &self.queue
+    }
+}
+
+impl DerefMut for Node {
+    fn deref_mut(&mut self) -> &mut Queue {
+        &mut self.queue
+    }
+}
+
+fn queue() -> Node {
     queue_among(VALIDATORS)
 }
 
-fn queue_among(validators: usize) -> Queue {
-    let mut queue = Queue::new([0; 16]);
+fn queue_among(validators: usize) -> Node {
+    let mut queue = Node::default();
     queue.expect(BlockSize { validators, ..blocks_of(CAPACITY) });
     queue.run([]);
     queue
 }
 
-impl Queue {
+impl Node {
     fn height(&self) -> Height {
-        self.lanes[0].height
+        self.queue.height
     }
 
     /// Expects blocks of so many calls.
     fn hold(&mut self, calls: usize) {
         self.expect(blocks_of(calls));
+    }
+
+    /// Starts from stored blocks of so many `calls`, each signed by the `member` of its number.
+    fn restart_after(&mut self, calls: usize, member: impl Fn(u64) -> u8) {
+        let mut calls_so_far = (1 << 32..).map(|number| admitted(member(number), number, 50));
+        let block = |_| volume(&Vec::from_iter(calls_so_far.by_ref().take(calls)));
+        self.recall(&Vec::from_iter((0..Volume::RECALLED_BLOCKS).map(block)));
+    }
+
+    /// Whether the client gets a 202. One that is only queued is sent again, like one that is refused.
+    fn insert(&mut self, checked: Arc<Checked>) -> bool {
+        self.insert_weighing(checked, CALL_WEIGHT)
+    }
+
+    fn insert_weighing(&mut self, checked: Arc<Checked>, weight: u64) -> bool {
+        let number = number(&checked);
+        if !self.confirmed.contains(&number) && self.queue.answer(&checked.id()).is_none() {
+            match self.queue.insert(checked, || Some(weight)) {
+                None => return false,
+                Some(answer) => self.confirmed.extend((answer == Answer::Accepted).then_some(number)),
+            }
+            assert!(self.queue.shed().iter().all(|it| !self.confirmed.contains(&self::number(it))));
+        }
+        self.confirmed.contains(&number)
+    }
+
+    /// Whether a call is kept, as accepted or as queued.
+    fn keep(&mut self, checked: Arc<Checked>) -> bool {
+        self.insert(checked.clone()) || self.answer(&checked.id()).is_some()
+    }
+
+    /// Has it keep a member's payments with these numbers.
+    fn fill(&mut self, member: u8, numbers: impl IntoIterator<Item = u64>) {
+        assert!(numbers.into_iter().all(|number| self.keep(admitted(member, number, self.height() + 50))));
     }
 
     /// A member's payment, signed now with the usual expiry.
@@ -79,50 +151,50 @@ impl Queue {
 
     /// The same for one that weighs so many times as much as a common one.
     fn pay_dearly(&mut self, member: u8, number: u64, times: u64) -> bool {
-        let admitted = admitted(member, number, self.height() + 50);
-        self.sample(&admitted.checked, || Some(times * CALL_WEIGHT));
-        self.insert(admitted)
+        self.insert_weighing(admitted(member, number, self.height() + 50), times * CALL_WEIGHT)
+    }
+
+    /// Whether a peer's copy of a call that it has accepted `since` a height is kept.
+    fn copy(&mut self, peer: u16, since: Height, number: u64) -> bool {
+        let checked = admitted(0, number, 100);
+        self.insert_copy(key(peer), Label(since), checked.clone());
+        self.get(&checked.id()).is_some()
     }
 
     fn id(&self, wanted: u64) -> Hash {
         self.transactions().find(|it| number(it) == wanted).unwrap().id()
     }
 
+    fn first(&self, count: usize) -> Vec<u64> {
+        self.in_block_order(0, count, &|_| true).into_iter().map(|checked| number(checked)).collect()
+    }
+
     fn offered(&self) -> Vec<u64> {
-        self.in_block_order(0, |_| true).into_iter().map(|checked| number(checked)).collect()
+        self.first(usize::MAX)
     }
 
-    /// Finalizes a block that runs these transactions, and gives those that it left expired.
+    /// Finalizes a block that runs these transactions, and gives the accepted ones that it left expired.
     fn run(&mut self, numbers: impl IntoIterator<Item = u64>) -> Vec<u64> {
-        self.run_beside(numbers, CAPACITY, false)
-    }
-
-    /// The same in a block of so many `calls`, the rest of which are other nodes'.
-    fn run_beside(
-        &mut self,
-        numbers: impl IntoIterator<Item = u64>,
-        calls: usize,
-        has_parked_items: bool,
-    ) -> Vec<u64> {
         let numbers = BTreeSet::from_iter(numbers);
-        let ran = self.transactions().filter(|it| numbers.contains(&number(it)));
-        let ids = ran.map(Checked::id).chain(iter::repeat(Hash::default())).take(calls.max(numbers.len()));
-        let expires = self.height() + 50;
-        let receipts = Vec::from_iter(ids.map(|id| Receipt { id, expires, outcome: Outcome::Succeeded }));
-        let gone = self.finalized(self.height() + 1, &receipts, has_parked_items);
-        gone.iter().map(|checked| number(checked)).filter(|number| !numbers.contains(number)).collect()
+        let all = self.all_entries().map(|entry| &entry.checked);
+        let block = Vec::from_iter(all.filter(|it| numbers.contains(&number(it))).cloned());
+        let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block));
+        self.queue.expect(self.queue.size);
+        self.confirmed.extend(&numbers);
+        self.expired.extend(gone.iter().filter(|it| !numbers.contains(&number(it))).map(|it| it.signer));
+        let gone = gone.iter().map(|checked| number(checked));
+        gone.filter(|number| !numbers.contains(number) && self.confirmed.contains(number)).collect()
     }
 
-    /// Finalizes a block that takes so many in order. None may expire.
+    /// Finalizes a block that takes so many in order. None that was accepted may expire.
     fn take(&mut self, count: usize) -> Vec<u64> {
-        let calls = self.lanes[0].room.block() / COMMON_BYTES;
-        let block = Vec::from_iter(self.offered().into_iter().take(count));
-        assert_eq!(self.run_beside(block.clone(), calls, false), [0; 0]);
+        let block = self.first(count);
+        assert_eq!(self.run(block.clone()), [0; 0]);
         block
     }
 
     fn batch(&mut self, view: u64) -> Batch {
-        self.outgoing(Recipient { number: view, is_leader: true, head: Hash::default(), can_run: &|_| true })
+        self.outgoing(Recipient { number: view, head: Hash::default(), can_run: &|_| true })
     }
 
     /// All that the leader of a view is sent now.

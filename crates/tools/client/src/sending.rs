@@ -163,6 +163,8 @@ async fn follow(
     if blocks_left > 0 && refusal.is_none() && until == Until::Taken {
         return Ok(Some(TransactionStatus::not_run(id, Fate::Pending)));
     }
+    // A node that has queued it says when it runs, as one that has accepted it does.
+    let refusal = refusal.filter(|it| !it.is(Cause::Queued) || until == Until::Taken);
     let wait = match &refusal {
         Some(refusal) if refusal.is_retryable() => Duration::ZERO,
         _ => POLL.min(Duration::from_millis(chain.block_time_ms.saturating_mul(blocks_left))),

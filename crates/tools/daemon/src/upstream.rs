@@ -34,6 +34,7 @@ impl Upstream for Http {
     fn submit(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Result<Vec<Reply>, SourceError>> {
         let reply = |verdict: Result<_, Problem>| match verdict {
             Ok(_) => Reply::Taken,
+            Err(problem) if problem.is(Cause::Queued) => Reply::Queued,
             Err(problem) if problem.is(Cause::PoolFull) => Reply::Full,
             Err(_) => Reply::Unsure,
         };

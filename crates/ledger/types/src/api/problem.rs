@@ -51,6 +51,7 @@ causes! {
     Parked, "parked", 503, "The item waits for a repair of its conversion";
     Converting, "converting", 503, "The account is large, and is being converted";
     Held, "held", 503, "The operators hold all calls, or those of this kind";
+    Queued, "queued", 503, "The transaction waits for its member's turn, and may run";
     AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";
     Syncing, "syncing", 503, "The node is catching up";
     Stale, "stale", 503, "The node has not seen a recent block";

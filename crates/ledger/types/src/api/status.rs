@@ -198,6 +198,9 @@ pub struct NodeStatus {
     pub vouch_refusal: Option<String>,
     /// The transactions in its pool.
     pub pool_transactions: usize,
+    /// Those that clients sent here, and whose they are.
+    #[serde(default)]
+    pub pool: super::PoolStatus,
     /// The most memory that the process has held, where the system tells.
     pub peak_rss_bytes: Option<u64>,
     /// How much more the limit of its container or service allows. Only `GET /v1/node` gives it, where the system tells.

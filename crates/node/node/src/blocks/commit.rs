@@ -59,6 +59,7 @@ impl Commits {
         self.news.publish(News::Final {
             state: state.clone(),
             receipts: Arc::from(&**receipts),
+            volume: stepwise_pool::Volume::of(&commit.block.body.transactions),
             calls_per_block,
         });
         self.work.set_storing(Some(state.height()));

@@ -6,6 +6,7 @@ use std::{
     sync::{Arc, Weak},
 };
 use stepwise_engine::{Signatures, State};
+use stepwise_pool::Volume;
 use stepwise_types::Receipt;
 use tokio::sync::Notify;
 
@@ -46,6 +47,8 @@ pub enum News {
     Final {
         state: State,
         receipts: Arc<[Receipt]>,
+        /// What each member had in it.
+        volume: Volume,
         /// The common calls that each of the network's coming blocks may hold.
         calls_per_block: usize,
     },

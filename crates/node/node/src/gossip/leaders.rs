@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, convert::Infallible, io, iter, sync::Arc};
 use stepwise_consensus::Link;
 use stepwise_pool::{BATCH_COUNT, Queue, Recipient};
 use stepwise_producer::Producer;
-use stepwise_types::{Height, PublicKey, Transaction, encode, governance::Message};
+use stepwise_types::{PublicKey, Transaction, encode, governance::Message};
 
 /// The most messages that one blocking call takes from a link.
 const TAKEN_AT_ONCE: usize = 256;
@@ -35,7 +35,7 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    /// Sends everything that is not in the head to this view's leader, and again in every view.
+    /// Sends the front of the queue to this view's leader, and again in every view.
     pub async fn forward(&self, transactions: &Link, governance: &Link) -> Infallible {
         // For each view, the arrival number of the first governance message that its leader lacks.
         let mut sent_messages: BTreeMap<u64, u64> = BTreeMap::new();
@@ -100,8 +100,9 @@ impl Forwarder {
 fn send(queue: &mut Queue, head: &Head, view: u64, leader: PublicKey, link: &Link) {
     let can_run = &|checked: &_| can_follow(checked, &head.state);
     for _ in 0..BATCHES_PER_TICK {
-        let batch = queue.outgoing(Recipient { number: view, is_leader: true, head: head.hash, can_run });
-        let transactions = Vec::from_iter(batch.transactions().map(|(since, checked)| (since, &**checked)));
+        let batch = queue.outgoing(Recipient { number: view, head: head.hash, can_run });
+        let transactions =
+            Vec::from_iter(batch.transactions().map(|(label, checked)| (label.0, &***checked)));
         if !batch.is_empty() && !link.send(leader, encode(&transactions).into()) {
             return queue.take_back(view, batch);
         }
@@ -118,7 +119,7 @@ async fn waiting(link: &Link) -> impl Iterator<Item = (PublicKey, impl AsRef<[u8
     iter::once(first).chain(iter::from_fn(move || link.try_recv())).take(TAKEN_AT_ONCE)
 }
 
-type Transactions = Batch<(Height, Transaction), BATCH_COUNT>;
+type Transactions = Batch<(u64, Transaction), BATCH_COUNT>;
 type Governance = Batch<Message, MESSAGE_BATCH>;
 
 /// A list whose length is checked before its elements are read. A few bytes can decode to many.

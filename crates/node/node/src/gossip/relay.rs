@@ -66,7 +66,7 @@ impl Relay {
         for _ in 0..BATCHES_PER_TICK {
             let head = head.clone();
             let batch = self.pool.ask(move |owner| owner.resends(round, &head)).await;
-            let transactions = Vec::<&Transaction>::from_iter(batch.transactions().map(|(_, it)| &**it));
+            let transactions = Vec::<&Transaction>::from_iter(batch.transactions().map(|(_, it)| &***it));
             turns.submit(&transactions, Some(epochs)).await;
             if !batch.has_more {
                 break;

@@ -47,8 +47,10 @@ pub trait Upstream: Source {
 /// What an upstream node did with a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// It has run, or a validator holds it.
+    /// It has run, or a validator has accepted it.
     Taken,
+    /// A validator keeps it until its member's turn.
+    Queued,
     /// It was not taken, for lack of room.
     Full,
     /// Any other answer, or none. The follower found nothing wrong with it, so it passes no other refusal on.
@@ -59,6 +61,7 @@ impl From<Result<Hash, Refused>> for Reply {
     fn from(verdict: Result<Hash, Refused>) -> Self {
         match verdict {
             Ok(_) => Self::Taken,
+            Err(Refused::Queued) => Self::Queued,
             Err(Refused::Full) => Self::Full,
             Err(_) => Self::Unsure,
         }
@@ -103,7 +106,7 @@ impl Errand<'_> {
             Reply::Unsure => self.open.push(place),
             // An earlier node may have taken it.
             Reply::Full if !self.asked.is_empty() => {}
-            Reply::Full | Reply::Taken => self.replies[place] = reply,
+            Reply::Full | Reply::Taken | Reply::Queued => self.replies[place] = reply,
         }
     }
 }
@@ -212,7 +215,7 @@ impl<'a> Turns<'a> {
             error = self.falls_silent(index) => Err(error),
         };
         let replies = answer.inspect_err(|error| self.failed(index, error)).unwrap_or_default();
-        if replies.iter().any(|reply| *reply != Reply::Taken) {
+        if replies.iter().any(|reply| matches!(reply, Reply::Full | Reply::Unsure)) {
             self.pass_from(index);
         }
         replies

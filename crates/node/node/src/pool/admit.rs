@@ -9,7 +9,7 @@ use crate::{
 use std::sync::Arc;
 use stepwise_engine::{Checked, Fault, Rejected, Rejection, State};
 use stepwise_lifecycle::may_be_in_reach;
-use stepwise_pool::Admitted;
+use stepwise_pool::Answer;
 use stepwise_types::{Hash, Height, Transaction};
 
 pub type Verdicts = Vec<Result<Hash, Refused>>;
@@ -23,33 +23,33 @@ pub enum Admission {
 }
 
 impl Owner {
-    /// Refuses what has no room or no time left before paying for its signature, unless it is a repeat, or one of
-    /// the few that show what waits outside.
+    /// It pays for no signature that it has checked before, or whose transaction has no room or no time left.
     pub(super) fn admit(&mut self, transactions: Vec<Transaction>) -> Result<Vec<Admission>, Unavailable> {
         self.life.serving()?;
         let state = self.state.clone().ok_or(Unavailable::Syncing)?;
         // From the middle of its time on, the next block's leader may have chosen what goes in.
         let middle = state.header().time_ms.saturating_add(self.env.genesis.params.block_time_ms / 2);
         let closed = state.height() + Height::from(self.clock.until(middle).is_zero());
-        let is_wanted = |transaction: &Transaction| {
-            let has_time = transaction.expires > closed;
-            if has_time && self.queue.has_room(transaction, None) || transaction.expires <= state.height() {
-                return true;
-            }
+        let (void, mut unknown) = (self.chain.void_after(state.header()), Vec::new());
+        let screen = |transaction: Transaction| {
             let id = transaction.id(&self.env.chain_id);
-            let is_repeat = self.queue.contains(&id) || state.has_run(&id, transaction.expires);
-            is_repeat || has_time && self.queue.refuse(transaction, &id)
+            let answer = self.queue.answer(&id).filter(|_| !self.asked.open.contains(&id));
+            let verdict = match self.queue.get(&id) {
+                // An id does not cover the signature.
+                Some(held) if ***held != transaction || void.is_some_and(|void| void.covers(held)) => None,
+                Some(_) => answer.map(|answer| verdict(id, answer)),
+                None if transaction.expires <= state.height() => None,
+                None if transaction.expires > closed && self.queue.has_room(&transaction.signer) => None,
+                None => (!state.has_run(&id, transaction.expires)).then_some(Err(Refused::Full)),
+            };
+            unknown.extend(verdict.is_none().then_some(transaction));
+            verdict.map(Decided)
         };
-        let wanted = Vec::from_iter(transactions.iter().map(is_wanted));
-        let transactions = transactions.into_iter().zip(&wanted).filter(|(_, is_wanted)| **is_wanted);
-        let transactions = Vec::from_iter(transactions.map(|(transaction, _)| transaction));
-        let checked = aside(transactions.len(), || state.admit(transactions));
+        let screened = Vec::from_iter(transactions.into_iter().map(screen));
+        let checked = aside(unknown.len(), || state.admit(unknown));
         let placed = checked.and_then(|checked| self.place(&state, checked));
         let mut placed = placed.map_err(|fault| self.life.fault(fault))?.into_iter();
-        let verdict = |is_wanted: bool| {
-            is_wanted.then(|| placed.next()).flatten().unwrap_or(Decided(Err(Refused::Full)))
-        };
-        Ok(wanted.into_iter().map(verdict).collect())
+        Ok(screened.into_iter().filter_map(|known| known.or_else(|| placed.next())).collect())
     }
 
     fn place(
@@ -71,7 +71,7 @@ impl Owner {
                 Err(rejected) => return Decided(self.refuse(state, rejected)),
             };
             let (id, expires) = (checked.id(), checked.expires);
-            let (is_barred, is_new) = (held.next() == Some(true), !self.queue.contains(&id));
+            let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
             if state.has_run(&id, expires) {
                 return Decided(Ok(id));
             }
@@ -85,22 +85,25 @@ impl Owner {
             if is_barred && is_new {
                 return Decided(Err(Refused::Held));
             }
-            // The block that runs it meets any fault itself.
-            self.queue.sample(&checked, || state.try_weight(&checked).ok().flatten());
             let checked = Arc::new(checked);
-            if !self.queue.insert(Admitted { checked: checked.clone(), forwarded: None }) {
+            // The block that runs it meets any fault itself.
+            let weigh = || state.try_weight(&checked).ok().flatten();
+            let Some(answer) = self.queue.insert(checked.clone(), weigh) else {
                 return Decided(Err(Refused::Full));
-            }
+            };
             if is_new && self.env.identity.is_none() {
                 self.asked.open.insert(id);
                 return Open(checked);
             }
             accepted.push((id, expires));
-            Decided(Ok(id))
+            Decided(verdict(id, answer))
         };
         let verdicts = checked.into_iter().map(place).collect();
         self.queue.hold_back(waits);
-        self.statuses.lock().accepted(accepted);
+        let dropped = self.queue.shed();
+        let mut statuses = self.statuses.lock();
+        statuses.accepted(accepted);
+        statuses.settled(&dropped, &[]);
         Ok(verdicts)
     }
 
@@ -116,5 +119,12 @@ impl Owner {
         (has_run && transaction.is_signed(&self.env.chain_id))
             .then_some(id)
             .ok_or(Refused::Invalid(rejection))
+    }
+}
+
+fn verdict(id: Hash, answer: Answer) -> Result<Hash, Refused> {
+    match answer {
+        Answer::Accepted => Ok(id),
+        Answer::Queued => Err(Refused::Queued),
     }
 }

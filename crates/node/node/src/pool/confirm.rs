@@ -1,6 +1,6 @@
 //! A follower accepts a transaction only once a validator has.
 //!
-//! Validators do not know how many followers there are, so only their own room bounds what waits for a block. A new
+//! Validators do not know how many followers there are, so only a validator can say that a call will run soon. A new
 //! transaction is in the follower's queue while it asks, but is not pending, and is sent nowhere else.
 
 use super::{
@@ -10,7 +10,7 @@ use super::{
 use crate::{blocks::Head, links::Reply};
 use std::{collections::HashSet, sync::Arc};
 use stepwise_engine::{Checked, State};
-use stepwise_pool::{Batch, Recipient};
+use stepwise_pool::{Answer, Batch, Recipient};
 use stepwise_types::Height;
 
 /// What a validator takes runs within so many blocks of a follower's height, unless there is a backlog.
@@ -24,9 +24,11 @@ impl Owner {
             let id = checked.id();
             self.asked.open.remove(&id);
             match reply {
-                Reply::Taken => accepted.extend(self.queue.contains(&id).then(|| checked.clone())),
-                Reply::Full | Reply::Unsure => self.queue.withdraw(checked),
+                Reply::Taken => self.queue.overrule(&id, Answer::Accepted),
+                Reply::Queued => self.queue.overrule(&id, Answer::Queued),
+                Reply::Full | Reply::Unsure => self.queue.withdraw(&id),
             }
+            accepted.extend(self.queue.get(&id).cloned());
         }
         self.statuses.lock().accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), it.expires))));
         self.asked.spared.extend(accepted.iter().map(|it| it.id()));
@@ -45,7 +47,7 @@ impl Owner {
             self.queue.turn_to(round);
             groups.retain_mut(|(taken, group)| {
                 let has_moved = group.iter().any(|it| head.state.has_run(&it.id(), it.expires));
-                group.retain(|it| can_follow(it, &head.state) && self.queue.contains(&it.id()));
+                group.retain(|it| can_follow(it, &head.state) && self.queue.get(&it.id()).is_some());
                 if has_moved || head.state.height() < *taken + DUE_BLOCKS {
                     spared.extend(group.iter().map(|it| it.id()));
                 }
@@ -57,6 +59,6 @@ impl Owner {
                 && !open.contains(&checked.id())
                 && !spared.contains(&checked.id())
         };
-        self.queue.outgoing(Recipient { number: round, is_leader: false, head: head.hash, can_run })
+        self.queue.outgoing(Recipient { number: round, head: head.hash, can_run })
     }
 }

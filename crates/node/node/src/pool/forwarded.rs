@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use stepwise_engine::Rejection;
-use stepwise_pool::{FRONT, is_large};
-use stepwise_types::{Height, PublicKey, Transaction};
+use stepwise_pool::Label;
+use stepwise_types::{PublicKey, Transaction};
 
 /// A batch is checked at this count or size, and before a proposal.
 const BATCH_COUNT: usize = 4096;
@@ -14,11 +14,8 @@ const BATCH_BYTES: usize = 4 << 20;
 /// Past this size, batches are checked even while the node works on a block.
 const PATIENT_BYTES: usize = 32 << 20;
 
-/// The peer that sent a transaction, and the height since which it waits.
-pub type Origin = (PublicKey, Height);
-
-/// A peer, and whether its copy is large and at the front.
-type Room = (PublicKey, [bool; 2]);
+/// The peer that sent a transaction, and what it says of it.
+pub type Origin = (PublicKey, Label);
 
 /// Peers' transactions that wait to be checked, and the peers whose transactions are being ignored.
 #[derive(Default)]
@@ -27,16 +24,6 @@ pub struct Forwarded {
     bytes: usize,
     /// Peers that forwarded a bad signature. It spoils a batch, and an honest peer checks first.
     forgers: BTreeSet<PublicKey>,
-    /// The view for which `full` counts.
-    view: u64,
-    /// Once a peer's transaction finds no room, its later ones for the same room are dropped. A gap would tell it
-    /// that the earlier one was set aside, and it would let that one rest.
-    full: BTreeSet<Room>,
-}
-
-/// Which room a copy needs.
-pub fn room((peer, since): Origin, transaction: &Transaction) -> Room {
-    (peer, [is_large(transaction), since == FRONT])
 }
 
 impl Forwarded {
@@ -44,15 +31,11 @@ impl Forwarded {
         self.unchecked.len()
     }
 
-    pub fn add(&mut self, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
-        for (since, transaction) in batch {
+    pub fn add(&mut self, peer: PublicKey, batch: Vec<(u64, Transaction)>) {
+        for (label, transaction) in batch {
             self.bytes += transaction.encoded_size();
-            self.unchecked.push_back(((peer, since), transaction));
+            self.unchecked.push_back(((peer, Label(label)), transaction));
         }
-    }
-
-    pub fn note_full(&mut self, room: Room) {
-        self.full.insert(room);
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -63,17 +46,14 @@ impl Forwarded {
         self.unchecked.len() >= BATCH_COUNT || self.bytes >= BATCH_BYTES
     }
 
-    pub fn next_batch(&mut self, view: u64) -> Vec<(Origin, Transaction)> {
-        if self.view != view {
-            (self.view, self.full) = (view, BTreeSet::new());
-        }
+    pub fn next_batch(&mut self) -> Vec<(Origin, Transaction)> {
         let batch = Vec::from_iter(self.unchecked.drain(..self.unchecked.len().min(BATCH_COUNT)));
         self.bytes -= batch.iter().map(|(_, transaction)| transaction.encoded_size()).sum::<usize>();
         batch
     }
 
-    pub fn wants(&self, origin: Origin, transaction: &Transaction) -> bool {
-        !self.forgers.contains(&origin.0) && !self.full.contains(&room(origin, transaction))
+    pub fn trusts(&self, peer: &PublicKey) -> bool {
+        !self.forgers.contains(peer)
     }
 
     /// Any other fault is found before the signature is checked, and so costs no more than a repeat. An honest peer

@@ -21,6 +21,7 @@ use std::{
 };
 use stepwise_chain::Epochs;
 use stepwise_engine::{Signatures, State};
+use stepwise_pool::Volume;
 use stepwise_types::{Hash, Height, Transaction};
 use tokio::sync::{Notify, oneshot, watch};
 
@@ -43,7 +44,6 @@ pub struct Pool {
     pub(super) statuses: Arc<Statuses>,
     /// Told when peers have sent a whole batch.
     pub(super) batch_due: Arc<Notify>,
-    pub(super) salt: [u8; 16],
 }
 
 impl Pool {
@@ -57,12 +57,11 @@ impl Pool {
             emptied: Mutex::default(),
             statuses: Arc::new(Statuses::new(Outcomes::new(salt, OUTCOME_BYTES))),
             batch_due: Arc::default(),
-            salt,
         }
     }
 
     pub fn gauges(&self) -> Gauges {
-        *self.gauges.borrow()
+        self.gauges.borrow().clone()
     }
 
     /// The transactions that a block might take now.
@@ -83,11 +82,11 @@ impl Pool {
         self.ask(move |owner| owner.offer(cursor)).await
     }
 
-    /// Moves to a state whose blocks were not seen one by one, before it is served.
-    pub fn jump(&self, state: State, outcomes: Outcomes, calls_per_block: usize) {
+    /// Moves to a state whose blocks were not seen one by one, before it is served. The `volumes` are its last blocks'.
+    pub fn jump(&self, state: State, outcomes: Outcomes, volumes: Vec<Volume>, calls_per_block: usize) {
         drop(self.take_news());
         self.statuses.note(state.height(), Progress::Jump(outcomes));
-        self.tell(move |owner| owner.jump(state, calls_per_block));
+        self.tell(move |owner| owner.jump(state, &volumes, calls_per_block));
     }
 
     /// Drops the transactions and messages that waited when the operators accepted a loss. In the lost blocks a payment
@@ -100,9 +99,9 @@ impl Pool {
         }
     }
 
-    /// Rests transactions that this node's own proposal could not run.
+    /// Sets aside transactions that this node's own proposal could not run.
     pub fn set_aside(&self, ids: Vec<Hash>) {
-        self.tell(move |owner| owner.queue.set_aside(&ids));
+        self.tell(move |owner| owner.queue.set_aside(ids.into_iter().map(|id| (id, false))));
     }
 
     /// Has the owner do `work`, after all that it was told before. It is done even if the future is dropped.
@@ -139,9 +138,9 @@ impl Pool {
                 News::Coming { signatures, count } => {
                     self.job(move |owner| foresee(owner, signatures, count))
                 }
-                News::Final { state, receipts, calls_per_block } => {
+                News::Final { state, receipts, volume, calls_per_block } => {
                     self.statuses.note(state.height(), Progress::Block(receipts.clone()));
-                    self.job(move |owner| owner.finalized(state, &receipts, calls_per_block))
+                    self.job(move |owner| owner.finalized(state, &receipts, &volume, calls_per_block))
                 }
             };
             jobs.push(job);
@@ -171,7 +170,7 @@ impl Pool {
 
 /// Passes those of a block's signatures that the pool has checked, and has idle cores start on the others.
 fn foresee(owner: &Owner, signatures: Weak<Signatures>, count: usize) {
-    // Clients' oldest come first, so a long backlog need not be looked through.
+    // Copies and clients' oldest come first, so a long backlog need not be looked through.
     signatures.upgrade().inspect(|it| it.recognize(owner.queue.transactions().take(2 * count)));
     on_idle_cores(move || drop(signatures.upgrade().inspect(|it| it.check_ahead())));
 }

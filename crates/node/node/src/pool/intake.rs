@@ -4,12 +4,14 @@ use super::admit::{Admission, Verdicts};
 use crate::health::{Refused, Unavailable};
 use std::sync::Arc;
 use stepwise_engine::Checked;
-use stepwise_pool::is_large;
 use stepwise_types::Transaction;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 /// The size of the requests that may wait for an answer. Those with a large transaction may take as much again.
 const WAITING_BYTES: usize = 32 << 20;
+
+/// A transaction past this size is large.
+const SMALL_BYTES: usize = 1024;
 
 /// The requests that may wait.
 const WAITING_REQUESTS: usize = 16_384;
@@ -80,7 +82,7 @@ impl Intake {
 
     fn enqueue(&self, transactions: Vec<Transaction>) -> Option<oneshot::Receiver<Verdicts>> {
         let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().min(WAITING_BYTES);
-        let room = &self.rooms[usize::from(transactions.iter().any(is_large))];
+        let room = &self.rooms[usize::from(transactions.iter().any(|it| it.encoded_size() > SMALL_BYTES))];
         let _room = room.clone().try_acquire_many_owned(bytes as u32).ok()?;
         let (answer, verdicts) = oneshot::channel();
         self.sender.try_send(Submission { transactions, answer, _room }).ok()?;

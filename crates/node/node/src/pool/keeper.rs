@@ -19,13 +19,12 @@ use crate::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{collections::VecDeque, convert::Infallible, mem, pin::pin, sync::Arc, time::Duration};
-use stepwise_pool::Queue;
 use stepwise_types::Transaction;
 
 /// The requests that are checked together.
 const BATCH_REQUESTS: usize = 2048;
 
-/// The most signatures that are checked for the last of the room. Refused clients may send far more.
+/// The transactions that one job checks and pools.
 const CHECKED_AT_ONCE: usize = 1024;
 
 /// While requests overlap, each batch waits this long for more. A lone client never waits.
@@ -62,7 +61,8 @@ impl Keeper {
             messages: self.messages.clone(),
             statuses: self.pool.statuses.clone(),
             batch_due: self.pool.batch_due.clone(),
-            queue: Queue::new(self.pool.salt),
+            queue: Default::default(),
+            busiest: Default::default(),
             forwarded: Default::default(),
             waits: Default::default(),
             asked: Default::default(),
@@ -142,6 +142,7 @@ impl Keeper {
             for ((place, _), reply) in submission.new.iter().zip(&mut replies) {
                 match reply {
                     Reply::Taken => {}
+                    Reply::Queued => submission.verdicts[*place] = Err(Refused::Queued),
                     Reply::Full => submission.verdicts[*place] = Err(Refused::Full),
                     Reply::Unsure => submission.verdicts[*place] = Err(Refused::Unconfirmed),
                 }

@@ -16,6 +16,7 @@ mod messages;
 mod offer;
 mod outcomes;
 mod owner;
+mod recall;
 mod receive;
 mod statuses;
 mod waits;
@@ -26,6 +27,7 @@ pub use messages::{MESSAGE_BATCH, Messages};
 pub use offer::Cursor;
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
 pub use owner::{Owner, can_follow};
+pub use recall::recall_volumes;
 
 /// The most batches that one recipient is sent at a time: 120,000 small transactions a second, within a link's quota.
 pub const BATCHES_PER_TICK: usize = 6;

@@ -28,7 +28,7 @@ impl Owner {
         while self.forwarded.count() > 0 {
             self.check_forwarded();
         }
-        let order = self.queue.in_block_order(cursor.after, |checked| {
+        let order = self.queue.in_block_order(cursor.after, cursor.calls + 1, &|checked| {
             can_follow(checked, &cursor.parent) && !cursor.void.is_some_and(|void| void.covers(checked))
         });
         let mut offered = Vec::with_capacity(order.len().min(cursor.calls));

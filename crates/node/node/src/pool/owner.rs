@@ -2,17 +2,20 @@
 
 use super::{asked::Asked, forwarded::Forwarded, messages::Messages, statuses::Statuses, waits::Waits};
 use crate::{blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, voting::Voting};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 use stepwise_engine::{Checked, Fault, Migration, State, weight};
-use stepwise_pool::{BlockSize, Queue};
-use stepwise_types::{PublicKey, Receipt};
+use stepwise_pool::{BlockSize, Queue, Volume};
+use stepwise_types::{
+    PublicKey, Receipt,
+    api::{MemberQueue, PoolStatus, PoolTotals, SHOWN_MEMBERS},
+};
 use tokio::sync::Notify;
 
 /// The late transactions that are tried on one ledger, which keeps all the accounts that they touch.
 const TRIED_AT_ONCE: usize = 1024;
 
-/// A wait of more block times than this leaves a backlog in which payments grow old.
-const OUTAGE_BLOCKS: u32 = 8;
+/// After each block, so many members' calls may be tried in vain. In a backlog nearly all could run.
+const TRIED_IN_VAIN: usize = 32;
 
 pub struct Owner {
     pub(super) env: Arc<Env>,
@@ -26,6 +29,8 @@ pub struct Owner {
     /// Told when peers have sent a whole batch.
     pub(super) batch_due: Arc<Notify>,
     pub queue: Queue,
+    /// The members that the status shows, as of the last block.
+    pub(super) busiest: Arc<[MemberQueue]>,
     pub(super) forwarded: Forwarded,
     pub(super) waits: Waits,
     pub(super) asked: Asked,
@@ -34,11 +39,12 @@ pub struct Owner {
 }
 
 /// What the pool holds.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Gauges {
     /// Checked transactions, from clients and peers.
     pub transactions: usize,
-    pub bytes: usize,
+    pub totals: PoolTotals,
+    pub busiest: Arc<[MemberQueue]>,
     /// Clients' transactions that wait for something other than their turn.
     pub held_back: usize,
     /// Peers' transactions that are not checked yet.
@@ -47,11 +53,18 @@ pub struct Gauges {
     pub is_backlogged: bool,
 }
 
+impl Gauges {
+    pub fn status(&self) -> PoolStatus {
+        PoolStatus { total: self.totals, members: self.busiest.to_vec() }
+    }
+}
+
 impl Owner {
     pub(super) fn gauges(&self) -> Gauges {
         Gauges {
             transactions: self.queue.count(),
-            bytes: self.queue.bytes(),
+            totals: self.queue.totals(),
+            busiest: self.busiest.clone(),
             held_back: self.queue.held_back(),
             unchecked: self.forwarded.count(),
             is_backlogged: self.queue.is_backlogged(),
@@ -59,11 +72,11 @@ impl Owner {
     }
 
     /// Takes in the next finalized block. The queue sees every block, so what expires in it has never run.
-    pub(super) fn finalized(&mut self, state: State, receipts: &[Receipt], calls: usize) {
+    pub(super) fn finalized(&mut self, state: State, receipts: &[Receipt], volume: &Volume, calls: usize) {
         self.messages.finalized(&state);
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
-        let mut gone = self.queue.finalized(state.height(), receipts, state.header().migration.parked > 0);
+        let mut gone = self.queue.finalized(state.height(), receipts, volume);
         // The state has forgotten what ran in its last possible block.
         let last_chance = receipts.iter().filter(|receipt| receipt.expires == state.height());
         let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id));
@@ -79,27 +92,27 @@ impl Owner {
         self.follow(state, calls);
     }
 
-    /// Finds the late transactions that need an item which cannot be converted, before they count as a backlog.
+    /// Finds the waiting transactions that need an item which cannot be converted, before they make their members late.
     ///
-    /// Leaders keep this node's order, so those gather at the front. Behind one that could have run, there is a backlog
-    /// anyway. So a block costs one try more in each lane than it finds.
+    /// Blocks take each member's oldest first, so those gather at the front of its queue.
     fn set_aside_blocked(&mut self, state: &State) -> Result<(), Fault> {
         if state.system().open_migration().is_none() {
             return Ok(());
         }
-        let mut blocked = Vec::new();
-        for due in self.queue.due() {
-            let mut late = due.filter(|checked| can_follow(checked, state)).peekable();
-            while late.peek().is_some() {
+        let (mut blocked, mut in_vain) = (Vec::new(), 0);
+        for waiting in self.queue.passed_over() {
+            let mut late = waiting.filter(|checked| can_follow(checked, state)).peekable();
+            while in_vain < TRIED_IN_VAIN && late.peek().is_some() {
                 let batch = Vec::from_iter(late.by_ref().take(TRIED_AT_ONCE));
                 let found = state.try_blocked(&Vec::from_iter(batch.iter().map(|checked| &***checked)))?;
                 blocked.extend(batch.iter().map(|checked| checked.id()).zip(found.iter().copied()));
                 if found.len() < batch.len() {
+                    in_vain += 1;
                     break;
                 }
             }
         }
-        self.queue.block(&blocked);
+        self.queue.set_aside(blocked);
         Ok(())
     }
 
@@ -116,36 +129,33 @@ impl Owner {
 
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
-    pub(super) fn jump(&mut self, state: State, calls: usize) {
+    pub(super) fn jump(&mut self, state: State, volumes: &[Volume], calls: usize) {
+        self.queue.recall(volumes);
         self.messages.finalized(&state);
         let gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
         self.statuses.lock().settled(&gone, &[]);
         self.follow(state, calls);
     }
 
-    /// Sizes the room for blocks of so many `calls`, holds back what the state keeps out, and lets go what it
+    /// Expects blocks of so many `calls`, holds back what the state keeps out, and lets go what it
     /// no longer does.
     fn follow(&mut self, state: State, calls: usize) {
         if self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
             self.queue.wake();
         }
-        if self.state.as_ref().is_none_or(|last| had_outage(last, &state)) {
-            self.queue.note_outage();
-        }
-        let call_weight = weight::of_typical_transaction(state.rules());
-        let calls = calls.min((state.system().block_weight / call_weight) as usize);
-        let (max_bytes, validators) = (state.rules().max_transactions_bytes, state.epoch().validators.len());
-        self.queue.expect(BlockSize { calls, call_weight, max_bytes, validators });
+        self.queue.expect(BlockSize {
+            calls,
+            call_weight: weight::of_typical_transaction(state.rules()),
+            block_weight: state.system().block_weight,
+            validators: state.epoch().validators.len(),
+            members: state.members().len(),
+        });
+        self.busiest = self.queue.busiest(SHOWN_MEMBERS).into();
 
         // A block would leave these out anyway, and meet any fault itself.
         let _ = self.waits.follow(&state, &mut self.queue);
         self.state = Some(state);
     }
-}
-
-fn had_outage(last: &State, state: &State) -> bool {
-    let gap = Duration::from_millis(state.header().time_ms.saturating_sub(last.header().time_ms));
-    gap > state.params().block_time() * OUTAGE_BLOCKS
 }
 
 /// Whether an item that could not be converted in one state may be usable in a later one.

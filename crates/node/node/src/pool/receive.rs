@@ -1,19 +1,18 @@
 //! Checks what peers have forwarded, and pools it.
 
 use super::{
-    forwarded::{Origin, room},
+    forwarded::Origin,
     loss::may_predate_loss,
     owner::{Owner, can_follow},
 };
 use crate::priority::aside;
 use std::sync::Arc;
 use stepwise_engine::Rejected;
-use stepwise_pool::Admitted;
-use stepwise_types::{Height, PublicKey, Transaction};
+use stepwise_types::{PublicKey, Transaction};
 
 impl Owner {
     /// Takes a peer's batch. The peer sends again whatever is dropped here.
-    pub fn receive(&mut self, peer: PublicKey, batch: Vec<(Height, Transaction)>) {
+    pub fn receive(&mut self, peer: PublicKey, batch: Vec<(u64, Transaction)>) {
         if may_predate_loss(&self.chain, &self.voting, &peer) {
             return;
         }
@@ -29,19 +28,14 @@ impl Owner {
     /// Checks and pools the next batch. It pays for no signature that it has no use or no room for.
     pub(super) fn check_forwarded(&mut self) {
         let Self { queue, forwarded, state, waits, .. } = self;
-        let mut batch = forwarded.next_batch(self.voting.view());
+        let mut batch = forwarded.next_batch();
         let (Some(head), Some(finalized)) = (self.heads.get(), state) else { return };
-        batch.retain(|(origin, transaction)| {
-            if transaction.expires <= head.state.height() || !forwarded.wants(*origin, transaction) {
+        batch.retain(|((peer, label), transaction)| {
+            if transaction.expires <= head.state.height() || !forwarded.trusts(peer) {
                 return false;
             }
             let id = transaction.id(&self.env.chain_id);
-            let is_new = !head.state.has_run(&id, transaction.expires) && !queue.contains(&id);
-            let is_full = is_new && !queue.has_room(transaction, Some(*origin));
-            if is_full {
-                forwarded.note_full(room(*origin, transaction));
-            }
-            is_new && !is_full
+            !head.state.has_run(&id, transaction.expires) && queue.wants_copy(peer, *label, &id)
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
         let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
@@ -50,16 +44,13 @@ impl Owner {
         else {
             return;
         };
-        for (origin, checked) in origins.into_iter().zip(checked) {
+        for ((peer, label), checked) in origins.into_iter().zip(checked) {
             match checked {
                 Ok(checked) if can_follow(&checked, finalized) => {
-                    let room = room(origin, &checked);
-                    if !queue.insert(Admitted { checked: Arc::new(checked), forwarded: Some(origin) }) {
-                        forwarded.note_full(room);
-                    }
+                    queue.insert_copy(peer, label, Arc::new(checked))
                 }
                 Ok(_) => {}
-                Err(Rejected { rejection, .. }) => forwarded.blame(origin.0, &rejection),
+                Err(Rejected { rejection, .. }) => forwarded.blame(peer, &rejection),
             }
         }
         queue.hold_back(waits);

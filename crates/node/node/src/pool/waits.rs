@@ -37,7 +37,7 @@ impl Waits {
     /// Takes in a finalized state, holds back what it keeps out, and lets go what it no longer does.
     pub fn follow(&mut self, state: &State, queue: &mut Queue) -> Result<(), Fault> {
         let waited = self.awaited.len();
-        self.awaited.retain(|id, _| queue.contains(id));
+        self.awaited.retain(|id, _| queue.get(id).is_some());
         self.usable.clear();
         for account in std::mem::take(&mut self.large) {
             self.large.extend(state.still_needs_job(&account)?.then_some(account));

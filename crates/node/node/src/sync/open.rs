@@ -6,7 +6,7 @@ use crate::{
     env::Env,
     gossip::recall_speeds,
     life::Life,
-    pool::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes, Pool},
+    pool::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes, Pool, recall_volumes},
 };
 use std::sync::Arc;
 use stepwise_chain::{Data, Result, Storage};
@@ -47,7 +47,7 @@ impl Opener {
         state.compile_ahead()?;
         let outcomes = self.read_outcomes(data, state.height())?;
         self.heads.reset(Some(state.clone()));
-        self.pool.jump(state.clone(), outcomes, self.jobs.most_calls());
+        self.pool.jump(state.clone(), outcomes, recall_volumes(data, state.height()), self.jobs.most_calls());
         // The producer starts last, so that no commit can come before the lifecycle has this state.
         self.life.install(&state, || self.start_producer(data, &state));
         Ok(())

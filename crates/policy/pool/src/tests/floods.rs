@@ -5,10 +5,11 @@ use super::*;
 #[test]
 fn a_flooding_member_leaves_room_for_others() {
     let mut queue = queue_among(4);
-    let taken = (0..10_000).filter(|&number| queue.pay(0, number)).count();
-    assert!((3 * CAPACITY..4 * CAPACITY).contains(&taken), "{taken}");
-    let others = (1..=255).filter(|&member| queue.pay(member, 10_000 + u64::from(member)));
-    assert_eq!(others.count(), taken / 3);
+    let taken = (0..20_000).filter(|&number| queue.pay(0, number)).count();
+    assert_eq!((taken, queue.has_room(&key(0))), (90, false));
+    let others = (1..=255).filter(|&member| queue.pay(member, 20_000 + u64::from(member)));
+    assert!(others.count() >= taken - 1);
+    assert_eq!(queue.transactions().filter(|it| number(it) > 20_000).count(), 255);
 }
 
 #[test]
@@ -58,7 +59,7 @@ fn several_floods_that_went_on_through_an_outage_do_not_keep_the_others_out() {
 /// payments grow old in it.
 fn longest_refusal_beside(flooders: u64, outage_blocks: usize, calm_blocks: usize) -> Height {
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
-    queue.note_outage();
+    queue.restart_after(TRAFFIC * 3 / 4, |number| 1 + ((number * 7919 % 233) as u8 >> (number % 6)));
     (0..calm_blocks).for_each(|_| drop(queue.run([])));
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
     let (mut others, mut longest) = (Vec::new(), 0);
@@ -85,7 +86,7 @@ fn floods_gain_nothing_by_their_expiry_after_an_outage() {
     let expiries: [fn(Height) -> Height; 3] = [|it| it + 50, |it| it + 14, |it| (it + 12).max(51)];
     for (case, expiry) in expiries.into_iter().enumerate() {
         let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
-        queue.note_outage();
+        queue.restart_after(TRAFFIC / 2, |number| 3 + (draw(number) % 200) as u8);
         queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
         let (mut flood, mut others) = (Vec::new(), Vec::new());
         for _ in 0..100 {
@@ -109,7 +110,7 @@ fn floods_gain_nothing_by_their_expiry_after_an_outage() {
 fn after_an_outage_one_flood_does_not_keep_out_a_few_members() {
     let longest = [false, true].map(|resends| {
         let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
-        queue.note_outage();
+        queue.restart_after(TRAFFIC * 2 / 5, |number| 1 + (number % 3) as u8);
         queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
         let (mut flood, mut others, outage) = (Vec::new(), Vec::new(), queue.height());
         for blocks in iter::once(26).chain([1; 99]) {
@@ -145,23 +146,21 @@ fn a_flood_that_is_never_resent_gains_nothing_by_its_expiry() {
     assert!(longest.iter().all(|blocks| *blocks <= 25), "payments were refused for {longest:?} blocks");
 }
 
-/// The member's backlog of the outage is as large as the flood's, so the line cannot tell which is which.
+/// The member's backlog of the outage is as large as the flood's.
 #[test]
-#[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
-fn known_issue_a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage() {
+fn a_resent_flood_does_not_keep_out_a_busy_member_after_an_outage() {
     let expiries: [fn(Height) -> Height; 3] = [|it| it + 20, |it| it + 30, |it| it + 42];
     let longest = expiries.map(|expiry| longest_refusal_of_few((1, 40), 2, 200, true, expiry));
     let all_got_in = longest.iter().all(|blocks| *blocks < 40);
-    assert!(all_got_in, "known issue: near-expiry-flood-keeps-others-out: refused for {longest:?} blocks");
+    assert!(all_got_in, "refused for {longest:?} blocks");
 }
 
-/// Their backlog is so large that the flood does not stand out beside it. They lose nothing unless it is resent.
+/// Their backlog is so large that the flood does not stand out beside it.
 #[test]
-#[should_panic(expected = "known issue: near-expiry-flood-keeps-others-out")]
-fn known_issue_a_resent_flood_does_not_keep_out_a_few_members_that_fill_most_of_each_block() {
+fn a_resent_flood_does_not_keep_out_a_few_members_that_fill_most_of_each_block() {
     let longest = |flood, resends| longest_refusal_of_few((3, 70), 2, flood, resends, |height| height + 30);
     assert!(longest(0, false).max(longest(200, false)) < 40);
-    assert!(longest(200, true) < 40, "known issue: near-expiry-flood-keeps-others-out");
+    assert!(longest(200, true) < 40);
 }
 
 /// So many `members` send `share` percent of what blocks take, also through an outage of 25 blocks. After it another sends
@@ -180,7 +179,7 @@ fn longest_refusal_of_few(
     let member = |number| 1 + (number % members) as u8;
     let stranded = numbers.by_ref().take(25 * TRAFFIC * share / 100);
     let mut unsent = Vec::from_iter(stranded.map(|it| (member(it), it, 51, it % (rest * TICKS))));
-    queue.note_outage();
+    queue.restart_after(TRAFFIC * share / 100, member);
     for block in 0..100 {
         let (height, percent) = (queue.height(), *[30, 50, 70, 85].get(block as usize).unwrap_or(&100));
         queue.expect(BlockSize { validators: 4, ..blocks_of(TRAFFIC * percent.max(50) * 3 / 200) });
@@ -200,7 +199,7 @@ fn longest_refusal_of_few(
         }
         longest = unsent.iter().filter(|it| it.0 > 0).map(|it| height + 50 - it.2).fold(longest, Height::max);
         let ran = queue.offered().into_iter().take(forwarded.min(TRAFFIC * percent / 100));
-        assert_eq!(queue.run_beside(ran, 0, false), [0; 0]);
+        assert_eq!(queue.run(ran), [0; 0]);
     }
     longest
 }
@@ -210,15 +209,16 @@ fn longest_refusal_of_few(
 fn old_floods_do_not_keep_out_a_member_that_sends_less() {
     const TAKEN: usize = 200;
     let (mut queue, mut numbers, mut flood) = (queue_among(4), 0.., Vec::new());
-    queue.note_outage();
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TAKEN) });
     for _ in 0..100 {
         let height = queue.height();
         flood.retain(|(_, expires)| *expires >= height + 10);
         flood.extend(numbers.by_ref().take(2 * TAKEN).map(|number| (number, height + 50)));
         flood.retain(|&(number, expires)| !queue.insert(admitted(number as u8 % 3, number, expires)));
-        assert!(numbers.by_ref().take(15).all(|number| queue.pay(9, number)), "refused in block {height}");
-        queue.take(TAKEN);
+        let sent = Vec::from_iter(numbers.by_ref().take(15));
+        queue.fill(9, sent.clone());
+        let block = queue.take(TAKEN);
+        assert!(sent.iter().all(|number| block.contains(number)), "left out of block {height}");
     }
 }
 
@@ -270,19 +270,20 @@ fn a_quiet_members_payment_makes_the_next_block_in_any_flood() {
 #[test]
 fn a_flood_of_either_size_leaves_half_of_a_block_to_the_other() {
     let mut queue = queue_among(4);
-    (0..300).for_each(|number| assert!(queue.pay(0, number)));
-    (1000..1040).for_each(|number| assert!(queue.insert(sized(0, number, 50, MEMO))));
-    let memos = queue.offered().into_iter().enumerate().filter(|(_, number)| *number >= 1000);
-    assert_eq!(Vec::from_iter(memos.map(|(place, _)| place).take(3)), [64, 129, 195]);
+    queue.fill(0, 0..1000);
+    (1000..1080).for_each(|number| assert!(queue.keep(sized(1, number, 50, MEMO))));
+    queue.take(2 * CAPACITY);
+    // A memo weighs as much as 14 transfers.
+    assert_eq!(queue.first(150).into_iter().filter(|number| *number >= 1000).count(), 10);
 }
 
 #[test]
 fn modest_members_cannot_starve_what_was_accepted_before() {
     let (mut queue, mut numbers) = (queue(), 1000..);
-    (0..100).for_each(|number| assert!(queue.pay(0, number)));
+    queue.fill(0, 0..100);
     for _ in 0..10 {
         numbers.by_ref().take(60).for_each(|number| _ = queue.pay(1 + (number % 250) as u8, number));
         queue.take(20);
     }
-    assert!(queue.offered().iter().all(|number| *number >= 1000));
+    assert!(queue.offered().iter().all(|number| *number >= 1000 || !queue.confirmed.contains(number)));
 }

@@ -7,7 +7,7 @@ fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
     all_get_in_after(30, |_| (100, 105));
 }
 
-/// The node accepts over 40 of its first blocks' worth at once, and those wait long.
+/// The first blocks hold under half of what the node expects.
 #[test]
 fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {
     all_get_in_after(35, |height| (if height < 3 { 150 } else { 100 }, if height < 10 { 70 } else { 120 }));
@@ -25,7 +25,7 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
         let mut sign =
             |count, height| Vec::from_iter(numbers.by_ref().take(count).map(|it| (it, height + 50)));
         let mut unsent = sign(outage_blocks * TRAFFIC, queue.height());
-        queue.note_outage();
+        queue.restart_after(TRAFFIC, |number| member(draw(number)));
         for _ in 0..100 {
             let height = queue.height();
             let (expected, taken) = percents(height);
@@ -66,7 +66,7 @@ fn resend_in_lumps_after(outage_blocks: u64) {
         let member = |number| (draw(number) >> 8) as u8 >> (draw(number) % kinds_of_member);
         let (mut queue, mut numbers, mut forwarded) = (queue_among(4), stranded.., 0);
         let mut unsent = Vec::from_iter((0..stranded).map(|it| (it, 50, it * lump_ticks / stranded)));
-        queue.note_outage();
+        queue.restart_after(TRAFFIC, member);
         for height in 0..100 {
             let percent = [10, 25, 30, 45, 55, 65, 85, 80].get(height as usize).copied().unwrap_or(100);
             queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * percent.max(50) / 100) });
@@ -78,7 +78,7 @@ fn resend_in_lumps_after(outage_blocks: u64) {
                 unsent.retain(|&(number, expires, first)| {
                     assert!(expires >= height + 10, "one that expires at {expires} was given up");
                     let is_due = tick.checked_sub(first).is_some_and(|ticks| ticks % (2 * TICKS) == 0);
-                    !is_due || !queue.insert(admitted(member(number), number, expires))
+                    !is_due || !queue.keep(admitted(member(number), number, expires))
                 });
                 // What comes in the second half of a slot misses its block.
                 if tick % TICKS == 1 {
@@ -87,6 +87,7 @@ fn resend_in_lumps_after(outage_blocks: u64) {
             }
             queue.take(forwarded.min(TRAFFIC * percent / 100));
         }
+        assert_eq!(queue.expired.len(), 0);
     }
 }
 
@@ -94,10 +95,10 @@ fn resend_in_lumps_after(outage_blocks: u64) {
 #[test]
 fn a_node_that_comes_back_late_lets_the_oldest_in_first() {
     let (mut queue, mut numbers) = (queue_among(4), 0..);
-    queue.note_outage();
+    queue.restart_after(TRAFFIC, |number| draw(number) as u8);
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
-    let receipt = Receipt { id: Hash::default(), expires: 51, outcome: Outcome::Succeeded };
-    (2..20).for_each(|height| drop(queue.finalized(height, &vec![receipt.clone(); 4 * TRAFFIC], false)));
+    let block = Vec::from_iter((0..4 * TRAFFIC as u64).map(|it| admitted(draw(it) as u8, !it, 51)));
+    (2..20).for_each(|height| drop(queue.finalized(height, &receipts(&block), &volume(&block))));
     let (mut old, mut new) = (Vec::from_iter(numbers.by_ref().take(20 * TRAFFIC)), Vec::new());
     while !old.is_empty() {
         assert!(queue.height() <= 41, "{} were given up", old.len());

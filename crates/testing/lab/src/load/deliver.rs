@@ -24,6 +24,9 @@ const TRIES: usize = 2;
 /// The refusals of one transaction that the record holds. Further ones would tell the judge nothing.
 const RECORDED_REFUSALS: u64 = 2;
 
+/// The blocks after which a transaction that a node has queued is offered again.
+const QUEUED_BLOCKS: u32 = 15;
+
 /// How often the oldest transactions are offered while no node serves.
 const PROBE_PAUSE: Duration = Duration::from_millis(200);
 
@@ -48,7 +51,7 @@ async fn insist(session: Arc<Session>, mut batch: Batch) {
 }
 
 /// Tries one node after another, and gives back what is left. If none of them serves, it strands that instead.
-async fn offer_around(session: &Session, mut batch: Batch) -> Batch {
+async fn offer_around(session: &Arc<Session>, mut batch: Batch) -> Batch {
     let (mut node, mut serving) = (session.pick(), 0);
     for _ in &session.nodes {
         if batch.is_empty() || serving == TRIES {
@@ -57,11 +60,25 @@ async fn offer_around(session: &Session, mut batch: Batch) -> Batch {
         let (again, is_serving) = submit(session, node, batch).await;
         serving += usize::from(is_serving);
         (node, batch) = (session.after(node), still_wanted(session, again));
+        let open = session.open.lock();
+        let is_kept = |signed: &mut Arc<Signed>| open.get(&signed.id).is_some_and(|it| it.holder.is_some());
+        let queued = Vec::from_iter(batch.extract_if(.., is_kept));
+        if !queued.is_empty() {
+            tokio::spawn(remind(session.clone(), queued));
+        }
     }
     if serving == 0 {
         strand(session, mem::take(&mut batch));
     }
     batch
+}
+
+/// Offers queued transactions again if they have not run after a while, since a node may drop them for lack of memory.
+async fn remind(session: Arc<Session>, batch: Batch) {
+    let (pause, weak) = (session.params.block_time() * QUEUED_BLOCKS, Arc::downgrade(&session));
+    drop(session);
+    tokio::time::sleep(pause).await;
+    weak.upgrade().inspect(|session| strand(session, still_wanted(session, batch)));
 }
 
 fn still_wanted(session: &Session, mut batch: Batch) -> Batch {
@@ -143,6 +160,11 @@ pub async fn submit(session: &Session, node: usize, batch: Batch) -> (Batch, boo
     let mut open = session.open.lock();
     for (signed, answer) in batch.into_iter().zip(answers) {
         let id = signed.id;
+        if answer.as_ref().is_err_and(|error| error.is(Cause::Queued))
+            && let Some(entry) = open.get_mut(&id)
+        {
+            entry.holder = Some((node, outages));
+        }
         let answer = match answer {
             Ok(given) if given == id => Answer::Given(()),
             Ok(given) => Answer::Rejected(format!("the node gave it the id {given}")),

@@ -30,7 +30,7 @@ pub async fn run(world: &World) {
         for verdict in verdicts.unwrap_or_default() {
             match verdict {
                 Ok(id) => taken.push((site, id)),
-                Err(Refused::Full) => {
+                Err(Refused::Full | Refused::Queued) => {
                     was_refused = true;
                     world.count("calls refused by a full pool");
                 }

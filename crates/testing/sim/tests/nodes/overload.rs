@@ -4,7 +4,7 @@ mod blocked;
 mod relay;
 
 use serde_json::json;
-use std::{mem, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 use stepwise_consensus::Committee;
 use stepwise_node::{Refused, TransactionStatus};
 use stepwise_sim::cluster::{
@@ -23,11 +23,13 @@ const VALIDATORS: usize = 16;
 const BLOCK: usize = 31;
 const PADDING: usize = 5000;
 
-/// Clients that offer a refused transfer to the next node, until it has 10 blocks left.
+/// Clients that offer a refused or queued transfer to the next node, until it has 10 blocks left.
 #[derive(Default)]
 struct Clients {
     refused: Vec<Transaction>,
     refusals: usize,
+    /// All that were ever accepted or queued.
+    kept: BTreeSet<Hash>,
     /// Each with the height at which it was accepted.
     taken: Vec<(Hash, Height)>,
     turn: usize,
@@ -46,15 +48,24 @@ impl Clients {
             let verdicts = cluster.node(nodes[self.turn % nodes.len()]).submit(batch.to_vec()).await;
             for (verdict, transaction) in verdicts.into_iter().zip(batch) {
                 match verdict {
+                    Err(Refused::Full) => self.refusals += 1,
+                    _ => _ = self.kept.insert(transaction.id(&cluster.genesis.chain_id())),
+                }
+                match verdict {
                     Ok(id) => self.taken.push((id, height)),
-                    Err(Refused::Full) => self.refused.push(transaction.clone()),
+                    Err(Refused::Full | Refused::Queued) => self.refused.push(transaction.clone()),
                     Err(refusal) => panic!("{refusal:?}"),
                 }
             }
         }
-        self.refusals += self.refused.len();
         cluster.reach(height + 1, &[0]).await;
         cluster.pass(BLOCK_TIME / 4).await;
+    }
+
+    /// How many of their transfers have run.
+    fn ran(&self, cluster: &Cluster) -> usize {
+        let status = |id| cluster.node(0).transaction(id);
+        self.kept.iter().filter(|id| matches!(status(id), Ok(TransactionStatus::Succeeded { .. }))).count()
     }
 
     /// Checks that all that was accepted runs, and gives the longest wait in blocks.
@@ -62,7 +73,7 @@ impl Clients {
         let is_empty = |index| cluster.node(index).health().pool_transactions == 0;
         cluster.until("drained", || (0..VALIDATORS).all(is_empty)).await;
         let wait = |(id, accepted): &(Hash, Height)| match cluster.node(0).transaction(id) {
-            Ok(TransactionStatus::Succeeded { height }) => Some(height - accepted),
+            Ok(TransactionStatus::Succeeded { height }) => Some(height.saturating_sub(*accepted)),
             _ => None,
         };
         let waits: Vec<Height> = self.taken.iter().filter_map(wait).collect();
@@ -91,7 +102,7 @@ fn nothing_accepted_expires_in_a_sudden_overload() {
         let mut clients = Clients::default();
         clients.offer(cluster, 80 * BLOCK, &Vec::from_iter(0..VALIDATORS)).await;
         clients.longest_wait(cluster).await;
-        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
+        assert!(clients.taken.len() >= 2 * BLOCK && clients.ran(cluster) >= 45 * BLOCK);
     });
 }
 
@@ -111,7 +122,7 @@ fn nothing_accepted_expires_in_a_sudden_flood_of_batches() {
         }
         clients.offer(cluster, 0, &Vec::from_iter(0..VALIDATORS)).await;
         clients.longest_wait(cluster).await;
-        assert!(clients.taken.len() >= 200, "only {} were taken", clients.taken.len());
+        assert!(clients.taken.len() >= 100 && clients.ran(cluster) >= 200);
     });
 }
 
@@ -212,6 +223,7 @@ fn bursts_beside_busy_traffic_are_not_refused() {
         }
         assert_eq!(clients.refusals, 0);
         clients.longest_wait(cluster).await;
+        assert_eq!(clients.ran(cluster), clients.kept.len());
     });
 }
 
@@ -251,9 +263,9 @@ fn a_quiet_member_pays_in_two_blocks_through_any_flood() {
     }
 }
 
-/// Across a wide area, a node turns to the next leader before it has committed the block that ends a rest.
+/// Across a wide area, a node turns to the next leader before it has committed the last block.
 #[test]
-fn a_transaction_that_has_rested_runs_in_the_next_block() {
+fn a_transaction_that_links_have_lost_runs_once_they_carry_it() {
     simulate_with(VALIDATORS, 4, async |cluster| {
         cluster.sim.set_delay(Duration::from_millis(150)..=Duration::from_millis(200));
         let (committee, own) =
@@ -265,12 +277,11 @@ fn a_transaction_that_has_rested_runs_in_the_next_block() {
         let transaction = cluster.sign(height + 50, transfer("a2", "a3", 1));
         *cluster.lost.lock() = Some(transaction.clone());
         let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
-        cluster.traffic(4, &[0]).await;
+        cluster.reach(height + 4, &[0]).await;
         *cluster.lost.lock() = None;
         assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Pending));
-        cluster.traffic(6, &[0]).await;
-        // The first, second and fourth block left it out, and it then rested for three.
-        assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { height: height + 8 }));
+        cluster.reach(height + 6, &[0]).await;
+        assert!(matches!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
     });
 }
 

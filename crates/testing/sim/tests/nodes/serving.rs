@@ -97,11 +97,11 @@ fn an_upgrade_runs_under_traffic_and_a_follower_keeps_up() {
 }
 
 #[test]
-fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
+fn an_overload_is_queued_and_what_is_accepted_runs_soon() {
     simulate(6, async |cluster| {
         let enactment = cluster.upgrade().await;
         cluster.reach(enactment - 3, ALL).await;
-        let (mut taken, mut refused) = (Vec::new(), 0);
+        let (mut taken, mut queued, mut refused) = (Vec::new(), Vec::new(), 0);
         // Four times what the blocks hold.
         for index in (0..400).map(|turn| turn % 4) {
             let height = cluster.height(index).unwrap();
@@ -115,11 +115,13 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
                         taken.push((id, height));
                         cluster.accepted.push(transaction);
                     }
+                    Err(Refused::Queued) => queued.push(transaction),
                     Err(refusal) => refused += usize::from(refusal == Refused::Full),
                 }
             }
             cluster.pass(BLOCK_TIME / 20).await;
         }
+        refused += queued.len();
         assert!(
             refused > taken.len() && refused + taken.len() == 40_000,
             "{refused} refused, {} taken",
@@ -131,7 +133,12 @@ fn an_overload_is_refused_at_the_door_and_what_is_taken_runs_soon() {
             (enactment..=last).map(|height| history.receipts(height).unwrap().unwrap().len()).collect();
         assert!(counts.iter().all(|&count| count > 160), "{counts:?}");
 
-        cluster.reach(last + 12, ALL).await;
+        cluster.reach(last + 51, ALL).await;
+        let (node, chain_id) = (cluster.node(0), cluster.genesis.chain_id());
+        queued.retain(|it| {
+            matches!(node.transaction(&it.id(&chain_id)), Ok(TransactionStatus::Succeeded { .. }))
+        });
+        cluster.accepted.extend(queued);
         cluster.settle(ALL).await;
         let waits = taken.iter().map(|(id, since)| match cluster.node(0).transaction(id) {
             Ok(TransactionStatus::Succeeded { height }) => height - since,
@@ -293,10 +300,13 @@ async fn flood_with_large_calls(cluster: &Cluster, flooder: &SecretKey) -> Vec<H
     };
     let (mut flood, mut answers) = ((0..).map(sign), Vec::new());
     for &index in ALL {
-        answers.extend(cluster.node(index).submit(flood.by_ref().take(300).collect()).await);
+        let sent = Vec::from_iter(flood.by_ref().take(300));
+        let ids = Vec::from_iter(sent.iter().map(|it| it.id(&chain_id)));
+        answers.extend(ids.into_iter().zip(cluster.node(index).submit(sent).await));
     }
-    assert!(answers.iter().all(|answer| matches!(answer, Ok(_) | Err(Refused::Full))));
-    answers.into_iter().flatten().collect()
+    answers.retain(|(_, answer)| *answer != Err(Refused::Full));
+    assert!(answers.iter().all(|(_, answer)| matches!(answer, Ok(_) | Err(Refused::Queued))));
+    answers.into_iter().map(|(id, _)| id).collect()
 }
 
 #[test]

@@ -23,7 +23,7 @@ const OPEN: &str = r#"{"open":{"account":"newcomer"}}"#;
 /// Ten of one core's lightest blocks, which hold about 300 of the flood's calls.
 const MOST_POOLED: u64 = 3200;
 
-/// No pool takes this whole, however fast the machine is.
+/// No pool accepts this whole, however fast the machine is.
 const LARGEST_REQUEST: usize = 10_000;
 
 #[test]
@@ -156,9 +156,9 @@ struct Flood {
 #[derive(Default)]
 struct Counters {
     stopping: AtomicBool,
-    /// Transactions that met a 429.
+    /// Transactions that met a 429, or were only queued.
     refused: AtomicU64,
-    /// The most that any node's pool held.
+    /// The most accepted transactions that any node's pool held.
     pooled: AtomicU64,
 }
 
@@ -205,7 +205,8 @@ impl Drop for Flood {
 /// Gives how many were refused, if the node answered.
 async fn send_batch(client: &Client, key: &SecretKey, size: usize, counters: &Counters) -> Option<usize> {
     let status = client.status().await.ok()?;
-    counters.pooled.fetch_max(status.node.pool_transactions as u64, Relaxed);
+    counters.pooled.fetch_max(status.node.pool.total.accepted, Relaxed);
+    assert!(status.node.pool.total.bytes < status.node.pool.total.limit_bytes + 1024);
     let sign = |_| {
         Transaction::sign(&status.chain_id, key, status.height + 50, Nonce(rand::random()), OPEN.to_owned())
     };
@@ -213,7 +214,7 @@ async fn send_batch(client: &Client, key: &SecretKey, size: usize, counters: &Co
     let refusals = Vec::from_iter(answers.into_iter().filter_map(Result::err));
     for refusal in &refusals {
         assert!(refusal.is_retryable(), "{refusal}");
-        counters.refused.fetch_add(u64::from(refusal.status == 429), Relaxed);
+        counters.refused.fetch_add(u64::from(refusal.status == 429 || refusal.is(Cause::Queued)), Relaxed);
     }
     Some(refusals.len())
 }

@@ -100,6 +100,10 @@ fn payment(cluster: &mut Cluster) -> Transaction {
     cluster.sign(cluster.height(1).unwrap() + 30, transfer("a0", "a1", 1))
 }
 
+fn is_kept(verdict: &Result<Hash, Refused>) -> bool {
+    matches!(verdict, Ok(_) | Err(Refused::Queued))
+}
+
 fn has_run(node: &Node, id: &Hash) -> bool {
     matches!(node.transaction(id), Ok(TransactionStatus::Succeeded { .. }))
 }
@@ -149,7 +153,8 @@ fn an_array_that_takes_several_blocks_runs_in_its_order_through_a_follower() {
             let first = follower.serving().unwrap().height() + 1;
             let call = transfer("a0", "a1", 1).to_string() + &" ".repeat(PADDING);
             let sent = Vec::from_iter((0..200).map(|_| cluster.sign(first + 49, &call)));
-            let ids = Vec::from_iter(follower.submit(sent).await.into_iter().flatten());
+            let ids = Vec::from_iter(sent.iter().map(|it| it.id(&follower.chain_id())));
+            assert!(follower.submit(sent).await.iter().all(is_kept));
             cluster.until("all have run", || ids.iter().all(|id| has_run(&follower, id))).await;
             let (last, history) = (follower.serving().unwrap().height(), follower.history().unwrap());
             let receipts = (first..=last).flat_map(|height| history.receipts(height).unwrap().unwrap());
@@ -207,7 +212,7 @@ fn nothing_accepted_expires_in_a_sudden_flood_over_many_followers() {
         let mut clients = Clients::default();
         clients.offer(cluster, 120 * BLOCK, &followers).await;
         clients.longest_wait(cluster).await;
-        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
+        assert!(clients.taken.len() >= 2 * BLOCK && clients.ran(cluster) >= 45 * BLOCK);
     });
 }
 
@@ -301,7 +306,7 @@ fn two_followers_that_list_each_other_answer_promptly() {
         let sends =
             (0..).zip(sent).map(|it| (it.0 as usize % 2, it)).map(|(to, it)| send(it, cluster.node(4 + to)));
         for (verdict, wait) in join_all(sends).await {
-            assert!(verdict.is_ok() && wait < Duration::from_secs(1), "{verdict:?} after {wait:?}");
+            assert!(is_kept(&verdict) && wait < Duration::from_secs(1), "{verdict:?} after {wait:?}");
         }
     });
 }

@@ -1,0 +1,99 @@
+//! A node accepts what will run soon, and queues the rest.
+//!
+//! This is the pool's only prediction. A call is kept either way, so caution here loses nothing.
+
+use crate::{
+    entry::{COMMON_COST, Entry, Label},
+    queue::{Member, Queue},
+};
+use std::sync::Arc;
+use stepwise_engine::Checked;
+use stepwise_types::{Hash, PublicKey};
+
+/// A queue that fits so many blocks runs soon.
+const SOON_BLOCKS: u64 = 2;
+
+/// However small a member's share is, this many common calls count as within it.
+const LEAST_CALLS: u64 = 8;
+
+/// What a node has accepted must run in time even if blocks take so many times less than expected.
+const MARGIN: u64 = 7;
+
+/// A member's calls are tried once it has so many waiting: the next two, and then one in `TRIED_ONE_IN`.
+const TRIED_FROM: usize = 16;
+const TRIED_ONE_IN: u8 = 32;
+
+/// What a client is told about a transaction that the node keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// It will run, unless this node is lost.
+    Accepted,
+    /// It runs in its member's turn, unless it expires first or memory runs out.
+    Queued,
+}
+
+impl Queue {
+    /// The answer for a transaction that a client has sent here before, if it is still kept.
+    pub fn answer(&self, id: &Hash) -> Option<Answer> {
+        self.own(id).map(|entry| if entry.is_promised { Answer::Accepted } else { Answer::Queued })
+    }
+
+    /// Keeps a client's transaction, if it [has room](Self::has_room). `weigh` tries the call, and is seldom asked to.
+    /// After a batch of these, the caller has to [`shed`](Self::shed).
+    pub fn insert(&mut self, checked: Arc<Checked>, weigh: impl FnOnce() -> Option<u64>) -> Option<Answer> {
+        let id = checked.id();
+        if self.own(&id).is_none() && self.has_room(&checked.signer) {
+            self.latest += 1;
+            let mut entry = Entry::new(checked, self.latest, Label(self.height));
+            entry.load = entry.cost.max(self.tried_load(&entry.checked, weigh));
+            let runs_soon = self.runs_soon(&entry);
+            (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon);
+            if runs_soon {
+                self.accept_queued(&entry.checked.signer);
+            }
+            self.put(entry);
+        }
+        self.answer(&id)
+    }
+
+    /// Replaces a follower's own answer with that of the validator which took the transaction.
+    pub fn overrule(&mut self, id: &Hash, answer: Answer) {
+        if self.answer(id) != Some(answer) {
+            let is_accepted = answer == Answer::Accepted;
+            self.change(id, |entry| (entry.is_accepted, entry.is_promised) = (is_accepted, is_accepted));
+        }
+    }
+
+    fn runs_soon(&self, Entry { checked, load, .. }: &Entry) -> bool {
+        let nothing = Member::default();
+        let member = self.members.get(&checked.signer).unwrap_or(&nothing);
+        // Every other node may be taking the same flood, which no block can have shown yet.
+        let safe = self.rate() * checked.expires.saturating_sub(self.height) / MARGIN;
+        let soon = SOON_BLOCKS * self.size.cost();
+        // Half of what is safe stays free for members within their share.
+        let all_fit = !self.is_crowded && self.sums.load < soon.min(safe / 2);
+        let share = || (SOON_BLOCKS * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
+        !member.is_behind
+            // A member's own calls count twice, so the more it sends, the sooner it is stopped.
+            && self.sums.accepted_load + member.load + 2 * (load - COMMON_COST) < safe
+            && (all_fit || member.load + load <= share())
+            && self.may_pin(member)
+    }
+
+    /// An accepted call would overtake its member's queued ones, so those go with it.
+    fn accept_queued(&mut self, member: &PublicKey) {
+        while let Some(number) = self.members.get(member).and_then(|member| member.queued.first()) {
+            self.change(&self.entries[number].checked.id(), |entry| entry.is_accepted = true);
+        }
+    }
+
+    /// The part of a block that its member's calls fill by weight. One heavy call may stand for no other.
+    fn tried_load(&mut self, checked: &Checked, weigh: impl FnOnce() -> Option<u64>) -> u64 {
+        let Some(member) = self.members.get_mut(&checked.signer) else { return 0 };
+        let is_picked = member.tried[1] == 0 || checked.id().0[0].is_multiple_of(TRIED_ONE_IN);
+        if member.count >= TRIED_FROM && is_picked {
+            member.tried = [weigh().unwrap_or(1), member.tried[0]];
+        }
+        member.tried[0].min(member.tried[1]).saturating_mul(self.size.cost()) / self.size.block_weight
+    }
+}

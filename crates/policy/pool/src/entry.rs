@@ -1,0 +1,104 @@
+//! One waiting transaction, and what it is charged.
+
+use crate::sleep::Wait;
+use std::sync::Arc;
+use stepwise_engine::Checked;
+use stepwise_types::{Height, Transaction, limits::PROMISED_EXPIRY};
+
+/// The cost of a common call, such as a transfer. No call costs less.
+pub const COMMON_COST: u64 = 256;
+
+/// Up to this size a longer call usually does more, as a batch does. Further bytes are usually a memo.
+const WORKING_BYTES: u64 = 1024;
+
+/// So many bytes of a memo weigh as much as one byte of a common call.
+const MEMO_BYTES_PER_COST: u64 = 6;
+
+/// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
+pub const OVERHEAD_BYTES: u64 = 512;
+
+/// A call normally makes one of the next two blocks, and a node may be a block behind. After so many it is late.
+const LATE_BLOCKS: Height = 3;
+
+/// How much of a block a transaction is taken to fill. Every node can tell it without running the call.
+pub fn cost(transaction: &Transaction) -> u64 {
+    let size = transaction.encoded_size() as u64;
+    size.clamp(COMMON_COST, WORKING_BYTES) + size.saturating_sub(WORKING_BYTES) / MEMO_BYTES_PER_COST
+}
+
+pub fn memory(transaction: &Transaction) -> u64 {
+    transaction.encoded_size() as u64 + OVERHEAD_BYTES
+}
+
+/// What a node tells a leader about a transaction: the height at which it came, and whether it is only queued.
+///
+/// Release 0.6.0 reads the whole number as a height, and so takes queued calls last. It sends only accepted ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Label(pub u64);
+
+impl Label {
+    const QUEUED: u64 = 1 << 62;
+
+    pub(crate) fn is_accepted(self) -> bool {
+        self.0 < Self::QUEUED
+    }
+}
+
+pub struct Entry {
+    pub checked: Arc<Checked>,
+    /// Counts arrivals at this node.
+    pub number: u64,
+    pub cost: u64,
+    /// The cost, or more if a trial found the member's calls heavy. It only limits what is accepted.
+    pub load: u64,
+    /// The finalized height at which its first node got it.
+    since: Height,
+    /// The last height at which it is kept.
+    pub lapses: Height,
+    /// The finalized height since which it has waited for nothing but its turn.
+    pub ready_at: Height,
+    /// Whether blocks treat it as accepted. That includes a queued call whose member had a later one accepted.
+    pub is_accepted: bool,
+    /// Whether a client was told so.
+    pub is_promised: bool,
+    pub wait: Option<Wait>,
+}
+
+impl Entry {
+    pub fn new(checked: Arc<Checked>, number: u64, label: Label) -> Self {
+        let (cost, lapses, since) = (cost(&checked), checked.expires, label.0 % Label::QUEUED);
+        let (is_accepted, is_promised) = (label.is_accepted(), false);
+        Self {
+            checked,
+            number,
+            cost,
+            load: cost,
+            since,
+            lapses,
+            ready_at: since,
+            is_accepted,
+            is_promised,
+            wait: None,
+        }
+    }
+
+    pub fn label(&self) -> Label {
+        Label(self.since + if self.is_accepted { 0 } else { Label::QUEUED })
+    }
+
+    /// The lower this is, the older the call. An expiry shows the age of one that was resent, but one that is further
+    /// than usual must not put a call behind those that came after it.
+    pub fn due(&self) -> Height {
+        self.checked.expires.min(self.since + PROMISED_EXPIRY)
+    }
+
+    /// Whether the blocks up to `height` have left it waiting for its turn for too long.
+    pub fn is_late(&self, height: Height) -> bool {
+        self.wait.is_none() && self.ready_at + LATE_BLOCKS <= height
+    }
+
+    /// Whether leaders are to see it.
+    pub fn is_awake(&self) -> bool {
+        matches!(self.wait, None | Some(Wait::Leader))
+    }
+}

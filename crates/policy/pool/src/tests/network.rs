@@ -1,0 +1,196 @@
+//! Many queues that forward to each other, with leaders in turn. Each sees only a part of every member's calls.
+
+use super::*;
+use std::collections::BTreeMap;
+
+/// The usual calls in a block, and how many members send them. The busiest has 15% of them.
+const USUAL: usize = 455;
+const HONEST: u16 = 400;
+
+/// A member with no usual volume.
+const STRANGER: u16 = 1000;
+
+struct Network {
+    nodes: Vec<Queue>,
+    height: Height,
+    numbers: std::ops::RangeFrom<u64>,
+    /// The member of each call that has not run, the height at which it was sent, and whether it was accepted.
+    open: BTreeMap<u64, (u16, Height, bool)>,
+    /// The most blocks that a call of each member took.
+    waits: BTreeMap<u16, Height>,
+    /// The calls that the last leader was sent.
+    forwarded: usize,
+}
+
+impl Network {
+    /// So many validators, after calm blocks of the usual traffic.
+    fn new(validators: usize) -> Self {
+        let (nodes, (open, waits)) =
+            ((0..validators).map(|_| Queue::default()).collect(), Default::default());
+        let mut network = Self { nodes, height: 0, numbers: 0.., open, waits, forwarded: 0 };
+        network.block(2 * USUAL);
+        for _ in 0..12 {
+            network.send_usual(1);
+            network.block(2 * USUAL);
+        }
+        assert!(network.open.is_empty());
+        network
+    }
+
+    fn send_to(&mut self, node: usize, member: u16, blocks_left: Height) {
+        let number = self.numbers.next().unwrap();
+        let answer = self.nodes[node].insert(signed(member, number, self.height + blocks_left, 2), || None);
+        self.open.insert(number, (member, self.height, answer == Some(Answer::Accepted)));
+    }
+
+    /// Each call goes to a node that is drawn at random.
+    fn send(&mut self, member: u16, calls: usize, blocks_left: Height) {
+        for _ in 0..calls {
+            self.send_to(draw(!self.numbers.start) as usize % self.nodes.len(), member, blocks_left);
+        }
+    }
+
+    fn send_usual(&mut self, blocks: usize) {
+        let mut sum = 0;
+        let ends = Vec::from_iter((1..=HONEST).map(|rank| (sum += (1 << 20) / u32::from(rank), sum).1));
+        for _ in 0..blocks * USUAL {
+            let drawn = draw(self.numbers.start) % sum;
+            self.send(ends.partition_point(|end| *end <= drawn) as u16, 1, 50);
+        }
+    }
+
+    fn block(&mut self, calls: usize) -> usize {
+        self.block_of(calls, calls)
+    }
+
+    /// Finalizes a block with room for so many `calls`, and gives how many it ran.
+    fn block_of(&mut self, calls: usize, expected: usize) -> usize {
+        let (view, validators) = (self.height, self.nodes.len());
+        let leader = view as usize % validators;
+        self.forwarded = 0;
+        for node in (0..validators).filter(|node| *node != leader) {
+            self.nodes[node].turn_to(view);
+            let to = Recipient { number: view, head: Hash::default(), can_run: &|_| true };
+            for (label, checked) in self.nodes[node].outgoing(to).transactions() {
+                self.nodes[leader].insert_copy(key(node as u16), label, checked.clone());
+                self.forwarded += 1;
+            }
+        }
+        let block =
+            Vec::from_iter(self.nodes[leader].in_block_order(0, calls, &|_| true).into_iter().cloned());
+        let (receipts, volume) = (receipts(&block), volume(&block));
+        self.height += 1;
+        for node in &mut self.nodes {
+            node.finalized(self.height, &receipts, &volume);
+            node.expect(BlockSize { validators, calls: expected, members: 600, ..blocks_of(4 * USUAL) });
+        }
+        for checked in &block {
+            let (member, sent, _) = self.open.remove(&number(checked)).expect("it runs once");
+            let longest = self.waits.entry(member).or_default();
+            *longest = (self.height - sent).max(*longest);
+        }
+        block.len()
+    }
+
+    /// The longest that a call of these members has waited, or still does.
+    fn longest_wait(&self, members: std::ops::Range<u16>) -> Height {
+        let open = self.open.values().filter(|(member, ..)| members.contains(member));
+        let waits = open.map(|(_, sent, _)| self.height + 1 - sent);
+        waits.chain(self.waits.range(members.clone()).map(|(_, wait)| *wait)).max().unwrap()
+    }
+
+    fn assert_no_accepted_call_expired(&self) {
+        let lost =
+            self.open.values().filter(|(_, sent, is_accepted)| *is_accepted && sent + 50 <= self.height);
+        assert_eq!(lost.count(), 0);
+    }
+}
+
+/// The others fill over 60% of each block. The flooder is the busiest member or a stranger, and signs for the usual
+/// expiry or a near one.
+#[test]
+fn a_flood_delays_only_its_member() {
+    for (validators, flooder, blocks_left) in [(4, 0, 50), (4, STRANGER, 5), (60, 0, 12), (60, STRANGER, 50)]
+    {
+        let mut network = Network::new(validators);
+        for _ in 0..60 {
+            network.send(flooder, 2 * USUAL, blocks_left);
+            network.send_usual(1);
+            assert_eq!(network.block(600), 600);
+        }
+        let longest = network.longest_wait(1..HONEST);
+        assert!(longest <= 2, "beside member {flooder} on {validators} nodes, a call took {longest} blocks");
+        network.assert_no_accepted_call_expired();
+    }
+}
+
+/// It sends twenty blocks of the usual traffic to its own node at once.
+#[test]
+fn a_payday_gets_all_the_room_that_others_leave() {
+    for validators in [4, 60] {
+        let mut network = Network::new(validators);
+        (0..20 * USUAL).for_each(|_| network.send_to(0, STRANGER, 50));
+        for _ in 0..22 {
+            network.send_usual(1);
+            network.block(2 * USUAL);
+        }
+        assert_eq!(network.open.len(), 0);
+        assert!(network.longest_wait(0..HONEST) <= 2);
+    }
+}
+
+#[test]
+fn a_flood_that_came_first_leaves_a_payday_its_half() {
+    let mut network = Network::new(4);
+    for block in 0..70 {
+        network.send(STRANGER, 2 * USUAL, 50);
+        network.send(STRANGER + 1, if block == 40 { 10 * USUAL } else { 0 }, 50);
+        network.send_usual(1);
+        network.block(2 * USUAL);
+    }
+    let longest = network.longest_wait(STRANGER + 1..STRANGER + 2);
+    assert!(longest <= 25, "the payday took {longest} blocks");
+}
+
+/// As in a fold, blocks hold less than the traffic for 30 blocks after an outage of 30, and then hardly more. Among 60
+/// nodes a small member seldom looks behind, so its new calls pass the backlog, and blocks need a quarter to spare.
+#[test]
+fn no_payment_expires_after_an_outage_though_blocks_have_little_room_to_spare() {
+    for (validators, first, later) in [(4, 403, 475), (60, 570, 570)] {
+        let mut network = Network::new(validators);
+        network.send_usual(30);
+        for block in 0..120 {
+            network.send_usual(1);
+            network.block(if block < 30 { first } else { later });
+        }
+        let lost = network.open.values().filter(|(_, sent, _)| sent + 50 <= network.height).count();
+        assert_eq!(lost, 0, "on {validators} nodes");
+    }
+}
+
+/// Blocks hold a fifth of what nodes expect, and 200 members flood every node.
+#[test]
+fn nothing_accepted_expires_when_many_flood_at_once() {
+    for validators in [4, 60] {
+        let mut network = Network::new(validators);
+        for _ in 0..55 {
+            (STRANGER..STRANGER + 200).for_each(|member| network.send(member, 10, 50));
+            network.send(0, 5, 50);
+            network.block_of(100, 500);
+        }
+        network.assert_no_accepted_call_expired();
+        assert!(network.longest_wait(0..1) <= 3);
+    }
+}
+
+#[test]
+fn in_a_backlog_a_leader_is_sent_a_few_blocks_however_many_nodes_there_are() {
+    for validators in [4, 60, 300] {
+        let mut network = Network::new(validators);
+        network.send_usual(40);
+        for block in 0..10 {
+            assert_eq!(network.block(USUAL), USUAL);
+            assert!(block < 3 || network.forwarded <= 8 * USUAL, "{} of {validators}", network.forwarded);
+        }
+    }
+}
