@@ -39,6 +39,10 @@ impl Both {
         assert_eq!(self.1.call(signer, &call.to_string()), result);
         assert_eq!(self.1.export(), self.0.export());
         assert_eq!(self.1.export(), self.0.upgrade::<MarrowV2>().unwrap().export());
+        assert_eq!(
+            self.1.revert::<MarrowV1>().unwrap().into_bodies(),
+            self.0.switch::<MarrowV1>().into_bodies()
+        );
         result
     }
 

@@ -15,7 +15,10 @@ use stepwise_chain::Snapshot;
 use stepwise_engine::{Runtimes, Stager, State, Worked};
 use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{Disk, OsDisk, Store};
-use stepwise_types::{Nonce, Params, Signature, Transaction, governance::Ceiling};
+use stepwise_types::{
+    Nonce, Params, Signature, Transaction,
+    governance::{self, Ceiling},
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -52,6 +55,9 @@ struct Options {
     /// Start with none of the state in the kernel's page cache.
     #[arg(long)]
     cold: bool,
+    /// Make the upgrade provisional.
+    #[arg(long)]
+    provisional: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -105,7 +111,8 @@ fn main() -> Result<()> {
         let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
         if block == BLOCKS_BEFORE {
             let params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
-            state = state.rehearsal(&fs::read(code)?, Ceiling::default(), params)??;
+            let mode = governance::Mode::forward(bench.options.provisional);
+            state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
             state.compile_ahead()?;
             for name in disk.list()?.iter().filter(|_| *cold) {
                 let file = disk.open_read_only(name)?;
@@ -128,9 +135,13 @@ fn main() -> Result<()> {
         "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
     );
     println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);
+    bench.spent = [0.0; 3];
     for _ in 0..bench.options.after {
         let calls = runnable_calls(&state, &mut traffic, bench.options.calls)?;
         state = pool.install(|| bench.slot(&state, 0, calls))?;
+    }
+    if let calls @ 1.. = bench.options.after * bench.options.calls {
+        println!("Core-ns a call after F: {:.0}", bench.spent[2] * 1e9 / calls as f64);
     }
     Ok(())
 }

@@ -16,7 +16,10 @@ use std::{
     time::Duration,
 };
 use stepwise_timekeeper::Chain;
-use stepwise_types::{Hash, Header, Height, Phase, Progress, governance::Upgrade};
+use stepwise_types::{
+    Hash, Header, Height, Phase, Progress,
+    governance::{Mode, Upgrade},
+};
 
 /// What the nodes showed, by height.
 #[derive(Default)]
@@ -184,8 +187,12 @@ impl Blocks {
         let shown =
             (start.opening.height + 1..=end).map_while(|height| Some(&self.heights.get(&height)?.header));
         let headers = iter::once(&start.opening).chain(shown).filter(|header| header.height >= start.height);
-        report_migrations(&Vec::from_iter(headers), report);
-        let mut parent = &start.opening;
+        let returns_at = |height| {
+            let terms = authorized(&self.decisions, start.params.lead_blocks, height);
+            terms.is_some_and(|it| (it.mode, it.height) == (Mode::Return, height))
+        };
+        report_migrations(&Vec::from_iter(headers), returns_at, report);
+        let (mut parent, mut is_returning) = (&start.opening, false);
         for height in start.opening.height + 1..=end {
             let Some(Seen { header, .. }) = self.heights.get(&height) else {
                 return report.fail(Check::Coverage, format!("no node showed block {height}"));
@@ -194,7 +201,12 @@ impl Blocks {
                 report.fail(Check::Finality, format!("block {height} does not follow the block before it"));
             }
             self.check_code(start, parent, header, report);
-            if let Err(why) = check_counters(parent, header) {
+            let returns = header.code_hash != parent.code_hash && returns_at(height);
+            is_returning = returns || is_returning && parent.migration.phase.is_open();
+            if is_returning && header.migration.parked > 0 {
+                report.fail(Check::Migration, format!("a return has parked items at block {height}"));
+            }
+            if let Err(why) = check_counters(parent, header, returns) {
                 report.fail(Check::Migration, format!("{why} at block {height}: {:?}", header.migration));
             }
             parent = header;
@@ -306,8 +318,8 @@ impl Blocks {
     }
 }
 
-/// The counters close, and no item is converted twice or converted back.
-fn check_counters(parent: &Header, header: &Header) -> Result<(), &'static str> {
+/// The counters close, and no item is converted twice or converted back, unless the block `returns`.
+fn check_counters(parent: &Header, header: &Header, returns: bool) -> Result<(), &'static str> {
     let (before, now) = (parent.migration, header.migration);
     let Progress { total, swept, on_access, deleted, parked, remaining, phase } = now;
     let sum: u128 = [swept, on_access, deleted, parked, remaining].into_iter().map(u128::from).sum();
@@ -317,7 +329,7 @@ fn check_counters(parent: &Header, header: &Header) -> Result<(), &'static str> 
     if phase == Phase::Finished && (parked, remaining) != (0, 0) {
         return Err("the migration finished with old items left");
     }
-    if !before.phase.is_open() {
+    if returns || !before.phase.is_open() {
         let may_begin = header.code_hash != parent.code_hash;
         return if may_begin || now == before {
             Ok(())

@@ -49,13 +49,15 @@ impl Latency {
         let Ok(index) = report.blocks.binary_search_by_key(&height, |point| point.height) else { return };
         let point = &mut report.blocks[index];
         let finishes = report.migrations.iter().any(|it| it.finish_height == Some(height));
-        let period = match report.finish_height {
+        let period = match report.finish_height.or(report.migrations.first().and_then(|it| it.return_height))
+        {
             _ if finishes || point.items.phase.is_open() => Period::During,
             Some(finish) if height > finish => Period::After,
             _ => Period::Before,
         };
-        let migration =
-            report.migrations.iter().position(|it| it.finish_height.is_none_or(|end| height <= end));
+        let migration = report.migrations.iter().position(|it| {
+            it.finish_height.or(it.return_height.map(|next| next - 1)).is_none_or(|end| height <= end)
+        });
         let migration = migration.filter(|_| matches!(period, Period::During));
         let mut samples = Vec::new();
         for write in writes {

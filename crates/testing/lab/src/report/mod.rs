@@ -80,9 +80,13 @@ pub struct Migration {
     pub enactment_height: Option<Height>,
     /// The first block after which no old item was stored.
     pub finish_height: Option<Height>,
+    /// Whether it undoes a provisional upgrade.
+    pub is_return: bool,
+    /// The first block of the return that undid it, if one did.
+    pub return_height: Option<Height>,
     /// From the timestamp of the block before the enactment to that of the finish.
     pub migration_seconds: Option<f64>,
-    /// Its counters at the finish, or else at the run's last block.
+    /// Its counters at the finish, or else at its last block in the run.
     pub items: Progress,
     /// The ledger root at the finish height.
     pub ledger_root: Option<Hash>,

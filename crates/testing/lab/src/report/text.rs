@@ -119,6 +119,7 @@ impl Report {
 impl Display for Migration {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.enactment_height {
+            Some(start) if self.is_return => write!(f, "a return from height {start}, ")?,
             Some(start) => write!(f, "enacted at height {start}, ")?,
             None => write!(f, "enacted before the run, ")?,
         }
@@ -127,7 +128,10 @@ impl Display for Migration {
                 write!(f, "finished at {end}: {} blocks, {seconds:.1} s", end - start + 1)
             }
             (Some(end), None) => write!(f, "finished at {end}"),
-            (None, _) => write!(f, "migration phase: {}", self.items.phase),
+            (None, _) => match self.return_height {
+                Some(height) => write!(f, "undone at {height}"),
+                None => write!(f, "migration phase: {}", self.items.phase),
+            },
         }
     }
 }

@@ -7,3 +7,4 @@ mod disaster;
 #[path = "../devnet/harness.rs"]
 mod harness;
 mod runbook;
+mod way_back;

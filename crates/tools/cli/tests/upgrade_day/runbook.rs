@@ -44,6 +44,13 @@ fn a_module_that_creates_money_is_stopped_and_replaced_under_checked_load() {
 }
 
 #[test]
+fn a_module_is_taken_back_and_the_fixed_one_is_confirmed() {
+    let audit = day(&set_up(), "A module that is taken back");
+    let kinds = audit["upgrades"].as_array().unwrap().iter().map(|upgrade| &upgrade["kind"]);
+    assert_eq!(Vec::from_iter(kinds), ["migration", "return", "migration"]);
+}
+
+#[test]
 fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
     let network = set_up();
     day(&network, "A module that answers wrongly");

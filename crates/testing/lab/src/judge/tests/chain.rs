@@ -85,3 +85,35 @@ fn new_code_without_a_migration_does_not_lend_its_height_to_a_later_migration() 
     assert!(report.passed, "{report}");
     assert_eq!((report.enactment_height, report.migration_seconds), (Some(3), Some(6.0)));
 }
+
+#[test]
+fn counters_start_again_only_at_an_authorized_return_which_parks_nothing() {
+    let going_back = |mode, parked| {
+        after(|run| {
+            run.decisions = vec![
+                (1, Action::Upgrade(upgrade(V2, 3))),
+                (3, Action::Upgrade(Upgrade { mode, ..upgrade(V1, 4) })),
+            ];
+            let items = Progress {
+                phase: Phase::Migrating,
+                total: 2,
+                parked,
+                remaining: 2 - parked,
+                ..Progress::default()
+            };
+            run.blocks[3..].iter_mut().for_each(|block| (block.code, block.items) = (V1, items));
+            run.blocks[4].results.clear();
+            run.sent.retain(|(height, _)| *height < 5);
+            run.extra.pop();
+        })
+    };
+    let report = going_back(Mode::Return, 0);
+    assert!(report.passed, "{report}");
+    let seen = report
+        .migrations
+        .iter()
+        .map(|it| (it.enactment_height, it.is_return, it.return_height, it.items.total));
+    assert_eq!(Vec::from_iter(seen), [(Some(3), false, Some(4), 3), (Some(4), true, None, 2)]);
+    caught(going_back(Mode::Final, 0), Check::Migration, "went back");
+    caught(going_back(Mode::Return, 1), Check::Migration, "a return has parked");
+}

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use stepwise_types::{
     Hash, Header, Height, Nonce, Outcome, Params, Phase, Progress, Receipt, RosterChange, SecretKey,
     Transaction,
-    governance::{Action, Authorization, ChangeKind, Decision, Motion, Upgrade},
+    governance::{Action, Authorization, ChangeKind, Decision, Mode, Motion, Upgrade},
     receipts_hash,
 };
 
