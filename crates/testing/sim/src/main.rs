@@ -36,6 +36,8 @@ enum Family {
     Disasters,
     /// Both at once, with a Byzantine validator and an overload
     Everything,
+    /// Provisional upgrades and returns, with repairs, pauses and a change of roster, under ordinary faults
+    WayBack,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -65,6 +67,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Migration => Scenario::migration(seed),
             Family::Disasters => Scenario::disasters(seed),
             Family::Everything => Scenario::everything(seed),
+            Family::WayBack => Scenario::way_back(seed),
         };
         Scenario {
             witnesses: witnesses.unwrap_or(drawn.witnesses),

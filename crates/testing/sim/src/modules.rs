@@ -44,6 +44,18 @@ pub const V3: Release = Release {
     repair: module!("faulty/marrow-v3-repair"),
 };
 
+/// Its conversion of a marked item does not come back. Its inverse refuses an item of [`NO_WAY_BACK`] cents, and
+/// changes the owner or the memo of one with [`GARBLED`].
+pub const LOSSY: &[u8] = module!("faulty/marrow-v2-lossy");
+pub const NO_WAY_BACK: [u64; 2] = [777, 888];
+pub const GARBLED: u64 = 999;
+
+/// A sound conversion to v2 without an inverse.
+pub const ONE_WAY: &[u8] = module!("../released/0.6.0/marrow-v2");
+
+/// Other rules on the layout of v2.
+pub const V2_1: &[u8] = module!("marrow-v2.1");
+
 pub const MARK: u64 = 424_242;
 
 /// One cache for the whole process, since compiling a module costs more than many blocks.

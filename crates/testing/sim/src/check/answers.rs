@@ -17,6 +17,10 @@ const HOLD_BYTES: usize = 600;
 const BYTE_WEIGHT: u64 = 4;
 
 pub fn check(record: &Record) -> Result<()> {
+    if record.scenario.returns() {
+        // Their own checker keeps the books, since a return can change a record.
+        return Ok(());
+    }
     let mut by_height = vec![record.books.clone()];
     for (height, entry) in (1..).zip(&record.chain) {
         let mut books = by_height[height - 1].clone();

@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{
     Hash, PublicKey,
-    governance::{Action, Message, Upgrade},
+    governance::{Action, Message, Mode, Upgrade},
     quorum,
 };
 
@@ -40,8 +40,12 @@ pub fn check(record: &Record) -> Result<()> {
                         && let Some(number) = decisions.next()
                         && let Action::Upgrade(upgrade) = approval.motion.action
                     {
-                        pending =
-                            Some(Authorized { number, upgrade, is_uploaded: false, ready: BTreeSet::new() });
+                        pending = Some(Authorized {
+                            number,
+                            upgrade,
+                            is_uploaded: upgrade.mode == Mode::Return,
+                            ready: BTreeSet::new(),
+                        });
                     }
                 }
                 (Message::Upload(module), Some(pending)) => {

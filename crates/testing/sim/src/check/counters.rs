@@ -11,7 +11,7 @@ pub fn check(record: &Record) -> Result<()> {
         let now @ Progress { total, parked, remaining, .. } = header.migration;
         let before = match pair[0].layout == pair[1].layout {
             true => pair[0].block.header.migration,
-            false => Progress { total: pair[0].items, ..Progress::default() },
+            false => Progress { total: pair[0].items - pair[0].old_items, ..Progress::default() },
         };
         let is_last = pair[1].layout == upgrade.release().layout;
         let ceiling = if is_last { upgrade.ceiling } else { Ceiling::default() };
@@ -24,7 +24,7 @@ pub fn check(record: &Record) -> Result<()> {
             false => now.swept.saturating_sub(before.swept),
         };
         let rules = [
-            ("the total is the number of items before H", total == before.total),
+            ("the total is the number of items that had the layout before", total == before.total),
             ("the counters add up to the total", total == now.done() + parked + remaining),
             ("the old items are those parked or remaining", old_items == parked + remaining),
             ("it is finished when no old item is left", (now.phase == Phase::Finished) == (old_items == 0)),

@@ -12,6 +12,7 @@ mod once;
 mod pace;
 mod progress;
 mod recoveries;
+mod returns;
 mod roots;
 mod votes;
 
@@ -28,7 +29,7 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 14] = [
+pub const ALL: [Checker; 15] = [
     Checker { name: "once", check: once::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },
@@ -42,6 +43,7 @@ pub const ALL: [Checker; 14] = [
     Checker { name: "counters", check: counters::check },
     Checker { name: "halts", check: halts::check },
     Checker { name: "progress", check: progress::check },
+    Checker { name: "returns", check: returns::check },
     Checker { name: "offline", check: offline::check },
 ];
 

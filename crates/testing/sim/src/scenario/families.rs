@@ -62,6 +62,24 @@ impl Scenario {
         scenario
     }
 
+    /// Provisional upgrades and returns, with repairs, pauses and a change of roster, under the faults of [`Self::migration`].
+    pub fn way_back(seed: u64) -> Self {
+        let (random, mut scenario) = (&mut generator(seed, 41), Self::migration(seed));
+        let ceiling = Ceiling { steps: None, items: Some(random.random_range(15..40)) };
+        scenario.cast.splice(scenario.founders..scenario.founders, [Character::Steady; 2]);
+        scenario.costs = Costs::draw(seed, &scenario.params, scenario.cast.len());
+        (scenario.accounts, scenario.giant_holds) =
+            (random.random_range(12..30), random.random_range(60..120));
+        scenario.longest_storm = 400 * scenario.params.block_time();
+        scenario.workloads = vec![
+            Workload::Returns { count: pick(random, &[1, 1, 2]), ceiling },
+            Workload::Roster { changes: pick(random, &[0, 1]) },
+            Workload::Payments { clients: 5 },
+            Workload::OddAmounts,
+        ];
+        scenario
+    }
+
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
     pub fn disasters(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 1), Self::migration(seed));

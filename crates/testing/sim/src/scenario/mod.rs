@@ -98,6 +98,10 @@ impl Scenario {
         self.upgrade().is_some_and(|upgrade| upgrade.folds)
     }
 
+    pub(crate) fn returns(&self) -> bool {
+        self.workloads.iter().any(|workload| matches!(workload, Workload::Returns { .. }))
+    }
+
     /// The machines that play one of these parts.
     pub(crate) fn playing(&self, parts: &[Character]) -> Vec<usize> {
         (0..self.cast.len()).filter(|&site| parts.contains(&self.cast[site])).collect()

@@ -3,6 +3,7 @@
 mod motions;
 mod overload;
 mod payments;
+mod returns;
 mod roster;
 mod seals;
 mod upgrade;
@@ -12,7 +13,7 @@ pub use upgrade::Migration;
 use crate::run::World;
 use futures::future::join_all;
 use std::sync::Arc;
-use stepwise_types::Height;
+use stepwise_types::{Height, governance::Ceiling};
 
 /// One activity of a run.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +27,15 @@ pub enum Workload {
     Seals,
     /// An upgrade that changes the layout. A scenario may have one.
     Upgrade(Migration),
+    /// Provisional upgrades to v2 and returns from them, and then one that stays. It excludes [`Self::Upgrade`].
+    Returns {
+        /// How many returns the operators intend.
+        count: usize,
+        /// Their limit on every sweep.
+        ceiling: Ceiling,
+    },
+    /// A client that writes the amounts on which the lossy module's inverse misbehaves.
+    OddAmounts,
     /// Motions that add and remove validators. Each may seat two of the cast's spare ones.
     Roster {
         /// How many changes must take effect.
@@ -41,8 +51,8 @@ impl Workload {
     /// What the cluster must do for it to end.
     pub(crate) fn goal(self) -> &'static str {
         match self {
-            Self::Payments { .. } | Self::Seals => "settle every transaction",
-            Self::Upgrade(_) => "finish the migration",
+            Self::Payments { .. } | Self::Seals | Self::OddAmounts => "settle every transaction",
+            Self::Upgrade(_) | Self::Returns { .. } => "finish the migration",
             Self::Roster { .. } => "change the roster",
             Self::Overload => "work off the overload",
             Self::Blocks(_) => "reach the last height",
@@ -51,7 +61,7 @@ impl Workload {
 
     /// Whether it goes on until it is told to stop.
     pub(crate) fn is_background(self) -> bool {
-        matches!(self, Self::Payments { .. } | Self::Seals)
+        matches!(self, Self::Payments { .. } | Self::Seals | Self::OddAmounts)
     }
 
     /// Runs it. Unless it is in the background, it starts over whenever operators have given up blocks,
@@ -65,6 +75,8 @@ impl Workload {
             Self::Seals => seals::run(&world).await,
             Self::Upgrade(migration) => upgrade::run(&world, migration).await,
             Self::Roster { changes } => roster::run(&world, changes).await,
+            Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
+            Self::OddAmounts => returns::write_odd_amounts(&world).await,
             Self::Overload => overload::run(&world).await,
             Self::Blocks(height) => world.wait(|state| state.height() >= height).await,
         }

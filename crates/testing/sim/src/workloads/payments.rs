@@ -29,7 +29,7 @@ pub async fn client(world: Arc<World>) {
 }
 
 /// Stays with a node for as long as that holds the transaction, and otherwise tries another.
-async fn follow(world: &World, transaction: &Transaction) {
+pub(super) async fn follow(world: &World, transaction: &Transaction) {
     let id = transaction.id(&world.founding.genesis.chain_id());
     loop {
         let site = world.pick(&world.public());

@@ -74,7 +74,7 @@ fn is_finished(state: &stepwise_engine::State) -> bool {
 }
 
 /// Now and then gives one operator's place to the spare key. To consensus, that is a new term like any other.
-async fn change_epoch(world: &World) {
+pub(super) async fn change_epoch(world: &World) {
     let epoch = world.latest().epoch().clone();
     let mut keys = world.founding.operators.iter().map(SecretKey::public);
     let change = RosterChange {
@@ -96,14 +96,19 @@ async fn enact(world: &World, code: &'static [u8], layout: Layout, ceiling: Ceil
         if world.latest().system().pending.is_none() {
             decide(world, |earliest| Action::Upgrade(upgrade(earliest))).await;
         }
-        while let Some(pending) = world.latest().system().pending.clone() {
-            if !pending.code_stored {
-                send(world, |_| Message::Upload(code.to_vec())).await;
-            }
-            world.host.sleep(world.block_time()).await;
-        }
+        see_through(world, code).await;
         if world.latest().header().code_hash != code_hash {
             world.count("upgrades that lapsed");
         }
+    }
+}
+
+/// Uploads the code of the pending upgrade, and waits until that has ended.
+pub(super) async fn see_through(world: &World, code: &'static [u8]) {
+    while let Some(pending) = world.latest().system().pending.clone() {
+        if !pending.code_stored {
+            send(world, |_| Message::Upload(code.to_vec())).await;
+        }
+        world.host.sleep(world.block_time()).await;
     }
 }

@@ -4,6 +4,7 @@ mod checkers;
 mod disasters;
 mod everything;
 mod migrations;
+mod way_back;
 
 use std::{ops::Range, thread};
 use stepwise_sim::{Counts, Scenario, run_seeds};
