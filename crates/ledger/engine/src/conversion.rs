@@ -88,6 +88,7 @@ impl Conversion {
             after: Vec::new(),
             made: NewEntries::default(),
             spare: Default::default(),
+            scratch: Default::default(),
         })
     }
 }
@@ -96,7 +97,7 @@ impl Conversion {
 pub struct Converter {
     pub(crate) from: Layout,
     pub(crate) to: Layout,
-    old: Instance,
+    pub(crate) old: Instance,
     pub(crate) attempts: Vec<Attempt>,
     reverter: Option<Reverter>,
     /// The holdings of the old item, and of what was made from it.
@@ -106,11 +107,12 @@ pub struct Converter {
     pub(crate) made: NewEntries,
     /// The last fold's accumulator and header, kept to save allocations.
     pub(crate) spare: [Vec<u8>; 2],
+    pub(crate) scratch: crate::fold::Scratch,
 }
 
 pub(crate) struct Attempt {
     pub instance: Instance,
-    audits_previous: bool,
+    pub audits_previous: bool,
 }
 
 /// How one item's conversion went.
@@ -273,6 +275,7 @@ impl Converter {
     }
 }
 
-fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
+#[inline]
+pub(crate) fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
     Record { entry: item.entry, settings: item.is_settings(), body }
 }

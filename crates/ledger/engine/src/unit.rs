@@ -17,6 +17,8 @@ const GIVE_WAY_WEIGHT: u64 = 1_000_000;
 
 /// Items are converted in runs of up to this many, unless the last one weighed more than a light one.
 pub const RUN_ITEMS: usize = 128;
+/// The same for accounts. Most have few entries, so it takes more to fill the later waves of steps.
+const RUN_ACCOUNTS: usize = 256;
 /// The most that a light item weighs.
 pub const LIGHT_WEIGHT: u64 = 8_000;
 
@@ -210,14 +212,55 @@ impl Worker<'_> {
             return Ok((converted.weight, converted.failure.map_or(Verdict::Replace, flag)));
         };
         let (weight, folded) = accounts.convert(&mut self.converter, item)?;
-        let Packed { header, entries, old_entries } = match folded {
-            Ok(folded) => folded,
-            Err(why) => return Ok((weight, Verdict::Flag(Note::Left(why)))),
-        };
-        out.extend_from_slice(&header);
-        let note = (old_entries > 0 || !entries.is_empty()).then_some(Note::Entries(old_entries, entries));
-        Ok((weight, note.map_or(Verdict::Replace, Verdict::ReplaceAndFlag)))
+        Ok((weight, verdict_of(folded, out)))
     }
+
+    /// [`Rewriter::ahead`] in a fold. It leaves a fault to the unit that has it.
+    fn fold_ahead<'a>(
+        &mut self,
+        coming: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        decided: &mut Decided<Note>,
+    ) {
+        let (mut old, mut scans) = (Vec::with_capacity(RUN_ACCOUNTS), Vec::with_capacity(RUN_ACCOUNTS));
+        for (key, value) in coming.take(RUN_ACCOUNTS) {
+            let Ok(header) = Item::parse(self.range, key, value) else { break };
+            scans.push((weight::of_scan(key, value), header.layout != self.converter.to));
+            old.extend((header.layout != self.converter.to).then_some(header));
+        }
+        let run = self.accounts.as_mut().and_then(|it| it.convert_run(&mut self.converter, &old).ok());
+        let mut outcomes = run.unwrap_or_default().into_iter();
+        for (scan, is_old) in scans {
+            let start = decided.values.len();
+            let (weight, verdict) = match is_old.then(|| outcomes.next()) {
+                Some(Some((weight, folded))) => (weight, verdict_of(folded, &mut decided.values)),
+                Some(None) => break,
+                None => (0, Verdict::Keep),
+            };
+            let weight = self.weigh_unit(weight, scan, &verdict);
+            decided.items.push_back((weight, verdict, start..decided.values.len()));
+        }
+    }
+
+    /// [`Self::weigh`], for a unit that is light if its items are on average.
+    fn weigh_unit(&mut self, conversion: u64, scan: u64, verdict: &Verdict<Note>) -> u64 {
+        let weight = self.weigh(conversion, scan);
+        if let Verdict::ReplaceAndFlag(Note::Entries(old, _)) = verdict {
+            self.last_weight /= 1 + old;
+        }
+        weight
+    }
+}
+
+/// What becomes of a folded account. It appends the new header to `out`.
+#[inline]
+fn verdict_of(folded: Result<Packed, Unfolded>, out: &mut Vec<u8>) -> Verdict<Note> {
+    let Packed { header, entries, old_entries } = match folded {
+        Ok(folded) => folded,
+        Err(why) => return Verdict::Flag(Note::Left(why)),
+    };
+    out.extend_from_slice(&header);
+    let note = (old_entries > 0 || !entries.is_empty()).then_some(Note::Entries(old_entries, entries));
+    note.map_or(Verdict::Replace, Verdict::ReplaceAndFlag)
 }
 
 impl Rewriter for Worker<'_> {
@@ -228,12 +271,15 @@ impl Rewriter for Worker<'_> {
         let item = Item::parse(self.range, key, value)?;
         let is_new = item.layout == self.converter.to;
         let (weight, verdict) = if is_new { (0, Verdict::Keep) } else { self.convert(&item, out)? };
-        Ok((self.weigh(weight, weight::of_scan(key, value)), verdict))
+        Ok((self.weigh_unit(weight, weight::of_scan(key, value), &verdict), verdict))
     }
 
     fn ahead<'a>(&mut self, coming: impl Iterator<Item = (&'a [u8], &'a [u8])>, decided: &mut Decided<Note>) {
-        if self.accounts.is_some() || self.last_weight > LIGHT_WEIGHT {
+        if self.last_weight > LIGHT_WEIGHT {
             return;
+        }
+        if self.accounts.is_some() {
+            return self.fold_ahead(coming, decided);
         }
         let (mut old, mut scans) = (Vec::with_capacity(RUN_ITEMS), Vec::with_capacity(RUN_ITEMS));
         for (key, value) in coming.take(RUN_ITEMS) {

@@ -26,7 +26,7 @@ pub fn decode_holdings(mut bytes: &[u8]) -> Vec<Holding> {
 }
 
 /// Appends the canonical form of a module's output, or nothing if it is malformed.
-pub(crate) fn append_canonical(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
+pub fn append_canonical(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
     let mut rest = output;
     let mut canonical = true;
     let mut previous = None;

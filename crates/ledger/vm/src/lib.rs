@@ -31,13 +31,13 @@ mod totals;
 mod write_set;
 
 pub use check::{Manifest, NO_INVERSE, Refusal, UNCHECKED, check};
-pub use fold::NewEntries;
-pub use holdings::{Holding, decode_holdings};
+pub use fold::{FoldRun, NewEntries};
+pub use holdings::{Holding, append_canonical, decode_holdings};
 pub use instance::{Imported, Instance, Signer};
 pub use ledger::{Abort, Ledger, Place, Writes};
 pub use outcome::{Failure, Fault, Metered, Stop};
 pub use places::Places;
 pub use run::{Record, same_holdings};
 pub use runtime::{CompileError, Runtime};
-pub use stepwise_abi::{Block, Bucket, Place as PlaceRef};
+pub use stepwise_abi::{Block, Bucket, Folded as FoldOutput, Place as PlaceRef};
 pub use write_set::{Audited, WriteSet};

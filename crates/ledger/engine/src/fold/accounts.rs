@@ -8,6 +8,12 @@ use stepwise_state::{Batch, Range, Scanner, Totals, Tree};
 /// From this many entries on, it is worth asking the tree how many there are.
 const MANY_ENTRIES: usize = 64;
 
+/// A run takes no further account once their entries have this many bytes, so that it stays in the processor's cache.
+const RUN_BYTES: u64 = 48 << 10;
+
+/// What an account's conversion weighs, and its result.
+pub(crate) type Outcome = (u64, Result<Packed, Unfolded>);
+
 /// Reads old accounts' entries from one tree.
 pub(crate) struct Accounts<'a> {
     tree: &'a Tree,
@@ -105,22 +111,56 @@ impl<'a> InOrder<'a> {
     }
 
     /// The weight and the result of [`Accounts::convert`].
-    pub fn convert(
+    pub fn convert(&mut self, converter: &mut Converter, header: &Item<'_>) -> Result<Outcome, Fault> {
+        self.entries.clear();
+        if !self.read(header)? {
+            return Ok((self.limit, Err(Unfolded::Large)));
+        }
+        converter.fold_packed(header, self.entries.iter(), self.limit)
+    }
+
+    /// The same for any number of these accounts, from the first on.
+    pub fn convert_run(
         &mut self,
         converter: &mut Converter,
-        header: &Item<'_>,
-    ) -> Result<(u64, Result<Packed, Unfolded>), Fault> {
+        headers: &[Item<'_>],
+    ) -> Result<Vec<Outcome>, Fault> {
+        let mut accounts = Vec::with_capacity(headers.len());
+        self.entries.clear();
+        for header in headers {
+            let start = self.entries.len();
+            if self.entries.totals(0..start).bytes > RUN_BYTES || !self.read(header)? {
+                break;
+            }
+            accounts.push((*header, start..self.entries.len()));
+        }
+        let entries =
+            Vec::from_iter(self.entries.iter().take(accounts.last().map_or(0, |(_, span)| span.end)));
+        let (mut outcomes, mut alone) = (Vec::with_capacity(accounts.len()), 0);
+        for (folded, (header, span)) in
+            converter.fold_run(&accounts, &entries, self.limit)?.into_iter().zip(accounts)
+        {
+            outcomes.push(match folded {
+                Some((weight, packed)) => (weight, Ok(packed)),
+                // The pass may end at any account, so heavy ones are not converted ahead.
+                None if alone > self.limit => break,
+                None => converter
+                    .fold_packed(&header, entries[span].iter().copied(), self.limit)
+                    .inspect(|(weight, _)| alone += weight)?,
+            });
+        }
+        Ok(outcomes)
+    }
+
+    /// Adds an account's entries to those read so far, and says whether it may be small.
+    fn read(&mut self, header: &Item<'_>) -> Result<bool, Fault> {
         let (Self { scanner, limit, entries }, mut weight) = (self, 0);
-        entries.clear();
         scanner.under(&header.entry_start(0)?, |key, value| {
             weight += size_weight(value);
             entries.push(key, value);
             weight <= *limit
         })?;
-        if weight > *limit {
-            return Ok((*limit, Err(Unfolded::Large)));
-        }
-        converter.fold_packed(header, entries.iter(), *limit)
+        Ok(weight <= *limit)
     }
 }
 

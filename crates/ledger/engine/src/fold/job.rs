@@ -3,10 +3,13 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, Output, call_step, owned};
-use crate::{Converter, Fault, item::Item, weight};
+use super::{Broken, Fold, Output, audit::Trade, call_step, owned, run::append};
+use crate::{Converter, Fault, conversion::record, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{mem::swap, ops::Range as Span};
+use std::{
+    mem::{swap, take},
+    ops::Range as Span,
+};
 use stepwise_state::{Limit, Range, Tree};
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Instance, Metered, NewEntries};
@@ -136,20 +139,37 @@ impl Converter {
         output: &mut Output,
         turn: &mut Turn,
     ) -> Result<Option<Vec<u8>>, Broken> {
-        for Stepped { spans, made, call } in &batch.steps {
+        let mut trades = Vec::with_capacity(batch.steps.len());
+        for Stepped { spans: [key, value, _], made, .. } in &batch.steps {
+            let entry = Item::parse(Range::Entries, &batch.bytes[key.clone()], &batch.bytes[value.clone()])?;
+            trades.push(Trade {
+                old: record(&entry, entry.body),
+                header: None,
+                made: &batch.made.bytes()[made.clone()],
+            });
+            self.check_layout(&entry)?;
+        }
+        let mut audits = take(&mut self.scratch.audits);
+        self.audit_run(fold.converter as usize, &trades, &mut audits);
+        for (index, Stepped { spans, made, call }) in batch.steps.iter().enumerate() {
             let [key, value, accumulator] = spans.clone().map(|span| &batch.bytes[span]);
             if turn.visited > 0 && (output.weight >= limit.weight || turn.visited >= limit.items) {
                 return Ok(Some(key.to_vec()));
             }
             turn.visited += 1;
             accumulator.clone_into(&mut fold.accumulator);
-            self.made.clear();
-            self.made.extend_from(&batch.made, made.clone());
-            self.after_step(fold, (key, value), call.clone(), output)?;
+            output.weight += weight::of_scan(key, value);
+            output.paid(Reason::InStep, call.clone())?;
+            audits.book(index, &trades[index], self.to, fold, output).unwrap_or_else(|| {
+                self.made.clear();
+                self.made.extend_from(&batch.made, made.clone());
+                self.replace(fold, &Item::parse(Range::Entries, key, value)?, None, output)
+            })?;
             if output.entries.len() >= turn.placed + PLACED_ENTRIES {
                 turn.place(output)?;
             }
         }
+        self.scratch.audits = audits;
         Ok(None)
     }
 }
@@ -198,10 +218,7 @@ impl RunAhead<'_> {
             }
             let start = made.end();
             let call = call_step(&mut self.instance, &mut self.accumulator, (key, value), made)?;
-            let spans = [key, value, &self.accumulator].map(|part| {
-                bytes.extend_from_slice(part);
-                bytes.len() - part.len()..bytes.len()
-            });
+            let spans = [key, value, &self.accumulator].map(|part| append(bytes, part));
             gas += call.gas;
             steps.push(Stepped { spans, made: start..made.end(), call });
             Ok(true)
@@ -240,7 +257,7 @@ impl Turn {
     /// are stored.
     fn store(&mut self, output: &mut Output, earlier: u64) -> Result<u64, Broken> {
         self.place(output)?;
-        let mut entries = Vec::from_iter(owned(&std::mem::take(&mut output.entries)));
+        let mut entries = Vec::from_iter(owned(&take(&mut output.entries)));
         let made = earlier + entries.len() as u64;
         self.bytes += entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
         entries.sort();

@@ -5,15 +5,18 @@
 
 mod access;
 mod accounts;
+mod audit;
 mod job;
 mod jobs;
 mod piecewise;
+mod run;
 
 pub(crate) use access::{Obstacle, Restructured};
 pub(crate) use accounts::{Accounts, InOrder, Whole};
 pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};
 pub use piecewise::PartialFold;
+pub(crate) use run::Scratch;
 
 use crate::{
     Converter, Fault,
@@ -24,7 +27,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, mem::take};
 use stepwise_state::{Batch, Range};
-use stepwise_types::reason::Reason;
+use stepwise_types::{Layout, reason::Reason};
 use stepwise_vm::{Holding, Instance, Metered, NewEntries, decode_holdings};
 
 /// The holdings that may differ between the old and the new entries before the fold ends.
@@ -34,7 +37,7 @@ const MAX_UNSETTLED: usize = 1024;
 pub(crate) type OldEntry = (Vec<u8>, Bytes);
 
 /// One converter's way through one account.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Fold {
     converter: u32,
     accumulator: Vec<u8>,
@@ -150,13 +153,7 @@ impl Converter {
             old_entries += 1;
         }
         let header = self.finish(fold, header, output)?;
-        let mut entries = take(&mut output.entries);
-        entries.sort_from(0);
-        if let Some(index) = (1..entries.len()).find(|index| entries.key(index - 1) == entries.key(*index)) {
-            let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
-            return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
-        }
-        Ok(Some(Packed { header, entries, old_entries }))
+        output.pack(header, old_entries).map(Some)
     }
 
     fn converters(&self) -> u32 {
@@ -178,16 +175,7 @@ impl Converter {
         let instance = &mut self.attempts[fold.converter as usize].instance;
         self.made.clear();
         let call = call_step(instance, &mut fold.accumulator, entry, &mut self.made)?;
-        self.after_step(fold, entry, call, output)
-    }
-
-    fn after_step(
-        &mut self,
-        fold: &mut Fold,
-        (key, value): (&[u8], &[u8]),
-        call: Metered<()>,
-        output: &mut Output,
-    ) -> Result<(), Broken> {
+        let (key, value) = entry;
         let entry = Item::parse(Range::Entries, key, value)?;
         self.check_layout(&entry)?;
         output.weight += weight::of_scan(key, value);
@@ -207,12 +195,7 @@ impl Converter {
         self.made.clear();
         output.paid(Reason::InFinish, instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
         self.replace(&mut fold, header, Some(&body), output)?;
-        if let Some((asset, bucket)) = fold.unsettled.keys().next() {
-            return Err(Broken::Failed(Reason::AccountHoldings.with(&[asset, bucket])));
-        }
-        let (account, generation) = header.account()?;
-        output.weight += weight::of_bytes(body.len());
-        let value = item::short_header_value(self.to, generation.wrapping_add(1), account, &body);
+        let value = output.header(self.to, &fold, header, &body)?;
         self.spare = [fold.accumulator, body];
         Ok(value)
     }
@@ -233,19 +216,8 @@ impl Converter {
             let call = instance.holdings(self.to, entry, old.is_settings(), body, &mut self.after)?;
             output.paid(Reason::InNewHoldings, call)?;
         }
-        for (sub_key, body) in self.made.iter() {
-            let bytes = output.entries.push_parts([&output.prefix, sub_key], [&self.to.to_be_bytes(), body]);
-            output.weight += weight::NEW_ENTRY + weight::of_bytes(bytes);
-        }
-        if self.before != self.after {
-            output.weight += weight::UNSETTLED_BYTE * (self.before.len() + self.after.len()) as u64;
-            decode_holdings(&self.before).into_iter().for_each(|holding| fold.book(holding, true));
-            decode_holdings(&self.after).into_iter().for_each(|holding| fold.book(holding, false));
-        }
-        if fold.unsettled.len() > MAX_UNSETTLED {
-            return Err(Broken::Failed(Reason::ManyUnsettled.with(&[&MAX_UNSETTLED])));
-        }
-        Ok(())
+        output.add_entries(self.to, self.made.bytes());
+        fold.settle(&self.before, &self.after, output)
     }
 }
 
@@ -264,6 +236,19 @@ fn call_step(
 }
 
 impl Fold {
+    /// Books the holdings of an old item, and those of what was made in its place.
+    fn settle(&mut self, before: &[u8], after: &[u8], output: &mut Output) -> Result<(), Broken> {
+        if before != after {
+            output.weight += weight::UNSETTLED_BYTE * (before.len() + after.len()) as u64;
+            decode_holdings(before).into_iter().for_each(|holding| self.book(holding, true));
+            decode_holdings(after).into_iter().for_each(|holding| self.book(holding, false));
+        }
+        if self.unsettled.len() > MAX_UNSETTLED {
+            return Err(Broken::Failed(Reason::ManyUnsettled.with(&[&MAX_UNSETTLED])));
+        }
+        Ok(())
+    }
+
     fn book(&mut self, holding: Holding, is_old: bool) {
         let name = (holding.asset, holding.bucket);
         let (high, low) = self.unsettled.remove(&name).unwrap_or_default();
@@ -279,6 +264,46 @@ impl Fold {
 impl Output {
     fn new(header: &Item<'_>) -> Result<Self, Fault> {
         Ok(Self { prefix: header.entry_start(1)?, entries: Batch::default(), weight: 0 })
+    }
+
+    #[inline]
+    fn add_entries(&mut self, layout: Layout, made: &[u8]) {
+        for (sub_key, body) in NewEntries::read(made) {
+            let bytes = self.entries.push_parts([&self.prefix, sub_key], [&layout.to_be_bytes(), body]);
+            self.weight += weight::NEW_ENTRY + weight::of_bytes(bytes);
+        }
+    }
+
+    /// The stored value that replaces the `old` header, if all holdings are settled.
+    #[inline]
+    fn header(
+        &mut self,
+        layout: Layout,
+        fold: &Fold,
+        old: &Item<'_>,
+        body: &[u8],
+    ) -> Result<item::HeaderValue, Broken> {
+        if let Some((asset, bucket)) = fold.unsettled.keys().next() {
+            return Err(Broken::Failed(Reason::AccountHoldings.with(&[asset, bucket])));
+        }
+        let (account, generation) = old.account()?;
+        self.weight += weight::of_bytes(body.len());
+        Ok(item::short_header_value(layout, generation.wrapping_add(1), account, body))
+    }
+
+    /// Takes out all entries of an account, if no two have one key.
+    #[inline]
+    fn pack(&mut self, header: item::HeaderValue, old_entries: u64) -> Result<Packed, Broken> {
+        let mut entries = take(&mut self.entries);
+        let disorder = |it: &Batch| (1..it.len()).find(|index| it.key(index - 1) >= it.key(*index));
+        if disorder(&entries).is_some() {
+            entries.sort_from(0);
+            if let Some(index) = disorder(&entries) {
+                let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
+                return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
+            }
+        }
+        Ok(Packed { header, entries, old_entries })
     }
 
     /// Forgets what a converter made before it failed.

@@ -6,6 +6,8 @@ mod run;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use run::Outputs;
+
 use crate::entry_point::EntryPoint;
 use crate::host::{self, Host};
 use crate::instrument::{self, cards};

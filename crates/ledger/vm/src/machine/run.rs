@@ -18,11 +18,11 @@ impl Machine {
     /// Calls an entry point on each input in turn, as fresh instances would, and gives each call's gas and output.
     /// It ends before the first that fails, is heavy or finds no room, which is left to [`Self::call`].
     #[inline]
-    pub fn run<'a, const HEAD: usize>(
+    pub fn run<'a, const HEAD: usize, const PARTS: usize>(
         &mut self,
         entry: EntryPoint,
-        inputs: impl Iterator<Item = ([u8; HEAD], [&'a [u8]; 2])>,
-    ) -> impl Iterator<Item = (u64, &[u8])> {
+        inputs: impl Iterator<Item = ([u8; HEAD], [&'a [u8]; PARTS])>,
+    ) -> Outputs<'_> {
         let (places, memory_bytes) = (Tray::after(self.image.len()), self.image.len());
         self.reset_and_load(&[], &[]);
         let is_new = !std::mem::replace(&mut self.has_tray, true);
@@ -35,13 +35,15 @@ impl Machine {
         }
         parts.tray[places.done..][..4].copy_from_slice(&(places.outputs as u32).to_le_bytes());
         let (mut room, mut longest) = (&mut parts.tray[places.inputs..places.outputs], 0);
-        for (head, [key, body]) in inputs {
-            let length = HEAD + key.len() + body.len();
+        for (head, rest) in inputs {
+            let length = HEAD + rest.iter().map(|part| part.len()).sum::<usize>();
             let Some(input) = room.split_off_mut(..4 + length) else { break };
             input[..4].copy_from_slice(&(length as u32).to_le_bytes());
             input[4..][..HEAD].copy_from_slice(&head);
-            input[4 + HEAD..][..key.len()].copy_from_slice(key);
-            input[4 + HEAD + key.len()..].copy_from_slice(body);
+            rest.iter().fold(4 + HEAD, |at, part| {
+                input[at..][..part.len()].copy_from_slice(part);
+                at + part.len()
+            });
             longest = longest.max(length);
         }
         let end = places.inputs + INPUT_BYTES - room.len();
@@ -53,14 +55,30 @@ impl Machine {
         }
 
         let tray = &*self.parts().tray;
-        let number = |bytes: &[u8]| Some(u32::from_le_bytes(*bytes.first_chunk()?) as usize);
         let done = number(&tray[places.done..]).expect("the tray has room for it");
-        let (mut inputs, mut outputs) = (&tray[places.inputs..end], &tray[places.outputs..done]);
-        std::iter::from_fn(move || {
-            let (left, length) = (u64::from_le_bytes(*outputs.first_chunk()?), number(inputs)?);
-            let output = outputs.split_off(..12 + number(&outputs[8..])?)?;
-            inputs = &inputs[4 + length..];
-            Some((gas::ENTRY + length as u64 / gas::COPIED_BYTES_PER_UNIT + LIGHT_GAS - left, &output[12..]))
-        })
+        Outputs { inputs: &tray[places.inputs..end], outputs: &tray[places.outputs..done] }
     }
+}
+
+/// The gas and output of each call of a run.
+pub(crate) struct Outputs<'a> {
+    inputs: &'a [u8],
+    outputs: &'a [u8],
+}
+
+impl<'a> Iterator for Outputs<'a> {
+    type Item = (u64, &'a [u8]);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let (left, length) = (u64::from_le_bytes(*self.outputs.first_chunk()?), number(self.inputs)?);
+        let output = self.outputs.split_off(..12 + number(&self.outputs[8..])?)?;
+        self.inputs = &self.inputs[4 + length..];
+        Some((gas::ENTRY + length as u64 / gas::COPIED_BYTES_PER_UNIT + LIGHT_GAS - left, &output[12..]))
+    }
+}
+
+#[inline]
+fn number(bytes: &[u8]) -> Option<usize> {
+    Some(u32::from_le_bytes(*bytes.first_chunk()?) as usize)
 }
