@@ -8,6 +8,7 @@ mod hashes;
 mod levels;
 pub mod page;
 mod prefix;
+pub mod run;
 mod summary;
 pub mod varint;
 

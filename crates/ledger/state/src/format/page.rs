@@ -160,21 +160,48 @@ pub fn extent(range: Range, page: &[u8]) -> Option<(Prefix, Totals)> {
     range.is_page(totals).then(|| (Prefix::spanning(first, &last), totals))
 }
 
-#[inline]
+#[inline(always)]
 fn put_item(page: &mut Vec<u8>, previous: &[u8], key: &[u8], value: &[u8]) {
     let shared = shared_bytes(previous, key);
     page.extend_from_slice(&[shared as u8, (key.len() - shared) as u8]);
-    varint::put(page, value.len() as u64);
+    varint::encode(value.len() as u64, |byte| page.push(byte));
     page.extend_from_slice(&key[shared..]);
     page.extend_from_slice(value);
 }
 
 /// Takes how many bytes a key shares with the one before, its further bytes, and the value.
 #[inline(always)]
-fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
+pub(super) fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
     let [shared, added] = varint::take_array(page)?.map(usize::from);
     let value_bytes = usize::try_from(varint::take(page)?).ok()?;
     Some((shared, page.split_off(..added)?, page.split_off(..value_bytes)?))
+}
+
+/// Items in key order, of which pages can be made.
+pub trait Sorted {
+    /// One key and its value.
+    fn item(&self, index: usize) -> (&[u8], &[u8]);
+
+    /// The size of a run of items.
+    fn size(&self, span: Span<usize>) -> Totals;
+
+    /// The first item of `span` whose key fails `before`, which must hold for a leading run only.
+    fn partition_point(&self, span: Span<usize>, before: impl Fn(&[u8]) -> bool) -> usize;
+
+    /// The first and the last key of one or more items.
+    #[inline]
+    fn ends(&self, span: &Span<usize>) -> (&[u8], &[u8]) {
+        (self.item(span.start).0, self.item(span.end - 1).0)
+    }
+
+    /// Appends a run of items, encoded as a page.
+    fn encode_into(&self, span: Span<usize>, out: &mut Vec<u8>) {
+        let mut previous: &[u8] = &[];
+        for (key, value) in span.map(|index| self.item(index)) {
+            put_item(out, previous, key, value);
+            previous = key;
+        }
+    }
 }
 
 /// Items in key order, packed into one reusable buffer on their way into pages.
@@ -309,15 +336,6 @@ impl Batch {
         page
     }
 
-    /// The same at the end of `out`.
-    pub fn encode_into(&self, span: Span<usize>, out: &mut Vec<u8>) {
-        let mut previous: &[u8] = &[];
-        for index in span {
-            put_item(out, previous, self.key(index), self.value(index));
-            previous = self.key(index);
-        }
-    }
-
     /// Encodes and hashes a run of one or more items.
     pub fn page(&self, span: Span<usize>) -> (Summary, Vec<u8>) {
         let prefix = Prefix::spanning(self.key(span.start), self.key(span.end - 1));
@@ -328,5 +346,21 @@ impl Batch {
     #[inline]
     fn start(&self, index: usize) -> usize {
         self.starts.get(index).map_or(self.bytes.len(), |&(key, _)| key)
+    }
+}
+
+impl Sorted for Batch {
+    #[inline]
+    fn item(&self, index: usize) -> (&[u8], &[u8]) {
+        (self.key(index), self.value(index))
+    }
+
+    #[inline]
+    fn size(&self, span: Span<usize>) -> Totals {
+        self.totals(span)
+    }
+
+    fn partition_point(&self, span: Span<usize>, before: impl Fn(&[u8]) -> bool) -> usize {
+        Batch::partition_point(self, span, before)
     }
 }

@@ -197,18 +197,6 @@ pub fn checked_page<'a>(
     matches(location, page::hash(&page) == *hash).map(|()| page)
 }
 
-/// The same for several pages, given each one's location, patch, hash and base.
-pub fn check_pages<'a>(pages: &[(Location, &[u8], &Hash, &'a [u8])]) -> Result<Vec<Cow<'a, [u8]>>> {
-    let patched = pages.iter().map(|&(location, patch, _, base)| {
-        check_base(location, patch, base).and_then(|()| patched(location, patch, base))
-    });
-    let patched = patched.collect::<Result<Vec<_>>>()?;
-    check_hashes(
-        pages.iter().zip(&patched).map(|((location, _, hash, _), page)| (*location, *hash, &**page)),
-    )?;
-    Ok(patched)
-}
-
 /// Checks that the bytes that were read from `location` are those that `patch` was made for.
 pub fn check_base(location: Location, patch: &[u8], base: &[u8]) -> Result<()> {
     matches(location, patch::fits(patch, base))

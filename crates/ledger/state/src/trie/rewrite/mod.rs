@@ -6,29 +6,19 @@
 //! any subtree that crosses the limit or failed, this time knowing the exact sum before it. The
 //! result is that of one thread going item by item.
 
+mod worker;
+
 use std::{collections::VecDeque, ops::Range as Span};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use super::{
-    Trie,
-    link::{Link, Stored},
-    pages::on_disk,
-    splice::Graft,
-    walk::Walk,
-};
-use crate::{
-    Fault, Range, Result, Tree,
-    format::{check_item, page::Batch},
-    store::{patch, spool::CACHED_STORE_BYTES},
-};
+use super::{Trie, link::Link, splice::Graft, walk::Walk};
+use crate::{Fault, Range, Result, Tree, store::spool::CACHED_STORE_BYTES};
+use worker::{Part, Worker};
 
 /// The most that a worker takes at once, unless one page is larger.
 const PART_BYTES: u64 = 256 << 10;
-
-/// A worker reads, decides on and hashes up to this many pages in a row together.
-const RUN_PAGES: usize = 32;
 
 /// Less than this is not worth another thread.
 const THREAD_BYTES: u64 = 32 << 10;
@@ -66,7 +56,7 @@ pub trait Rewriter {
 
 /// What becomes of some items in a row.
 pub struct Decided<N> {
-    /// The new values, end to end.
+    /// The new values, end to end, after those of earlier items.
     pub values: Vec<u8>,
     /// Each item's weight and verdict, and where its new value is.
     pub items: VecDeque<(u64, Verdict<N>, Span<usize>)>,
@@ -161,20 +151,6 @@ impl Limit {
     }
 }
 
-/// The result for one subtree.
-struct Part<N> {
-    subtree: Option<Link>,
-    /// How many of its pages are to be written.
-    pages: u64,
-    next: Option<Vec<u8>>,
-    weight: u64,
-    visited: u64,
-    replaced: u64,
-    bytes: u64,
-    flagged: Vec<(Vec<u8>, N)>,
-    marks: Vec<Mark>,
-}
-
 /// What the workers share while they run ahead.
 struct Ahead<N> {
     walk: Walk,
@@ -188,18 +164,6 @@ struct Ahead<N> {
     parts: Vec<(Link, Option<Part<N>>)>,
 }
 
-struct Worker<'a, R: Rewriter> {
-    trie: Trie,
-    extent: Extent<'a>,
-    /// Whether the pages that it has passed should leave the kernel's cache.
-    uncaches: bool,
-    rewriter: R,
-    /// The items of some pages in a row, what becomes of the next few, and those so far as they should be.
-    coming: Batch,
-    decided: Decided<R::Note>,
-    batch: Batch,
-}
-
 impl Tree {
     /// Visits the items of `extent` in key order and up to `limit`, on all cores.
     pub fn rewrite<R: Rewriter>(
@@ -211,17 +175,7 @@ impl Tree {
         let Extent { range, from, .. } = extent;
         let (trie, bytes) = (Trie::cold(range), Range::ALL.map(|range| self.totals(range).bytes));
         let uncaches = range == Range::Entries && bytes.iter().sum::<u64>() > CACHED_STORE_BYTES;
-        let start = || {
-            worker().map(|rewriter| Worker {
-                trie,
-                extent,
-                uncaches,
-                rewriter,
-                batch: Batch::default(),
-                coming: Default::default(),
-                decided: Decided { values: Vec::new(), items: VecDeque::new() },
-            })
-        };
+        let start = || worker().map(|rewriter| Worker::new(extent, uncaches, rewriter));
         let threads = (self.totals(range).bytes / THREAD_BYTES).clamp(1, rayon::current_num_threads() as u64);
         let ahead = Mutex::new(Ahead {
             walk: self.walk(range, from),
@@ -271,7 +225,7 @@ impl Tree {
             sum.bytes += part.bytes;
             sum.flagged.append(&mut part.flagged);
             sum.next = part.next;
-            if part.pages > 0 {
+            if part.subtree.is_some() {
                 grafts.push(Graft { prefix: link.summary.prefix, subtree: part.subtree });
             }
             if sum.next.is_some() {
@@ -315,147 +269,4 @@ fn run_ahead<'a, R: Rewriter>(
         shared.parts[index].1 = part;
     }
     Ok(())
-}
-
-impl<R: Rewriter> Worker<'_, R> {
-    fn run(&mut self, subtree: &Link, limit: Limit) -> Result<Part<R::Note>, R::Error> {
-        let mut part = Part {
-            subtree: None,
-            pages: 0,
-            next: None,
-            weight: 0,
-            visited: 0,
-            replaced: 0,
-            bytes: 0,
-            flagged: Vec::new(),
-            marks: Vec::new(),
-        };
-        part.subtree = self.rewrite(subtree, limit, &mut part)?;
-        Ok(part)
-    }
-
-    /// What `subtree` becomes. A record with no new page below it stays, however the parts were cut.
-    fn rewrite(
-        &mut self,
-        subtree: &Link,
-        limit: Limit,
-        part: &mut Part<R::Note>,
-    ) -> Result<Option<Link>, R::Error> {
-        let (mut pieces, before) = (Vec::new(), part.pages);
-        let mut walk = Walk::new(self.trie.range, Some(subtree.clone()), &[]);
-        walk.descend()?;
-        while let Some(child) = walk.skip() {
-            if part.next.is_some() || child.summary.prefix.is_below(self.extent.from) {
-                pieces.push(child);
-            } else if !self.trie.is_page(&child) {
-                pieces.extend(self.rewrite(&child, limit, part)?);
-            } else {
-                let (mut run, until) = (vec![child], self.extent.until);
-                let is_due = |link: &&Link| {
-                    self.trie.is_page(link) && until.is_none_or(|end| link.summary.prefix.lowest() < end)
-                };
-                while run.len() < RUN_PAGES && walk.peek().filter(is_due).is_some() {
-                    run.extend(walk.skip());
-                }
-                self.rewrite_pages(&run, limit, part, &mut pieces)?;
-            }
-        }
-        Ok(if part.pages == before { Some(subtree.clone()) } else { self.trie.join(&pieces)? })
-    }
-
-    /// Adds to `pieces` what some pages in a row become.
-    fn rewrite_pages(
-        &mut self,
-        run: &[Link],
-        limit: Limit,
-        part: &mut Part<R::Note>,
-        pieces: &mut Vec<Link>,
-    ) -> Result<(), R::Error> {
-        let (trie, read) = (self.trie, self.trie.read_pages(run)?);
-        self.coming.clear();
-        self.decided.items.clear();
-        self.batch.clear();
-        for page in read.contents() {
-            self.coming.push_page(&page?, |_| true);
-        }
-        // For each new page, the record that it can be a patch of.
-        let (mut spans, mut bases, mut kept) = (Vec::new(), Vec::new(), Vec::new());
-        for (link, record) in read.iter() {
-            let (start, replaced) = (self.batch.len(), part.replaced);
-            if part.next.is_some() {
-                kept.push(link.clone());
-                continue;
-            }
-            self.visit(start..start + link.summary.totals.items as usize, limit, part)?;
-            let stored = on_disk(link).filter(|_| trie.range == Range::Entries);
-            stored
-                .filter(|_| self.uncaches)
-                .map_or(Ok(()), |stored| stored.files.sweep_past(stored.address.location))?;
-            // One patched page would keep a whole file of the old layout on the disk.
-            if part.replaced == replaced && link.stored().is_none_or(|stored| stored.patch.is_empty()) {
-                kept.push(link.clone());
-                continue;
-            }
-            part.pages += 1;
-            trie.split(&self.batch, start..self.batch.len(), &mut spans);
-            let is_patched = spans.len() == bases.len() + 1 && patch::is_bulky(link.summary.totals);
-            bases.resize(spans.len(), stored.filter(|_| is_patched).map(|stored| (stored, record)));
-        }
-        let made = trie.pages(&self.batch, &spans, |index, page| {
-            let (stored, base) = bases[index]?;
-            Some(Stored { patch: patch::around_bulk(base, page)?.into(), ..stored.clone() })
-        });
-        let (start, is_mixed) = (pieces.len(), !kept.is_empty());
-        pieces.extend(made.into_iter().chain(kept));
-        if is_mixed {
-            pieces[start..].sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
-        }
-        Ok(())
-    }
-
-    /// Visits the coming items of one page, and adds all of them to the batch as they should be.
-    fn visit(&mut self, page: Span<usize>, limit: Limit, part: &mut Part<R::Note>) -> Result<(), R::Error> {
-        let Self { extent: Extent { from, until, mark_every, .. }, coming, decided, .. } = self;
-        for index in page {
-            let (key, mut value) = (coming.key(index), coming.value(index));
-            let is_due = part.next.is_none() && (part.visited > 0 || key >= *from);
-            let is_past = |key| until.is_some_and(|until| key >= until);
-            if is_due && (is_past(key) || limit.after(part.weight, part.visited).is_spent()) {
-                part.next = Some(key.to_vec());
-            } else if is_due {
-                if let Some(every) = *mark_every
-                    && part.marks.last().is_none_or(|last| part.weight - last.weight >= every)
-                {
-                    let Part { weight, visited, replaced, .. } = *part;
-                    part.marks.push(Mark { key: key.to_vec(), weight, visited, replaced });
-                }
-                if decided.items.is_empty() {
-                    decided.values.clear();
-                    let items = (index..coming.len()).map(|index| (coming.key(index), coming.value(index)));
-                    self.rewriter.ahead(items.take_while(|(key, _)| !is_past(key)), decided);
-                }
-                let (weight, verdict, new) = match decided.items.pop_front() {
-                    Some(item) => item,
-                    None => {
-                        decided.values.clear();
-                        let (weight, verdict) = self.rewriter.item(key, value, &mut decided.values)?;
-                        (weight, verdict, 0..decided.values.len())
-                    }
-                };
-                part.weight = part.weight.saturating_add(weight);
-                part.visited += 1;
-                if let Verdict::Replace | Verdict::ReplaceAndFlag(_) = verdict {
-                    value = &decided.values[new];
-                    check_item(&[], key, value)?;
-                    part.replaced += 1;
-                    part.bytes += (key.len() + value.len()) as u64;
-                }
-                if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
-                    part.flagged.push((key.to_vec(), note));
-                }
-            }
-            self.batch.push(key, value);
-        }
-        Ok(())
-    }
 }
