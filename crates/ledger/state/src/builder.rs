@@ -144,7 +144,13 @@ impl Sink for Output {
 impl Output {
     fn write(&mut self) -> Result<(), Fault> {
         self.records.sort_by_key(|(location, _)| location.segment);
-        self.segments.write(&self.records, &[], |_| (), |record, buffer| buffer.extend_from_slice(record))?;
+        self.segments.write(
+            &self.records,
+            &[],
+            |_| (),
+            |record, buffer| buffer.extend_from_slice(record),
+            |_, _| (),
+        )?;
         self.records.clear();
         Ok(())
     }

@@ -73,6 +73,7 @@ impl Store {
             &bulk,
             |few| self.expect(few),
             |slot, buffer| slot.put(buffer, &self.shared.cache),
+            |_, _| (),
         )?;
         segments.sync(disk)?;
 
@@ -197,7 +198,7 @@ impl Store {
     }
 
     /// Starts loading all that encoding these nodes will wait for.
-    fn expect(&self, nodes: &[(Location, Arc<Slot>)]) {
+    pub(super) fn expect(&self, nodes: &[(Location, Arc<Slot>)]) {
         nodes.iter().for_each(|(_, slot)| prefetch(&**slot));
         for (location, slot) in nodes {
             self.shared.cache.expect(Address { location: *location, base: slot.base });

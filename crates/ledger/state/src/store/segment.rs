@@ -120,14 +120,15 @@ impl Segments {
     }
 
     /// Writes records to their reserved places. `encode` appends one to a buffer, and `expect` is shown
-    /// a few just before. Of those in the
-    /// `bulk` segments only the last few megabytes stay in memory.
+    /// a few just before. `written` is shown each run of bytes with its first record's place, in any order. Of the
+    /// records in the `bulk` segments only the last few megabytes stay in memory.
     pub fn write<T: Sync>(
         &self,
         records: &[(Location, T)],
         bulk: &[u32],
         expect: impl Fn(&[(Location, T)]) + Sync,
         encode: impl Fn(&T, &mut Vec<u8>) + Sync,
+        written: impl Fn(Location, &[u8]) + Sync,
     ) -> Result<()> {
         let runs = records.chunk_by(|(a, _), (b, _)| {
             a.segment == b.segment
@@ -151,6 +152,7 @@ impl Segments {
                 few.iter().for_each(|(_, record)| encode(record, buffer));
             }
             assert_eq!(buffer.len() as u64, length, "records changed size");
+            written(run[0].0, buffer);
             Ok(file.write_at(offset, buffer)?)
         };
         if records.iter().map(|(location, _)| u64::from(location.size)).sum::<u64>() < PARALLEL_BYTES {

@@ -15,6 +15,7 @@ use std::{
     },
 };
 
+use crc32fast::Hasher;
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{
@@ -22,6 +23,7 @@ use super::{
     cache::Cache,
     commit::{Placed, settle_all},
     files::Files,
+    record::Location,
     segment::{self, Segment, Segments, Usage},
 };
 use crate::{DiskFile, Excerpt, Fault, Result};
@@ -119,10 +121,24 @@ impl Spool {
         let mut seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
         seal.check()?;
         seal.0.iter().for_each(|spooled| spooled.set_version(BEING_WRITTEN));
-        let written = self.open.write(&plan, &[], |_| (), |slot, buffer| slot.put(buffer, &Cache::off()));
+        let runs = Mutex::new(BTreeMap::new());
+        let sum = |start: Location, bytes: &[u8]| {
+            let mut hasher = Hasher::new();
+            hasher.update(bytes);
+            runs.lock().insert((start.segment, start.offset), (bytes.len() as u32, hasher));
+        };
+        let no_cache = Cache::off();
+        let written = self.open.write(
+            &plan,
+            &[],
+            |few| self.store.expect(few),
+            |slot, buffer| slot.put(buffer, &no_cache),
+            sum,
+        );
+        let runs = runs.into_inner();
         for spooled in &seal.0 {
-            spooled
-                .set_version(spooled.grow_to(self.open.all[&spooled.number].usage.size).unwrap_or(SPOILED));
+            let own = runs.range((spooled.number, 0)..=(spooled.number, u32::MAX)).map(|(_, run)| run);
+            spooled.set_version(spooled.grow(own).ok().filter(|_| written.is_ok()).unwrap_or(SPOILED));
         }
         written?;
         if store_bytes > CACHED_STORE_BYTES {
@@ -236,10 +252,14 @@ impl Spooled {
         let _ = self.version.fetch_update(SeqCst, SeqCst, |old| (old != SPOILED).then_some(version));
     }
 
-    /// Takes in what the spool has just appended, and gives the file's version.
-    fn grow_to(&self, size: u32) -> io::Result<u64> {
+    /// Takes in the length and checksum of each run that the spool has just appended, and gives the file's version.
+    fn grow<'a>(&self, runs: impl Iterator<Item = &'a (u32, Hasher)>) -> io::Result<u64> {
         let (mut written, version) = (self.written.lock(), self.file.version()?);
-        *written = written.up_to(size, &*self.file)?;
+        for (size, run) in runs {
+            let mut hasher = Hasher::new_with_initial(written.checksum);
+            hasher.combine(run);
+            *written = Content { size: written.size + size, checksum: hasher.finalize() };
+        }
         Ok(version)
     }
 
@@ -254,7 +274,7 @@ impl Spooled {
         let written = self.written.lock();
         if let Some(now) = now.filter(|_| before != SPOILED && self.version.load(SeqCst) == before)
             && self.file.size().is_ok_and(|size| size == u64::from(written.size))
-            && Content::default().up_to(written.size, &*self.file).is_ok_and(|found| found == *written)
+            && Content::of(&*self.file, written.size).is_ok_and(|found| found == *written)
             && self.version.compare_exchange(before, now, SeqCst, SeqCst).is_ok()
         {
             return Ok(());
@@ -270,11 +290,10 @@ impl Spooled {
 }
 
 impl Content {
-    /// The same with the bytes that follow in `file`, up to `size`.
-    fn up_to(self, size: u32, file: &dyn DiskFile) -> io::Result<Self> {
-        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
-        let mut buffer = vec![0; (size - self.size).min(READ_BYTES) as usize];
-        for offset in (self.size..size).step_by(READ_BYTES as usize) {
+    /// Reads the first `size` bytes of `file`.
+    fn of(file: &dyn DiskFile, size: u32) -> io::Result<Self> {
+        let (mut hasher, mut buffer) = (Hasher::new(), vec![0; size.min(READ_BYTES) as usize]);
+        for offset in (0..size).step_by(READ_BYTES as usize) {
             let bytes = &mut buffer[..(size - offset).min(READ_BYTES) as usize];
             file.read_at(offset.into(), bytes)?;
             hasher.update(bytes);

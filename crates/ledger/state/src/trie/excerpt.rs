@@ -7,7 +7,10 @@ use super::{
     link::{Heat, Link, Node},
     spans::Spans,
 };
-use crate::{DiskFile, Range, Result, Totals, Tree, store::patch::is_bulky};
+use crate::{
+    DiskFile, Range, Result, Totals, Tree,
+    store::{cache::prefetch, patch::is_bulky},
+};
 
 /// A stored page up to this size is copied into an excerpt. Leaving a hole for it would cost more.
 const COPIED_BYTES: u64 = 2 << 10;
@@ -102,6 +105,7 @@ impl Trie {
                 let stored = branch
                     .children()
                     .filter(|child| !self.borrows(child.encoded.patch, child.encoded.totals));
+                branch.slots().for_each(|slot| prefetch(&**slot));
                 branch.base().is_none()
                     && stored.count() == branch.slots().len()
                     && branch.slots().all(|slot| self.is_own(&slot.node()))
