@@ -70,9 +70,7 @@ fn overwrite(mut base: &[u8], mut page: &[u8], most: usize, patch: &mut Vec<u8>)
     /// An edit's three numbers take this much, so it is no dearer to repeat as many equal bytes.
     const GAP: usize = 3;
     loop {
-        let runs = base.as_chunks::<32>().0.iter().zip(page.as_chunks().0);
-        let most_kept = 32 * runs.take_while(|(a, b)| a == b).count();
-        let kept = most_kept + shared_bytes(&base[most_kept..], &page[most_kept..]);
+        let kept = shared_start(base, page);
         (base, page) = (&base[kept..], &page[kept..]);
         if page.is_empty() {
             return true;
@@ -115,25 +113,35 @@ pub fn around_bulk(base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
     let (mut old, mut new) = (Reader::new(base), Reader::new(page));
     while let (Some((_, was)), Some((_, is))) = (old.next_item(), new.next_item()) {
         let (middle, near) = (was.len() / 2, (was.len() / 2).saturating_sub(SHIFT));
-        let find = |probe| is.get(near..)?.windows(PROBE).take(2 * SHIFT).position(|bytes| bytes == probe);
-        let Some(found) = was.get(middle..middle + PROBE).and_then(find) else { continue };
+        let find = |probe: &[u8; PROBE]| {
+            is.get(near..)?.windows(PROBE).take(2 * SHIFT).position(|bytes| bytes == probe)
+        };
+        let Some(found) = was[middle..].first_chunk().and_then(find) else { continue };
         let in_base = base.len() - old.rest().len() - was.len() + middle;
         let in_page = page.len() - new.rest().len() - is.len() + near + found;
         let Some((before, made)) = base.get(from..in_base).zip(page.get(to..in_page)) else { continue };
         let back = shared_end(before, made);
         edit(kept, before.len() - back, &made[..made.len() - back]);
-        let forward = shared_bytes(&base[in_base..], &page[in_page..]);
+        let forward = shared_start(&base[in_base..], &page[in_page..]);
         (from, to, kept) = (in_base + forward, in_page + forward, back + forward);
     }
     edit(kept, base.len() - from, &page[to..]);
     (patch.len() <= page.len() / BULK_PART).then_some(patch)
 }
 
+/// How many leading bytes two long runs share.
+#[inline]
+fn shared_start(a: &[u8], b: &[u8]) -> usize {
+    let whole = 32 * a.as_chunks::<32>().0.iter().zip(b.as_chunks().0).take_while(|(a, b)| a == b).count();
+    whole + shared_bytes(&a[whole..], &b[whole..])
+}
+
 /// How many trailing bytes two runs share.
 fn shared_end(a: &[u8], b: &[u8]) -> usize {
     let chunks = a.as_rchunks::<16>().1.iter().rev().zip(b.as_rchunks::<16>().1.iter().rev());
     let whole = 16 * chunks.take_while(|(a, b)| a == b).count();
-    whole + a.iter().rev().zip(b.iter().rev()).skip(whole).take_while(|(a, b)| a == b).count()
+    let (a, b) = (&a[..a.len() - whole], &b[..b.len() - whole]);
+    whole + a.iter().rev().zip(b.iter().rev()).take_while(|(a, b)| a == b).count()
 }
 
 /// Moves `reader` on to `past`, and gives the bytes in between.

@@ -6,6 +6,8 @@
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+use std::cmp::Reverse;
+
 use sha2::block_api::compress256;
 use stepwise_types::Hash;
 
@@ -14,6 +16,9 @@ const INITIAL: State =
 
 /// The most messages that [`padded`] takes.
 pub const AT_ONCE: usize = 16;
+
+/// Messages whose lengths differ by less are not worth sorting.
+const ALIKE_BYTES: usize = 1536;
 
 type Block = [u8; 64];
 type State = [u32; 8];
@@ -94,7 +99,10 @@ fn in_step<'a, const LANES: usize, K: Kernel<LANES>>(
 /// A lane that ends takes the next message. Once too few are left, each is finished alone.
 fn in_lanes<const LANES: usize, K: Kernel<LANES>>(tag: u8, bodies: &[&[u8]]) -> Option<Vec<Hash>> {
     let mut kernel = K::detect().filter(|_| bodies.len() >= K::FEWEST)?;
-    let (mut hashes, mut waiting) = (vec![Hash::default(); bodies.len()], bodies.iter().enumerate());
+    let mut waiting = Vec::from_iter(bodies.iter().enumerate());
+    // With the longest first, the lanes end at about the same time.
+    waiting.sort_by_key(|(_, body)| Reverse(body.len() / ALIKE_BYTES));
+    let (mut hashes, mut waiting) = (vec![Hash::default(); bodies.len()], waiting.into_iter());
     let mut lanes =
         Vec::from_iter(waiting.by_ref().take(LANES).map(|(index, body)| Lane::new(index, tag, body)));
     (0..LANES).for_each(|at| kernel.set(at, INITIAL));
