@@ -19,12 +19,15 @@ const CARD_SHIFT: i32 = CARD_BYTES.ilog2() as i32;
 const LIST_START: usize = 4;
 
 /// A store's constant offset is rounded down to this, so that neighbouring fields share one mark.
-const GROUP_BYTES: u64 = 64;
+const GROUP_BYTES: u64 = 56;
 
 /// How far a store can end beyond the card that it marked: the rounding, and its own width.
 const OVERHANG_BYTES: usize = GROUP_BYTES as usize + 8;
 
 const RESTORED_BYTES: usize = CARD_BYTES + OVERHANG_BYTES;
+
+/// Between the calls of a run, up to this many cards stay listed.
+const KEPT_CARDS: i32 = 6;
 
 const _: () = assert!(LIST_START + 3 * (MAX_MEMORY_PAGES * PAGE_BYTES / CARD_BYTES) <= PAGE_BYTES);
 
@@ -47,17 +50,20 @@ pub(crate) fn drain(cards: &mut [u8], memory_bytes: usize, mut written: impl FnM
     }
 }
 
-/// Adds code that restores the listed cards from the memory `image`, with two locals to work in. They stay
-/// listed, since the next call of a run nearly always writes the same ones, and then need not list them.
+/// Adds code that restores the listed cards from the memory `image`, with three locals to work in. A few stay
+/// listed, since small items nearly always write the same ones. Those of a large item would burden every later call.
 pub(super) fn restore_listed(
     code: &mut InstructionSink,
     memory_bytes: usize,
     image: u32,
-    [left, start]: [u32; 2],
+    [left, start, stays]: [u32; 3],
 ) {
     let last = (memory_bytes - RESTORED_BYTES) as i32;
-    code.i32_const(0).i32_load(in_cards(0)).local_tee(left).if_(BlockType::Empty).loop_(BlockType::Empty);
+    code.i32_const(0).i32_load(in_cards(0)).local_tee(left).if_(BlockType::Empty);
+    code.i32_const(0).local_get(left).i32_const(2 * KEPT_CARDS).i32_le_u().local_tee(stays);
+    code.local_get(left).i32_mul().i32_store(in_cards(0)).loop_(BlockType::Empty);
     code.local_get(left).i32_const(2).i32_sub().local_tee(left).i32_load16_u(in_cards(LIST_START));
+    code.local_tee(start).local_get(stays).i32_store8(in_cards(flags_start(memory_bytes))).local_get(start);
     code.i32_const(CARD_SHIFT).i32_shl().local_tee(start).i32_const(last);
     code.local_get(start).i32_const(last).i32_lt_u().select().local_set(start);
     for offset in (0..RESTORED_BYTES).step_by(16).map(|offset| offset.min(RESTORED_BYTES - 16) as u64) {

@@ -22,6 +22,9 @@ pub(crate) const INPUT_BYTES: usize = PAGE_BYTES;
 /// What the loop copies at once. It may overshoot an input by less than this.
 pub(crate) const LANE_BYTES: i32 = 16;
 
+/// The host copies more than this faster, although calling it takes time.
+const LONG_BYTES: i32 = 256;
+
 /// Where the parts of a tray are.
 #[derive(Clone, Copy)]
 pub(crate) struct Tray {
@@ -48,14 +51,15 @@ const LENGTH: u32 = 5;
 const LOWEST: u32 = 6;
 const FROM: u32 = 7;
 const TO: u32 = 8;
-const REPLY: u32 = 9;
-const LEFT: u32 = 10;
+const COPIED: u32 = 9;
+const REPLY: u32 = 10;
+const LEFT: u32 = 11;
 
 /// A function of (end of the inputs, gas for each call), for the wrapper with this index. The memory must be in its
 /// initial state, and there must be an input. It ends before the first call that is rejected.
 pub(super) fn function(wrapper: u32, memory_pages: usize) -> Function {
     let (top, tray) = ((memory_pages * PAGE_BYTES) as i32, Tray::after(memory_pages * PAGE_BYTES));
-    let mut function = Function::new([(7, ValType::I32), (2, ValType::I64)]);
+    let mut function = Function::new([(8, ValType::I32), (2, ValType::I64)]);
     let code = &mut function.instructions();
     code.i32_const(tray.inputs as i32).local_set(INPUT).i32_const(tray.outputs as i32).local_set(OUTPUT);
     code.i32_const(top).local_set(ADDRESS).loop_(BlockType::Empty);
@@ -65,7 +69,7 @@ pub(super) fn function(wrapper: u32, memory_pages: usize) -> Function {
     code.local_get(LEFT).i64_or().i64_const(0).i64_lt_s().br_if(1);
     store_output(code, tray);
     code.local_get(INPUT).local_get(INPUTS_END).i32_ge_u().br_if(1);
-    cards::restore_listed(code, top as usize, MEMORY_INDEX, [FROM, TO]);
+    cards::restore_listed(code, top as usize, MEMORY_INDEX, [FROM, TO, COPIED]);
     code.br(0).end().end();
     function
 }
@@ -91,10 +95,12 @@ fn load_input(code: &mut InstructionSink, top: i32) {
 
 /// Copies the tray's bytes below `FROM` to the memory below `TO`, until `TO` is down to the local `end`.
 fn copy_down(code: &mut InstructionSink, end: u32) {
-    code.loop_(BlockType::Empty);
+    code.local_get(TO).local_get(end).i32_sub().local_tee(COPIED).i32_const(LONG_BYTES).i32_gt_u();
+    code.if_(BlockType::Empty).local_get(end).local_tee(TO).local_get(FROM).local_get(COPIED).i32_sub();
+    code.local_get(COPIED).memory_copy(0, MEMORY_INDEX).else_().loop_(BlockType::Empty);
     code.local_get(TO).i32_const(LANE_BYTES).i32_sub().local_tee(TO);
     code.local_get(FROM).i32_const(LANE_BYTES).i32_sub().local_tee(FROM).v128_load(in_tray(0));
-    code.v128_store(in_memory()).local_get(TO).local_get(end).i32_gt_u().br_if(0).end();
+    code.v128_store(in_memory()).local_get(TO).local_get(end).i32_gt_u().br_if(0).end().end();
 }
 
 /// An output that does not fit the tray, or that ends near the top of memory, traps.
@@ -109,6 +115,8 @@ fn store_output(code: &mut InstructionSink, tray: Tray) {
         .local_get(LENGTH)
         .i32_add()
         .local_set(OUTPUT);
+    code.local_get(LENGTH).i32_const(LONG_BYTES).i32_gt_u().if_(BlockType::Empty);
+    code.local_get(TO).local_get(FROM).local_get(LENGTH).memory_copy(MEMORY_INDEX, 0).else_();
     code.loop_(BlockType::Empty).local_get(TO).local_get(FROM).v128_load(in_memory()).v128_store(in_tray(0));
     code.local_get(FROM).i32_const(LANE_BYTES).i32_add().local_set(FROM);
     code.local_get(TO)
@@ -118,6 +126,7 @@ fn store_output(code: &mut InstructionSink, tray: Tray) {
         .local_get(OUTPUT)
         .i32_lt_u()
         .br_if(0)
+        .end()
         .end();
     code.i32_const(0).local_get(OUTPUT).i32_store(in_tray(tray.done));
 }

@@ -91,7 +91,7 @@ impl Writer<'_> {
             "i64.store16",
             "i64.store32",
         ]);
-        let offset = self.pick(&["0", "1", "63", "63", "64", "127", "300"]);
+        let offset = self.pick(&["0", "1", "55", "55", "56", "111", "300"]);
         let pointer = self.pick(&["$p", "$q"]);
         let address = match self.random.random_range(0..6) {
             0 => self.address(),

@@ -120,7 +120,7 @@ fn each_call_of_a_run_finds_all_of_memory_as_it_was() {
           (loop (local.set $sum (i64.add (i64.mul (local.get $sum) (i64.const 1000003))
               (i64.load (i32.and (i32.sub (local.get $next) (i32.const 1024)) (i32.const 262143)))))
             (br_if 0 (i32.lt_u (local.tee $next (i32.add (local.get $next) (i32.const 8))) (i32.const 2048))))
-          (i64.store offset=61 (i32.mul (i32.load8_u (local.get $at)) (i32.const 3)) (i64.const -1))
+          (i64.store offset=53 (i32.mul (i32.load8_u (local.get $at)) (i32.const 3)) (i64.const -1))
           (i64.store (i32.sub (i32.const 262136) (i32.load8_u offset=1 (local.get $at))) (i64.const -1))
           (i64.store (i32.const 8) (local.get $sum))
           (i64.const 0x800000008))
