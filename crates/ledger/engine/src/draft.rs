@@ -143,6 +143,11 @@ impl Draft {
         self.stager.as_ref().zip(self.sweep()).and_then(staged).is_some_and(|staged| staged.steps > 0)
     }
 
+    /// Whether a stager has yet to stage the next step. None stages the retry of parked items.
+    pub fn waits_for_staging(&self) -> bool {
+        self.last().system.open_migration().is_some_and(|it| it.retry.is_none()) && !self.next_is_staged()
+    }
+
     /// Whether new code takes over in this block.
     pub fn enacts(&self) -> bool {
         self.last().system.code_hash != self.parent.system().code_hash

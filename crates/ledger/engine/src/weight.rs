@@ -3,8 +3,9 @@
 //! A unit is about a nanosecond of one current server core. Weight bounds what a leader may ask of
 //! the others; it is the leader's own deadline that keeps an honest block inside the budget.
 
+use crate::{Fault, State};
 use stepwise_state::Range;
-use stepwise_types::Rules;
+use stepwise_types::{Rules, governance::Ceiling};
 
 /// Gas that weighs one unit.
 pub const GAS_PER_UNIT: u64 = 6;
@@ -57,6 +58,22 @@ pub const TYPICAL_WRITTEN_BYTES: u64 = 512 + 2 * Range::Headers.page_bytes();
 /// The weight of such a transfer under `rules`. A leader reserves this much for each candidate.
 pub fn of_typical_transaction(rules: &Rules) -> u64 {
     rules.transaction_weight + 35_000
+}
+
+impl State {
+    /// The ceiling on the next block's sweep, if it has one to continue or begin.
+    pub fn next_ceiling(&self) -> Option<Ceiling> {
+        Some(self.next_system().ok()?.open_migration()?.ceiling)
+    }
+
+    /// Whether the next block could have one more step, if its steps and its calls weigh so much. For pacing only.
+    pub fn has_weight_for_step(&self, steps: u64, calls: u64) -> Result<bool, Fault> {
+        let system = self.next_system()?;
+        let Some(migration) = system.open_migration() else { return Ok(false) };
+        let unit = self.conversion_of(migration)?.unit();
+        let beside_calls = system.allowance(unit).saturating_add(system.block_weight.saturating_sub(calls));
+        Ok(steps.saturating_add(self.params().step_weight) <= beside_calls.min(system.chunk_weight(unit)))
+    }
 }
 
 pub(crate) fn of_gas(gas: u64) -> u64 {

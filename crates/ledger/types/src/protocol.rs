@@ -160,10 +160,12 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "25b72944409136ab2391f3d12203cfbeaa82193f870f96b8afe985818cdcdaba",
+    fingerprint: "2d3f488aa06e1339e6aa7589cf17170af7969ed0bc2608f38ba70343c212abbc",
     binds_branch: true,
     requires_marks: true,
     returns: true,
+    allowance_quarters: 28,
+    fold_allowance_quarters: 28,
     ..PROTOCOL_3
 };
 

@@ -65,7 +65,6 @@ pub async fn serve(
         recent: Recent::default(),
         testimony: Default::default(),
         tip: Default::default(),
-        limiter: Default::default(),
         payments: Payments::default(),
         metrics: Metrics::new(),
         // A query may wait for the disk, so more of them run than there are cores.
@@ -92,7 +91,6 @@ struct App {
     recent: Recent,
     testimony: routes::LastTestimony,
     tip: routes::LastRound,
-    limiter: limiter::Limiter,
     payments: Payments,
     metrics: Metrics,
     queries: Turns,

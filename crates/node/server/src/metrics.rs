@@ -212,6 +212,8 @@ fn register_migration(registry: &mut Registry, status: &Status) {
     let items = items.map(|(state, count)| (state.to_owned(), count));
     registry.register("migration_items", "What became of the old layout's items", labelled("state", &items));
     let migration = &status.migration;
+    let limit = Vec::from_iter(migration.limited_by.map(|cause| (cause.to_string(), 1)));
+    registry.register("migration_limited_by", "1 for what limits the pace", labelled("cause", &limit));
     let limiter = migration.held_by.zip(migration.held_by_name.as_ref()).map(|(key, name)| (key, name, 1));
     registry.register("migration_held_by", "1 for the validator that limits the pace", by_key(limiter));
     let staged = migration.staged.iter().map(|it| (it.identity, &it.name, it.steps));

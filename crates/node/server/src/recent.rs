@@ -7,7 +7,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use std::collections::VecDeque;
-use stepwise_types::{Height, Phase, api::RecentBlock};
+use stepwise_types::{Height, api::RecentBlock};
 
 const KEPT_BLOCKS: u64 = 120;
 
@@ -38,11 +38,6 @@ pub async fn follow(app: &App) {
                 work.iter().for_each(|work| app.metrics.observe_block(work));
                 let (height, time_ms, migration) = (header.height, header.time_ms, header.migration);
                 app.recent.push(RecentBlock { height, time_ms, migration, work: work.map(views::work) });
-                let limiter = (migration.phase == Phase::Migrating).then(|| app.node.staging().held_by);
-                app.limiter.note(
-                    limiter.flatten().filter(|_| height == tip),
-                    app.node.genesis().params.block_time(),
-                );
                 next = height + 1;
             }
         }

@@ -40,7 +40,8 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
         .and_then(|it| it.time_left)
         .filter(|_| !crate::voters::is_late(app, &app.node.health()));
     let mut staged = if migration.is_open() { app.node.staging().staged } else { Vec::new() };
-    let held_by = app.limiter.lasting().filter(|_| progress.phase == Phase::Migrating);
+    let limit = crate::limiter::of(app, migration);
+    let held_by = limit.as_ref().and_then(|it| it.validator);
     staged.sort_by_key(|&(identity, steps)| (steps, identity));
     let named =
         |(identity, steps)| api::Staged { identity, name: app.names.of(&identity), steps: u64::from(steps) };
@@ -66,6 +67,8 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
             Pause::Operators => PausedBy::Operators,
             Pause::TooManyParked => PausedBy::ParkedItems,
         }),
+        limited_by: limit.as_ref().map(|it| it.by),
+        limited_because: limit.map(|it| it.because),
         held_by,
         held_by_name: held_by.map(|identity| app.names.of(&identity)),
         staged: staged.into_iter().take(LISTED_IN_STATUS).map(named).collect(),

@@ -41,6 +41,8 @@ pub enum Event<W> {
         /// When they were asked.
         asked: Duration,
     },
+    /// A final block waits for work that the node has yet to do, so it must catch up again.
+    FellBehind,
     /// A validator has no place in consensus yet, or has none any more.
     Unseated,
     /// A validator has reached the highest block that consensus showed when it joined.

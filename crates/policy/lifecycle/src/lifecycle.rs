@@ -96,6 +96,12 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
                     return true;
                 }
             }
+            Event::FellBehind => {
+                if next.is_caught_up() {
+                    next.progress = Progress::Behind(next.height());
+                    return true;
+                }
+            }
             Event::Unseated => self.is_rejoining = true,
             Event::Rejoined => return mem::take(&mut self.is_rejoining),
             Event::Waits(wait) => return mem::replace(&mut next.wait, wait) != next.wait,

@@ -1,12 +1,9 @@
 //! What goes into a producer, and what comes out.
 
-use crate::{
-    Done, Job, Work,
-    pace::{Speeds, Update},
-};
+use crate::{Done, Job, Work, pace::Update};
 use std::sync::{Arc, mpsc::Receiver};
 use stepwise_engine::{Fault, Stager, State};
-use stepwise_types::{Block, Hash, Header, PublicKey, Seal, Transaction, governance::Message};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, Seal, Transaction, governance::Message};
 
 /// Pairs an answer with its request. The driver chooses it.
 pub type Ticket = u64;
@@ -17,8 +14,8 @@ pub enum Event {
     Start(State, Stager),
     /// One of the last blocks up to that state held so many calls. They are all that a restart leaves of the traffic before it.
     Carried(u32),
-    /// An earlier process found the other validators to be so fast.
-    Recalled(Speeds),
+    /// Time has passed, and blocks are known to be final up to this height. It is due several times in a budget.
+    Tick(Height),
     /// The node has read its state into memory. After the first time it measures itself again.
     Warmed,
     /// Another validator has said something on the pace link.
@@ -29,7 +26,8 @@ pub enum Event {
     Done(Done),
 }
 
-/// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all.
+/// What a driver may ask for. Requests are served in order, but for `Prepare`, which gives way to all,
+/// and for those whose block waits until its steps are staged.
 pub enum Request {
     /// Adopts what is staged on an executed block, as far as it fits in its child, and says what this node can
     /// take. It is due [`crate::pace::preparing_time`] before the slot. Gives [`Answer::Prepared`].
@@ -39,6 +37,8 @@ pub enum Request {
     },
     /// Builds a block. Gives [`Answer::Built`].
     Build(Offer),
+    /// Decides on the first vote for a proposal, once its steps are staged. Gives [`Answer::Screened`].
+    Screen(Header),
     /// Runs a block, whose body matches its header. Gives [`Answer::Ran`] or [`Answer::Invalid`].
     Verify(Arc<Block>),
     /// Runs a final block if need be, and makes it durable. Gives [`Answer::Stored`] or [`Answer::Old`].
@@ -93,6 +93,8 @@ pub enum Output {
     Answer(Ticket, Answer),
     /// Tell the coming leaders this.
     Say(Update),
+    /// A final block has waited for staging for most of a budget. This validator must catch up before it votes or answers.
+    FellBehind,
     /// The stager has failed, and dropped its work. It tries again after the next commit.
     StagingFailed(Fault),
     /// A block is durable, and this is what it cost.
@@ -116,6 +118,8 @@ pub enum Answer {
     Unknown,
     /// The steps have run.
     Prepared,
+    /// Whether the proposal's steps are staged. If not, staging them would take too long.
+    Screened(bool),
     /// A leader's block.
     Built(Box<Built>),
     /// The state after the block.

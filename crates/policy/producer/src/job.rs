@@ -4,12 +4,12 @@ use crate::{
     Built, Commit, Disagreement, Effort, Machine, Offer, Work,
     forks::Fork,
     machine::timed,
-    pace::{Measured, Orders, Pace, Probe, Step},
+    pace::{Limiter, Measured, Orders, Pace, Probe, Step},
     probe::probe,
-    staging::{Piece, Speed},
+    staging::{Aim, Piece, stage},
 };
 use std::{sync::Arc, time::Duration};
-use stepwise_engine::{Applied, ApplyError, Draft, Fault, Signatures, Stager, State, Worked};
+use stepwise_engine::{Applied, ApplyError, Draft, Fault, Signatures, Staged, Stager, State, weight};
 use stepwise_types::{Block, Hash, Seal};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
@@ -25,27 +25,28 @@ pub(crate) enum Task {
     Probe(State, u64),
     /// Starts the draft on a block.
     Open(State, Stager),
-    Prepare(Ahead, Pace, Unstaged, Option<Speed>),
-    Build(Ahead, Offer, Orders, Pace),
+    Prepare(Ahead, Pace, Unstaged),
+    Build(Ahead, Offer, Orders),
+    Screen(Ahead, Screening, Unstaged),
     Run {
         ahead: Ahead,
         block: Arc<Block>,
         is_final: bool,
-        /// If the block may wait for staging, what tells whether it must.
-        waits_by: Option<Pace>,
+        unstaged: Unstaged,
     },
     Commit(Storing),
     Free(Vec<Fork>),
-    Stage(State, Stager),
+    Stage(State, Stager, Aim),
 }
 
 pub(crate) enum Outcome {
     Probed(Probe),
     Drafted(Ahead),
     /// No more steps are wanted now. It comes with how many are staged.
-    Prepared(Ahead, u32),
+    Prepared(Ahead, Staged),
+    Screened(Ahead, bool),
     Built(Ahead, Executed, Built),
-    /// The block's steps are not staged yet, and it may wait.
+    /// The block's steps are not staged yet.
     Waits(Ahead),
     Ran(Ahead, Result<Executed, Disagreement>),
     Stored(State, Work, Measured),
@@ -54,13 +55,20 @@ pub(crate) enum Outcome {
     Staged(Piece),
 }
 
-/// Which steps are run ahead if none is staged. A stager that is at work would soon do them again.
-#[derive(Clone, Copy)]
+/// What becomes of a step that could be staged, and is not.
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Unstaged {
-    /// The floor.
-    Floor,
-    /// All that fit, since the stager cannot help.
-    All,
+    Waits,
+    /// The stager cannot help, so the block converts it.
+    IsSwept,
+}
+
+/// What decides the first vote for a proposal.
+pub(crate) struct Screening {
+    pub steps: u32,
+    /// How many of them this node would wait for, and how many it could sweep in the block if it had to.
+    pub most_awaited: u32,
+    pub most_swept: u32,
 }
 
 /// The next block's sweep, as far as it has run.
@@ -69,7 +77,6 @@ pub(crate) struct Ahead {
     pub draft: Draft,
     stager: Stager,
     pub steps: Vec<Step>,
-    has_adopted: bool,
     /// Whether all the steps that are wanted have run.
     pub is_ready: bool,
     /// The time that starting the draft took, and checking its staged files.
@@ -80,6 +87,8 @@ pub(crate) struct Ahead {
 pub(crate) struct Executed {
     pub applied: Applied,
     pub work: Work,
+    /// The rule that left no room for another step, if one did.
+    pub bound: Option<Limiter>,
     is_enactment: bool,
     adopted_steps: u64,
     sweep_bytes: u64,
@@ -111,41 +120,17 @@ impl Job {
                 Ok(probe(&state, round, machine).map_or(Outcome::Nothing, Outcome::Probed))
             }
             Task::Open(state, stager) => Ahead::open(&state, stager, machine).map(Outcome::Drafted),
-            Task::Prepare(ahead, pace, unstaged, speed) => ahead.prepare(&pace, unstaged, speed, machine),
-            Task::Build(ahead, offer, orders, pace) => ahead
-                .mend(orders.plan.steps, &pace, machine)
-                .and_then(|ahead| ahead.build(offer, orders, machine)),
-            Task::Run { ahead, block, is_final, waits_by: Some(pace) } => {
-                ahead.run_or_wait(&block, is_final, &pace, machine)
-            }
-            Task::Run { ahead, block, is_final, .. } => ahead.run(&block, is_final, machine),
+            Task::Prepare(ahead, pace, unstaged) => ahead.prepare(&pace, unstaged, machine),
+            Task::Build(ahead, offer, orders) => ahead.build(offer, orders, machine),
+            Task::Screen(ahead, screening, unstaged) => ahead.screen(screening, unstaged, machine),
+            Task::Run { ahead, block, is_final, unstaged } => ahead.run(&block, is_final, unstaged, machine),
             Task::Commit(storing) => Ok(storing.commit(machine)),
             Task::Free(forks) => {
                 drop(forks);
                 Ok(Outcome::Nothing)
             }
-            Task::Stage(state, stager) => Ok(Outcome::Staged(stage(&state, &stager, machine))),
+            Task::Stage(state, stager, aim) => Ok(Outcome::Staged(stage(&state, &stager, aim, machine))),
         }))
-    }
-}
-
-fn stage(state: &State, stager: &Stager, machine: &dyn Machine) -> Piece {
-    let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
-    let (processor, wall) = timed(machine, || {
-        machine.in_background(&mut |give_way| {
-            worked = stager.work(state, give_way);
-            if let Ok(Worked::Piece { weight, bytes }) = worked {
-                machine.charge(Effort::Staging { weight, bytes });
-                steps = stager.staged(state).steps;
-            }
-        })
-    });
-    Piece {
-        height: state.height(),
-        worked,
-        staged_weight: u64::from(steps) * state.params().step_weight,
-        wall,
-        processor,
     }
 }
 
@@ -153,80 +138,60 @@ impl Ahead {
     fn open(state: &State, stager: Stager, machine: &dyn Machine) -> Result<Self, Fault> {
         let (draft, opening) = timed(machine, || state.draft());
         let (parent, draft) = (state.header().hash(), draft?.adopting(&stager));
-        Ok(Self { parent, draft, stager, steps: Vec::new(), has_adopted: false, is_ready: false, opening })
+        Ok(Self { parent, draft, stager, steps: Vec::new(), is_ready: false, opening })
     }
 
-    fn prepare(
-        mut self,
-        pace: &Pace,
-        unstaged: Unstaged,
-        speed: Option<Speed>,
-        machine: &dyn Machine,
-    ) -> Result<Outcome, Fault> {
+    fn prepare(mut self, pace: &Pace, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
         let end = machine.now() + SLICE;
-        while self.draft.can_step() && pace.wants_step(&self.steps) {
-            let is_staged = self.draft.next_is_staged();
-            let is_wanted = || {
-                if self.has_adopted {
-                    // An adopted step is cheap, so its own time says nothing of the next one's.
-                    speed.is_some_and(|speed| pace.floor_wants_step(&speed.unstaged(&self.steps)))
-                } else {
-                    matches!(unstaged, Unstaged::All) || pace.floor_wants_step(&self.steps)
-                }
-            };
-            if !is_staged && !is_wanted() {
-                break;
-            }
+        while self.draft.can_step() && pace.wants_step(&self.steps) && !self.must_wait(unstaged) {
             if machine.now() >= end {
                 return Ok(Outcome::Drafted(self));
             }
-            self.has_adopted |= is_staged;
             self.step(machine)?;
         }
         self.is_ready = true;
-        let staged = self.stager.staged(self.draft.parent()).steps;
+        let staged = self.stager.staged(self.draft.parent());
         Ok(Outcome::Prepared(self, staged))
     }
 
-    /// Waiting for the stager takes longer than sweeping, so a block waits only if its steps would pass the budget.
-    fn run_or_wait(
+    fn screen(
         mut self,
-        block: &Arc<Block>,
-        is_final: bool,
-        pace: &Pace,
+        screening: Screening,
+        unstaged: Unstaged,
         machine: &dyn Machine,
     ) -> Result<Outcome, Fault> {
+        let (Screening { steps, most_awaited, most_swept }, parent) = (screening, self.draft.parent());
+        let missing = steps.saturating_sub(self.stager.staged(parent).steps.max(self.draft.steps()));
+        let can_stage = unstaged == Unstaged::Waits && self.stager.can_stage(parent);
+        let fits =
+            steps <= parent.most_steps()? && missing <= if can_stage { most_awaited } else { most_swept };
+        if fits && can_stage && !self.advance(steps, unstaged, machine)? {
+            return Ok(Outcome::Waits(self));
+        }
+        Ok(Outcome::Screened(self, fits))
+    }
+
+    /// Runs a block's `steps`, as far as the rules allow. It gives `false` if it has to wait for one.
+    fn advance(&mut self, steps: u32, unstaged: Unstaged, machine: &dyn Machine) -> Result<bool, Fault> {
         self.drop_spoiled(machine);
-        let step_weight = self.draft.parent().params().step_weight;
-        while !self.covers(block) && self.draft.can_step() {
-            if pace.must_overrun(
-                &self.steps,
-                block.header.sweep_steps,
-                step_weight,
-                block.body.transactions.len(),
-            ) {
-                self.stager.set_awaited(true);
-                return Ok(Outcome::Waits(self));
+        while self.draft.steps() < steps && self.draft.can_step() {
+            if self.must_wait(unstaged) {
+                return Ok(false);
             }
             self.step(machine)?;
         }
-        self.run(block, is_final, machine)
+        Ok(true)
     }
 
-    /// Whether a block's steps have all run or are staged, or never will be.
-    fn covers(&self, block: &Block) -> bool {
-        let wanted = block.header.sweep_steps;
-        wanted <= self.draft.steps() || !self.stager.can_stage(self.draft.parent()) || {
-            let staged = self.stager.staged(self.draft.parent());
-            staged.is_all || wanted <= staged.steps
-        }
+    fn must_wait(&self, unstaged: Unstaged) -> bool {
+        unstaged == Unstaged::Waits && self.draft.waits_for_staging()
     }
 
     /// Runs and times one more step.
     fn step(&mut self, machine: &dyn Machine) -> Result<(), Fault> {
         let (draft, start) = (&mut self.draft, machine.now());
-        let (is_awaited, written, unstaged, adopted) =
-            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight(), draft.adopted_weight());
+        let (is_awaited, written, unstaged) =
+            (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
         draft.step()?;
         let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
         machine.charge(Effort::Step { unstaged_weight });
@@ -234,8 +199,6 @@ impl Ahead {
             time: machine.now().saturating_sub(start),
             bytes: draft.written_bytes().saturating_sub(written),
             is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
-            adopted_weight: draft.adopted_weight() - adopted,
-            swept_weight: unstaged_weight,
             is_awaited,
             is_enactment: draft.enacts(),
         });
@@ -248,17 +211,8 @@ impl Ahead {
         self.steps.truncate(self.draft.steps() as usize);
     }
 
-    /// Drops spoiled steps, and runs the floor of the `planned` ones again.
-    fn mend(mut self, planned: u32, pace: &Pace, machine: &dyn Machine) -> Result<Self, Fault> {
-        let wanted = planned.min(self.draft.steps());
+    fn build(mut self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
         self.drop_spoiled(machine);
-        while self.draft.steps() < wanted && self.draft.can_step() && pace.floor_wants_step(&self.steps) {
-            self.step(machine)?;
-        }
-        Ok(self)
-    }
-
-    fn build(self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
         let Offer { time_ms, governance, mut transactions, late, .. } = offer;
         let most = orders.plan.transactions.max(orders.plan.room) as usize;
         let late = late.filter(|_| transactions.len() <= orders.plan.transactions as usize);
@@ -289,8 +243,17 @@ impl Ahead {
         Ok(Outcome::Built(self, executed, built))
     }
 
-    fn run(mut self, block: &Arc<Block>, is_final: bool, machine: &dyn Machine) -> Result<Outcome, Fault> {
-        self.stager.set_awaited(false);
+    fn run(
+        mut self,
+        block: &Arc<Block>,
+        is_final: bool,
+        unstaged: Unstaged,
+        machine: &dyn Machine,
+    ) -> Result<Outcome, Fault> {
+        // If the draft ran them itself, the pace would learn that time as the cost of calls.
+        if !self.advance(block.header.sweep_steps, unstaged, machine)? {
+            return Ok(Outcome::Waits(self));
+        }
         let result = match self.execute(block, machine) {
             Ok(executed) => Ok(executed),
             Err(ApplyError::Fault(fault)) => return Err(fault),
@@ -308,11 +271,6 @@ impl Ahead {
         let calls = block.body.transactions.len() as u64;
         let unchecked = Arc::new(Signatures::new(*self.draft.parent().chain_id(), block.clone()));
         machine.foresee(&unchecked);
-        // If the draft swept them again itself, the pace would learn that time as the cost of calls.
-        self.drop_spoiled(machine);
-        while self.draft.steps() < block.header.sweep_steps && self.draft.can_step() {
-            self.step(machine)?;
-        }
         let (start, mut running) = (machine.now(), None);
         let applied = self.draft.apply_signed(block, || {
             machine.charge(Effort::Calls(calls));
@@ -337,6 +295,7 @@ impl Ahead {
         let (mut sweep, mut execution) = (time(taken), work.execution);
         *if taken.is_empty() { &mut execution } else { &mut sweep } += self.opening;
         Executed {
+            bound: self.bound(&applied),
             applied,
             work: Work { sweep, execution, discarded: time(discarded), ..work },
             is_enactment: self.draft.enacts(),
@@ -345,12 +304,25 @@ impl Ahead {
             running,
         }
     }
+
+    fn bound(&self, applied: &Applied) -> Option<Limiter> {
+        let (header, parent) = (applied.state.header(), self.draft.parent());
+        let typical = weight::of_typical_transaction(parent.rules()) * applied.receipts.len() as u64;
+        // A leader keeps somewhat more free for calls than they turn out to weigh.
+        let calls = typical.max(header.weight - applied.sweep_weight) / 4 * 5;
+        let ceiling = applied.state.system().open_migration().and(parent.next_ceiling())?;
+        let is_heavy = !parent.has_weight_for_step(applied.sweep_weight, calls).ok()?;
+        let is_all = header.sweep_steps == self.draft.steps() && !self.draft.can_step();
+        let is_at_ceiling =
+            ceiling.steps == Some(header.sweep_steps) || ceiling.items.is_some() && is_all && !is_heavy;
+        if is_at_ceiling { Some(Limiter::Ceiling) } else { is_heavy.then_some(Limiter::Allowance) }
+    }
 }
 
 impl Storing {
     fn commit(self, machine: &dyn Machine) -> Outcome {
         let Self { block, seal, executed, calls_per_block, spent } = self;
-        let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running } = executed;
+        let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running, .. } = executed;
         drop(spent);
         let calls = applied.receipts.len() as u64;
         let (uncounted, time) = timed(machine, || {

@@ -22,6 +22,7 @@ pub mod pace;
 mod probe;
 mod producer;
 mod staging;
+mod waits;
 mod work;
 
 pub use event::{Answer, Built, Disagreement, Event, Late, Offer, Output, Request, Ticket};

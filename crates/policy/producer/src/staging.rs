@@ -1,9 +1,6 @@
-//! When the stager works, and when a block waits for it.
+//! When the stager works, and how fast it goes.
 
-use crate::{
-    Work,
-    pace::{RECOVERY_BLOCKS, Rate, Step},
-};
+use crate::{Effort, Machine, machine::timed, pace::Rate};
 use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked};
 use stepwise_types::Height;
@@ -11,92 +8,72 @@ use stepwise_types::Height;
 /// The background work of one open store.
 pub struct Staging {
     pub stager: Stager,
-    /// Whether it has nothing to do before the next commit.
-    pub is_idle: bool,
+    activity: Activity,
     was_migrating: bool,
     /// Whether it has failed since the last commit.
     has_failed: bool,
     rate: Rate,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
-    /// What the last block took apart from its sweep.
-    beside_sweep: Option<Duration>,
-    /// Up to this height the node is making up for a fault.
-    recovering_to: Height,
-    /// Up to this height, a block that it replays is one that it missed while it was down.
-    returning_to: Height,
+}
+
+/// What the stager does until the next commit.
+#[derive(Clone, Copy, PartialEq)]
+enum Activity {
+    Working,
+    /// It is as far ahead as it should be.
+    Resting,
+    /// It cannot stage what is needed, as on a full or failing disk.
+    Stuck,
+}
+
+/// What the stager is to go by in one piece.
+pub(crate) struct Aim {
+    /// Whether a block waits for it.
+    pub is_awaited: bool,
+    /// The steps that go before all else, and those at which it rests.
+    pub owed: u32,
+    pub lookahead: u32,
 }
 
 /// One piece of the stager's work.
 pub(crate) struct Piece {
     /// The height of the state that it worked on.
-    pub height: Height,
-    pub worked: Result<Worked, Fault>,
+    height: Height,
+    was_awaited: bool,
+    worked: Result<Worked, Fault>,
     /// The weight that is staged beyond that state's cursor now.
-    pub staged_weight: u64,
-    pub wall: Duration,
-    pub processor: Duration,
-}
-
-/// The weight that a stager converts in the budget, or zero if no piece shows it.
-#[derive(Clone, Copy)]
-pub(crate) struct Speed {
-    weight: u64,
-    budget: Duration,
+    staged_weight: u64,
+    wall: Duration,
+    processor: Duration,
 }
 
 impl Staging {
     pub fn new(stager: Stager, state: &State) -> Self {
-        let mut staging = Self {
+        Self {
             stager,
-            is_idle: !is_migrating(state),
+            activity: if is_migrating(state) { Activity::Working } else { Activity::Resting },
             was_migrating: is_migrating(state),
             has_failed: false,
             rate: Rate::default(),
             spent: Duration::ZERO,
-            beside_sweep: None,
-            recovering_to: 0,
-            returning_to: state.height() + RECOVERY_BLOCKS,
-        };
-        staging.recover(state);
-        staging
-    }
-
-    /// Notes that the node has started or was away, and is at this state. The coming blocks may
-    /// have been sized without it.
-    pub fn recover(&mut self, state: &State) {
-        if is_migrating(state) {
-            self.recovering_to = state.height() + RECOVERY_BLOCKS;
         }
     }
 
-    /// Notes that the node replays a block on this state. That prolongs a recovery, but starts none: a node that has
-    /// fallen behind by being slow has had no fault.
-    pub fn replay(&mut self, state: &State) {
-        // A node that went down before the enactment meets the migration only as it replays.
-        let is_returning = state.height() < self.returning_to;
-        if is_returning {
-            self.returning_to = state.height() + RECOVERY_BLOCKS;
-        }
-        if is_returning || state.height() < self.recovering_to {
-            self.recover(state);
-        }
+    pub fn has_work(&self, is_awaited: bool) -> bool {
+        self.activity == Activity::Working || is_awaited && !self.is_stuck()
     }
 
-    /// Whether a block whose steps do not fit its budget may wait until they are staged.
-    pub fn may_wait(&self, height: Height) -> bool {
-        height <= self.recovering_to && !self.is_idle
+    /// Whether waiting for it is of no use before the next commit.
+    pub fn is_stuck(&self) -> bool {
+        self.activity == Activity::Stuck
     }
 
-    /// The steps that a block could sweep by itself in the budget, if any piece shows it.
-    pub fn steps_within(&self, budget: Duration, step_weight: u64) -> Option<u64> {
-        let room = budget.saturating_sub(self.beside_sweep.unwrap_or(budget / 2));
-        Some(self.rate.weight_in(room)? / step_weight)
-    }
-
-    /// Notes that a block's draft has found nothing staged. An idle stager does not know that its files were damaged.
+    /// Notes that a block's draft has found nothing staged. A resting stager does not know that its files were damaged.
     pub fn found_empty(&mut self) {
-        self.is_idle &= !self.was_migrating || self.has_failed;
+        if self.was_migrating && self.activity == Activity::Resting {
+            self.activity = Activity::Working;
+        }
     }
 
     /// Takes in a piece, and gives its fault if it had one.
@@ -111,20 +88,27 @@ impl Staging {
         let Ok(Worked::Piece { weight, .. }) = piece.worked else {
             // The next block may be sized for the work that was lost. A second failure shows a lasting fault.
             let tries_again = piece.worked.is_err() && !mem::replace(&mut self.has_failed, true);
-            self.is_idle = piece.height == committed && !tries_again;
+            self.activity = if piece.height != committed || tries_again {
+                Activity::Working
+            } else if piece.was_awaited || piece.staged_weight == 0 {
+                Activity::Stuck
+            } else {
+                Activity::Resting
+            };
             return piece.worked.err();
         };
+        self.activity = Activity::Working;
         self.rate.observe(weight, (!was_interrupted).then_some(piece.wall));
         self.rate.keep(piece.staged_weight.max(self.rate.weight_in(slot).unwrap_or(0)));
         None
     }
 
     /// Notes a commit, and gives the processor time that staging took in its slot.
-    pub fn committed(&mut self, state: &State, work: &Work) -> Duration {
-        self.beside_sweep = Some(work.total() - work.sweep);
+    pub fn committed(&mut self, state: &State) -> Duration {
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
-        self.is_idle &= !(was_migrating || self.was_migrating);
+        self.activity =
+            if was_migrating || self.was_migrating { Activity::Working } else { Activity::Resting };
         self.has_failed = false;
         if !self.was_migrating {
             self.rate = Rate::default();
@@ -132,39 +116,30 @@ impl Staging {
         mem::take(&mut self.spent)
     }
 
-    /// The steps that it stages in this much time.
-    pub fn rate(&self, idle: Duration, step_weight: u64) -> u32 {
-        let steps = self.rate.weight_in(idle).and_then(|weight| (weight / step_weight).try_into().ok());
+    /// The steps that it stages in this much time: one at least, and the highest value if it has timed none.
+    pub fn steps_in(&self, time: Duration, step_weight: u64) -> u32 {
+        let steps = self.rate.weight_in(time).and_then(|weight| (weight / step_weight).try_into().ok());
         steps.unwrap_or(u32::MAX).max(1)
     }
-
-    /// How fast it converts, going by the pieces of a `budget`'s time.
-    pub fn speed(&self, budget: Duration) -> Speed {
-        Speed { weight: self.rate.weight_in(budget).unwrap_or(0), budget }
-    }
-
-    /// The fewest steps that take this much time, if any piece shows it.
-    pub fn steps_to_fill(&self, time: Duration, step_weight: u64) -> Option<u32> {
-        steps_to_fill(&self.rate, time, step_weight)
-    }
 }
 
-impl Speed {
-    /// What these steps would have cost with nothing staged. If no piece shows that, an adopted step fills the budget.
-    pub fn unstaged(self, steps: &[Step]) -> Vec<Step> {
-        let Self { weight, budget } = self;
-        let swept = |step: &Step| {
-            let nanos = budget.as_nanos() * u128::from(step.adopted_weight) / u128::from(weight.max(1));
-            let time = step.time + Duration::from_nanos(nanos.min(budget.as_nanos()) as u64);
-            Step { time, is_adopted: false, adopted_weight: 0, ..*step }
-        };
-        steps.iter().map(swept).collect()
-    }
-}
-
-/// It rounds up, so that a share of the steps takes that share of the time at least.
-fn steps_to_fill(rate: &Rate, time: Duration, step_weight: u64) -> Option<u32> {
-    rate.weight_in(time)?.div_ceil(step_weight).try_into().ok()
+/// Does one piece of work ahead of `state`.
+pub(crate) fn stage(state: &State, stager: &Stager, aim: Aim, machine: &dyn Machine) -> Piece {
+    stager.set_awaited(aim.is_awaited);
+    stager.set_owed(aim.owed);
+    stager.set_lookahead(aim.lookahead);
+    let (mut worked, mut steps) = (Ok(Worked::Idle), 0);
+    let (processor, wall) = timed(machine, || {
+        machine.in_background(&mut |give_way| {
+            worked = stager.work(state, give_way);
+            if let Ok(Worked::Piece { weight, bytes }) = worked {
+                machine.charge(Effort::Staging { weight, bytes });
+            }
+            steps = stager.staged(state).steps;
+        })
+    });
+    let staged_weight = u64::from(steps) * state.params().step_weight;
+    Piece { height: state.height(), was_awaited: aim.is_awaited, worked, staged_weight, wall, processor }
 }
 
 /// Whether the next block may sweep.
@@ -172,23 +147,4 @@ pub fn is_migrating(state: &State) -> bool {
     let system = state.system();
     system.open_migration().is_some()
         || system.pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_quarter_of_the_floors_steps_takes_a_quarter_of_its_time() {
-        let floor = Duration::from_micros(33_300);
-        for step in (100..40_000).step_by(100).map(Duration::from_micros) {
-            let mut rate = Rate::default();
-            rate.observe(1_000_000, Some(step));
-            let steps = steps_to_fill(&rate, floor, 1_000_000).unwrap();
-            assert!(
-                step * steps.div_ceil(4) >= floor / 4 && step * (steps - 1) < floor,
-                "{steps} of {step:?}"
-            );
-        }
-    }
 }

@@ -17,7 +17,7 @@ pub struct Work {
     pub discarded: Duration,
     /// The processor time of staging since the block before, in the background. Not part of the total.
     pub staging: Duration,
-    /// How long the block waited for staging, while the node made up for a fault. Not part of the total.
+    /// How long the block waited for its steps to be staged. Not part of the total.
     pub recovery: Duration,
     /// Whether this node proposed the block.
     pub led: bool,
@@ -29,5 +29,10 @@ impl Work {
     /// What counts against the budget.
     pub fn total(&self) -> Duration {
         self.sweep + self.signatures + self.execution + self.commit
+    }
+
+    /// Whether the block passed the `budget`. Waiting for staging counts, unless the node was catching up.
+    pub fn overruns(&self, budget: Duration) -> bool {
+        self.total() + if self.catching_up { Duration::ZERO } else { self.recovery } > budget
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
 use stepwise_fixtures::chain::*;
-use stepwise_producer::pace::{Capacity, Peers, Report, Staged, Update};
+use stepwise_producer::pace::{Capacity, Chunk, Peers, Report, Staged, Swept, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
@@ -30,17 +30,19 @@ pub fn message(input: &[u8]) {
         let own = Capacity { transactions: 1000, floor: 2, beside_step: vec![900, 600, 300] };
         let keys = (0..=reports.len().min(255)).map(|index| PublicKey([index as u8; 32]));
         let mut peers = Peers::new(keys.clone().next(), keys.clone());
-        peers.set_own(Report { height: 7, time_ms: 0, capacity: own }, Staged { steps: 3, rate: 9 });
+        peers.set_own(
+            Report { height: 7, time_ms: 0, capacity: own },
+            Staged { steps: 3, rate: 9 },
+            Chunk { is_last: true, leaves_slack: true },
+        );
         for (key, report) in keys.skip(1).zip(reports) {
             peers.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });
             peers.hear(key, report);
         }
         for waiting in [0, 700, u32::MAX] {
-            let plan = peers.limits().plan(waiting, 0);
-            assert!(
-                (1..=3).contains(&plan.steps) && plan.transactions <= 1125,
-                "more than the leader can take"
-            );
+            let plan = peers.limits_to_lead().plan(waiting, 0, 0);
+            peers.committed(7, Some(Swept { steps: 0, calls: waiting, bound: None }));
+            assert!(plan.steps <= 3 && plan.transactions <= 1125, "more than the leader can take");
         }
     }
     Update::decode(input);

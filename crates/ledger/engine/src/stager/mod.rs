@@ -41,6 +41,7 @@ struct Shared {
     work: Mutex<Option<Work>>,
     is_awaited: AtomicBool,
     owed: AtomicU32,
+    lookahead: AtomicU32,
     /// Whether the last piece was one of the census.
     has_just_counted: AtomicBool,
 }
@@ -80,6 +81,7 @@ impl Stager {
             work: Mutex::default(),
             is_awaited: AtomicBool::new(false),
             owed: AtomicU32::new(0),
+            lookahead: AtomicU32::new(u32::MAX),
             has_just_counted: AtomicBool::new(false),
         }))
     }
@@ -126,7 +128,8 @@ impl Stager {
         }
         let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
-        work.is_awaited = is_awaited;
+        (work.is_awaited, work.owed) = (is_awaited, owed);
+        work.lookahead = (!self.0.is_awaited.load(Relaxed)).then(|| self.0.lookahead.load(Relaxed));
         let worked = work.piece(state, migration, units, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
@@ -141,6 +144,7 @@ impl Stager {
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
+    /// Only the disk's free space bounds them.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }
@@ -148,6 +152,11 @@ impl Stager {
     /// Says how many steps the next block may take even if they are not staged here. So many go first, as if it waited.
     pub fn set_owed(&self, steps: u32) {
         self.0.owed.store(steps, Relaxed);
+    }
+
+    /// Says at how many staged steps it rests, unless a block waits.
+    pub fn set_lookahead(&self, steps: u32) {
+        self.0.lookahead.store(steps, Relaxed);
     }
 
     /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.

@@ -59,6 +59,9 @@ impl Outlook {
         if outlook.gap.is_none() {
             outlook.end_step();
         }
+        // A ceiling on items ends a step too.
+        let by_items = migration.ceiling.items.and_then(|most| outlook.visited.checked_div(most));
+        outlook.steps = outlook.steps.max(by_items.unwrap_or(0).try_into().unwrap_or(u32::MAX));
         Ok(outlook)
     }
 

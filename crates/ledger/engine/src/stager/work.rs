@@ -25,12 +25,12 @@ const PIECE_BYTES: u64 = 8 << 20;
 /// A piece weighs at most this many steps.
 const PIECE_STEPS: u64 = 4;
 
-/// It stages what this many of the heaviest blocks would take. One is being adopted while one is reported.
+/// It stages at most what this many of the heaviest blocks would take. One is being adopted while one is reported.
 const LOOKAHEAD_BLOCKS: u64 = 3;
 
 /// Staged work takes at most this part of the ledger's size on disk, unless that is under the least.
 const LOOKAHEAD_PART: u64 = 5;
-const LEAST_LOOKAHEAD_BYTES: u64 = 512 << 20;
+const LEAST_LOOKAHEAD_BYTES: u64 = 2 << 30;
 
 /// It leaves this much of the device to the commits.
 const RESERVE_BYTES: u64 = 512 << 20;
@@ -50,6 +50,10 @@ pub(super) struct Work {
     pub table: Table,
     /// As in [`super::Stager::set_awaited`].
     pub is_awaited: bool,
+    /// As in [`super::Stager::set_owed`].
+    pub owed: u32,
+    /// As in [`super::Stager::set_lookahead`]. There is none while a block waits.
+    pub lookahead: Option<u32>,
     is_published: bool,
     /// The height of the state that it works on, and its ledger.
     base: Option<(Height, Tree)>,
@@ -71,6 +75,8 @@ impl Work {
             spool: store.spool()?,
             table: Table { terms, ..Table::default() },
             is_awaited: false,
+            owed: 0,
+            lookahead: None,
             is_published: false,
             base: None,
             stale: 0,
@@ -162,12 +168,16 @@ impl Piece<'_> {
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
         let most_weight = PIECE_STEPS * self.units.step_weight;
-        let (mut is_idle, mut is_urgent) = (true, false);
+        let (mut is_idle, mut urgent) = (true, None);
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
-            // The next block takes one step, staged or not. So that one is a piece of its own, and is published at once.
-            is_urgent |= is_idle && self.work.is_awaited && outlook.steps == 0;
-            if is_urgent && outlook.steps > 0 {
+            // A block may be waiting for the first step, or for the last that are owed. So those are published at once.
+            if is_idle && self.work.is_awaited {
+                let is_near =
+                    |due: &u32| (1..=PIECE_STEPS).contains(&due.saturating_sub(outlook.steps).into());
+                urgent = [1, self.work.owed].into_iter().find(is_near);
+            }
+            if urgent.is_some_and(|due| outlook.steps >= due) {
                 break;
             }
             let has_room = self.has_room(state, migration, &outlook)?;
@@ -180,7 +190,11 @@ impl Piece<'_> {
                 None => break,
                 Some(Gap::Stretch(cursor)) => {
                     let (range, from) = cursor.position().expect("a gap lies before the end");
-                    self.stretch(range, from, if is_urgent { self.units.step_weight } else { most_weight })?;
+                    self.stretch(
+                        range,
+                        from,
+                        if urgent.is_some() { self.units.step_weight } else { most_weight },
+                    )?;
                 }
                 Some(Gap::Turn { key, staged, from }) => {
                     let shadow = self.work.shadows.remove(&key);
@@ -192,7 +206,7 @@ impl Piece<'_> {
             }
             is_idle = false;
         }
-        if is_idle || is_urgent {
+        if is_idle || urgent.is_some() {
             self.flush()?;
         }
         Ok(is_idle)
@@ -206,14 +220,16 @@ impl Piece<'_> {
 
     fn has_room(&self, state: &State, migration: &Migration, ahead: &Outlook) -> Result<bool, Fault> {
         let most_bytes = lookahead_bytes(&self.base);
-        let most_visited =
-            migration.ceiling.items.map_or(u64::MAX, |most| most.saturating_mul(LOOKAHEAD_BLOCKS));
-        Ok(u64::from(ahead.steps) < LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?)
-            && ahead.visited < most_visited
-            && ahead.bytes < most_bytes
-            // An account in demand goes before work that is staged already.
-            && self.work.table.bytes() < 2 * most_bytes
-            && self.work.spool.free_bytes()? > RESERVE_BYTES)
+        let most_steps = LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?);
+        let ceiling = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
+        let is_short = |lookahead: u32| {
+            u64::from(ahead.steps) < most_steps.min(lookahead.into())
+                && ceiling.is_none_or(|most| ahead.visited < most.saturating_mul(LOOKAHEAD_BLOCKS))
+                && ahead.bytes < most_bytes
+                // An account in demand goes before work that is staged already.
+                && self.work.table.bytes() < 2 * most_bytes
+        };
+        Ok(self.work.lookahead.is_none_or(is_short) && self.work.spool.free_bytes()? > RESERVE_BYTES)
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {

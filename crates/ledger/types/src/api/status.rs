@@ -99,7 +99,11 @@ pub struct Migration {
     pub paused_because: Option<String>,
     /// Who paused it.
     pub paused_by: Option<PausedBy>,
-    /// The validator that has limited the pace of most recent blocks. Null if none has.
+    /// What limits the pace while the sweep runs. Null if this node cannot tell, since it hears no quorum's offers.
+    pub limited_by: Option<LimitedBy>,
+    /// The same in words.
+    pub limited_because: Option<String>,
+    /// The validator that limits the pace. Null if none does.
     pub held_by: Option<PublicKey>,
     /// That validator's name.
     pub held_by_name: Option<String>,
@@ -119,6 +123,28 @@ impl Migration {
     /// The value of [`Self::permille_done`].
     pub fn permille(progress: &Progress) -> u64 {
         (u128::from(progress.done()) * 1000).checked_div(progress.total.into()).unwrap_or(1000) as u64
+    }
+}
+
+/// What limits the pace of a sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum LimitedBy {
+    /// The operators' ceiling.
+    Ceiling,
+    /// The weight that the protocol allows a block's steps.
+    Allowance,
+    /// The validator in `held_by`, which has been much slower than the others.
+    SlowValidator,
+    /// The validator in `held_by`, for which the sweep eases until it has caught up.
+    CatchingUp,
+    /// The speed that the validators have in common.
+    Nobody,
+}
+
+impl std::fmt::Display for LimitedBy {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(formatter)
     }
 }
 
@@ -240,7 +266,7 @@ pub struct Work {
     /// The processor time of staging since the block before. It is not part of the total.
     #[serde(default)]
     pub staging_ms: f64,
-    /// Waiting for staging while the node made up for a fault. It is not part of the total.
+    /// Waiting for the block's steps to be staged. It is not part of the total.
     #[serde(default)]
     pub recovery_ms: f64,
     /// The node proposed the block.

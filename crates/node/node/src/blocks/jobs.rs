@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     env::Env,
-    life::Life,
+    life::{self, Life},
     priority::{on_staging_threads, wait_while},
 };
 use parking_lot::{Mutex, RwLock};
@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_engine::{Signatures, State};
 use stepwise_producer::{
     Answer, Commit, Effort, Event, GiveWay, Job, Machine, Output, Producer, Request, Ticket, Work,
-    pace::Update,
+    pace::{Limiter, Update},
 };
 use stepwise_types::PublicKey;
 use tokio::sync::{broadcast, oneshot};
@@ -33,8 +33,8 @@ const PROBE_FILE: &str = "probe";
 /// How far the validators have staged a migration, as far as this node has heard.
 #[derive(Clone, Debug, Default)]
 pub struct Staging {
-    /// The validator that limited the last block's steps, if one did.
-    pub held_by: Option<PublicKey>,
+    /// What limits the pace of a running sweep, if this node can tell.
+    pub limiter: Option<Limiter>,
     /// The steps beyond the cursor, this node's included. Silent validators are left out.
     pub staged: Vec<(PublicKey, u32)>,
 }
@@ -99,7 +99,7 @@ impl Jobs {
 
     /// How far the validators have staged.
     pub fn staging(&self) -> Staging {
-        self.producer(|producer| Staging { held_by: producer.held_by(), staged: producer.staged() })
+        self.producer(|producer| Staging { limiter: producer.limiter(), staged: producer.staged() })
     }
 
     /// The calls that this node could take in a block.
@@ -152,6 +152,9 @@ impl Jobs {
                 }
                 // A follower has nobody to tell.
                 Output::Say(update) => drop(self.updates.send(update)),
+                // No block is sized for a follower, so it serves until it is stale.
+                Output::FellBehind if self.env.identity.is_none() => {}
+                Output::FellBehind => drop(self.life.tell(life::Event::FellBehind)),
                 Output::StagingFailed(fault) => {
                     tracing::warn!(%fault, "staging failed, and starts again")
                 }

@@ -36,8 +36,7 @@ impl WorkLog {
     /// Records a block whose state is written.
     pub(super) fn record(&self, height: Height, work: Work) {
         let mut log = self.log.lock();
-        log.over_budget_blocks +=
-            u64::from(!work.catching_up && work.total() > self.env.genesis.params.budget());
+        log.over_budget_blocks += u64::from(work.overruns(self.env.genesis.params.budget()));
         log.work.insert(height, work);
         if log.work.len() > WORK_BLOCKS {
             log.work.pop_first();
@@ -57,7 +56,7 @@ impl WorkLog {
         log.work.get(&log.storing.map_or(height, |storing| storing - 1)).copied()
     }
 
-    /// Blocks over the budget, apart from catching up.
+    /// The blocks that have [overrun](Work::overruns).
     pub fn over_budget_blocks(&self) -> u64 {
         self.log.lock().over_budget_blocks
     }

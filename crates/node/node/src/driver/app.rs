@@ -10,10 +10,7 @@ use crate::{
     voting::Voting,
 };
 use futures::{FutureExt, future::BoxFuture};
-use std::{
-    future::{pending, ready},
-    sync::Arc,
-};
+use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
 use stepwise_producer::{Answer, Request};
@@ -69,6 +66,15 @@ impl Driver {
             return None;
         }
         self.leader.lead(parent).await
+    }
+
+    /// Waits until a proposal's steps are staged, unless that would take too long. Nor does a validator vote for steps
+    /// on a parent that it has yet to catch up to.
+    async fn has_staged(&self, header: &Header) -> bool {
+        match self.jobs.ask(Request::Screen(header.clone())).await {
+            Answer::Screened(fits) => fits,
+            _ => self.life.status().is_caught_up(),
+        }
     }
 
     async fn verdict(&self, block: Arc<Block>, ancestors: Ancestors) -> bool {
@@ -178,13 +184,10 @@ impl App for Driver {
     }
 
     fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
-        if !self.clock.is_plausible(header) {
-            return ready(false).boxed();
+        async {
+            self.clock.is_plausible(header) && (header.sweep_steps == 0 || self.has_staged(header).await)
         }
-        match self.jobs.producer(|producer| producer.doubt(header)) {
-            Some(can_take) => async { self.env.host.blocking(can_take).await }.boxed(),
-            None => ready(true).boxed(),
-        }
+        .boxed()
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {

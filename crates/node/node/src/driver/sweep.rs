@@ -6,8 +6,9 @@ use crate::{
     env::Env,
     life::Life,
 };
+use futures::future::join;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_producer::{Request, pace::preparing_time};
+use stepwise_producer::{Event, Request, pace::preparing_time};
 use stepwise_types::Hash;
 
 /// Starts each block's steps ahead of its slot.
@@ -20,8 +21,19 @@ pub struct Sweeper {
 }
 
 impl Sweeper {
-    /// Prepares the child of each new head.
+    /// Prepares the child of each new head, and keeps the producer's time.
     pub async fn sweep_ahead(&self) -> Infallible {
+        join(self.follow_heads(), self.tick()).await.0
+    }
+
+    async fn tick(&self) -> Infallible {
+        loop {
+            self.env.host.sleep(self.env.tick()).await;
+            self.jobs.tell(Event::Tick(self.life.status().network_height()));
+        }
+    }
+
+    async fn follow_heads(&self) -> Infallible {
         let mut heads = self.heads.subscribe();
         loop {
             let head = heads.borrow_and_update().as_ref().map(|head| (head.hash, head.slot()));

@@ -6,4 +6,4 @@ mod reports;
 
 pub use leaders::Forwarder;
 pub use relay::Relay;
-pub use reports::{Reports, recall_speeds};
+pub use reports::Reports;

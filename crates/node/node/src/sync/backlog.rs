@@ -1,6 +1,6 @@
 //! Chooses the faster way through missed blocks: running them, or taking the state after them.
 
-use crate::{env::Env, life::Life};
+use crate::{blocks::Jobs, env::Env, life::Life};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result};
 use stepwise_types::{Header, Height};
@@ -18,6 +18,10 @@ const BLOCK_WEIGHT: u64 = 20_000_000;
 /// How long a replay runs before it first looks ahead, and between later looks.
 const FIRST_LOOK: Duration = Duration::from_secs(1);
 const NEXT_LOOK: Duration = Duration::from_secs(10);
+
+/// A validator at half speed spends two thirds of its time on the new blocks of an eased sweep. So its backlog takes
+/// so many times as long.
+const OUTRUN_FACTOR: u32 = 3;
 
 /// What one replay has measured.
 #[derive(Default)]
@@ -40,11 +44,53 @@ fn weight(header: &Header) -> u64 {
 pub struct Backlog {
     pub env: Arc<Env>,
     pub life: Arc<Life>,
+    pub jobs: Arc<Jobs>,
 }
 
 impl Backlog {
     /// Notes a block that was just replayed, and gives the tip if taking the peers' state is now faster than going on.
     pub async fn tip_to_skip_to(
+        &self,
+        replay: &mut Replay,
+        last: &Header,
+        data: &Data,
+        peers: &Peers,
+    ) -> Result<Option<Height>> {
+        let verdict = match self.jobs.producer(|producer| producer.outrun_at()) {
+            _ if !self.may_skip() || data.may_have_twin() => Ok(None),
+            Some(rate) if last.sweep_steps > rate => {
+                self.compare_by_steps(replay, rate, last, data, peers).await
+            }
+            // Later it may have fallen behind by being too slow, which skipping would hide and not cure.
+            _ if self.life.status().has_caught_up() => Ok(None),
+            _ => self.compare_when_due(replay, last, data, peers).await,
+        };
+        match verdict {
+            Err(Error::Retry(_) | Error::Pruned(_)) => Ok(None),
+            verdict => verdict,
+        }
+    }
+
+    /// For a validator that stages `rate` steps in a slot, which is less than the blocks that it missed hold.
+    async fn compare_by_steps(
+        &self,
+        replay: &mut Replay,
+        rate: u32,
+        last: &Header,
+        data: &Data,
+        peers: &Peers,
+    ) -> Result<Option<Height>> {
+        let coming = peers.headers(last).await?;
+        let steps = coming.iter().fold(0u32, |sum, (header, _)| sum.saturating_add(header.sweep_steps));
+        let replaying = self.env.block_time() * OUTRUN_FACTOR * steps / rate;
+        if replaying <= SHORT_BLOCKS * self.env.block_time() {
+            return Ok(None);
+        }
+        let behind = coming.len() as Height;
+        Ok(self.download_beats(replaying, behind, replay, data, peers).await?.then_some(last.height + behind))
+    }
+
+    async fn compare_when_due(
         &self,
         replay: &mut Replay,
         last: &Header,
@@ -58,7 +104,7 @@ impl Backlog {
         };
         (replay.blocks, replay.weight) = (replay.blocks + 1, replay.weight.saturating_add(weight(last)));
         let is_due = replay.blocks > 1 && spent >= if replay.has_looked { NEXT_LOOK } else { FIRST_LOOK };
-        if !is_due || !self.may_skip() || data.may_have_twin() {
+        if !is_due {
             return Ok(None);
         }
         let verdict = self.compare_ways(replay, spent, last, data, peers).await;
@@ -68,18 +114,12 @@ impl Backlog {
             download: replay.download,
             ..Replay::default()
         };
-        match verdict {
-            Err(Error::Retry(_) | Error::Pruned(_)) => Ok(None),
-            verdict => verdict,
-        }
+        verdict
     }
 
-    /// A follower is there to run every block, and so is a node that keeps archives. A validator skips only after
-    /// its start: later it may have fallen behind by being too slow, which skipping would hide and not cure.
+    /// A follower is there to run every block, and so is a node that keeps archives.
     fn may_skip(&self) -> bool {
-        self.env.identity.is_some()
-            && self.env.storage.options.archive.is_none()
-            && !self.life.status().has_caught_up()
+        self.env.identity.is_some() && self.env.storage.options.archive.is_none()
     }
 
     async fn compare_ways(
@@ -104,12 +144,23 @@ impl Backlog {
         if replaying <= SHORT.max(SHORT_BLOCKS * self.env.block_time()) {
             return Ok(None);
         }
+        Ok(self.download_beats(replaying, behind, replay, data, peers).await?.then_some(last.height + behind))
+    }
+
+    async fn download_beats(
+        &self,
+        replaying: Duration,
+        behind: Height,
+        replay: &mut Replay,
+        data: &Data,
+        peers: &Peers,
+    ) -> Result<bool> {
         let download = match replay.download {
             Some(download) => download,
             None => *replay.download.insert(peers.time_sync(data).await?),
         };
         let (replay_s, download_s) = (replaying.as_secs(), download.as_secs());
         tracing::info!(behind, replay_s, download_s, "timed both ways to catch up");
-        Ok((download + SETTLING_BLOCKS * self.env.block_time() < replaying).then_some(last.height + behind))
+        Ok(download + SETTLING_BLOCKS * self.env.block_time() < replaying)
     }
 }

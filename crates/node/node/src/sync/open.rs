@@ -4,7 +4,6 @@ use crate::{
     blocks::{Heads, Jobs},
     chain::Chain,
     env::Env,
-    gossip::recall_speeds,
     life::Life,
     pool::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes, Pool, recall_volumes},
 };
@@ -55,7 +54,6 @@ impl Opener {
 
     fn start_producer(&self, data: &Data, state: &State) {
         self.jobs.tell(Event::Start(state.clone(), Stager::new(data.store().expect("it has a state"))));
-        recall_speeds(&self.env, &self.jobs);
         for height in state.height().saturating_sub(CARRIED_BLOCKS as Height) + 1..=state.height() {
             if let Ok(Some(receipts)) = data.history().receipts(height) {
                 self.jobs.tell(Event::Carried(receipts.len() as u32));

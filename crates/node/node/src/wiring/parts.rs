@@ -86,7 +86,7 @@ impl Parts {
         let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
         let forwarder = part!(Forwarder { env, voting, protocols, clock, heads, jobs, messages, pool });
         let relay = part!(Relay { env, chain, heads, messages, pool });
-        let reports = part!(Reports { env, voting, clock, jobs });
+        let reports = part!(Reports { voting, clock, jobs });
 
         let files = part!(RecoveryFiles { env });
         let losses = part!(Losses::new(life, pool));
@@ -104,7 +104,7 @@ impl Parts {
 
         let tips = part!(Tips::new(env, chain, life, losses));
         let opener = part!(Opener { env, chain, life, heads, jobs, pool });
-        let backlog = part!(Backlog { env, life });
+        let backlog = part!(Backlog { env, life, jobs });
         let catch_up = part!(CatchUp {
             env,
             life,

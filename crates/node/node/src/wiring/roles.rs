@@ -143,7 +143,6 @@ async fn validate(
         parts.sweeper.sweep_ahead(),
         parts.clock.show(&links.pace, &**clock_memory),
         parts.reports.receive(&links.pace),
-        parts.reports.keep_speeds(),
         parts.protocols.advertise(&links.governance),
         parts.forwarder.receive_messages(&links.governance),
         parts.forwarder.receive_transactions(&links.transactions),

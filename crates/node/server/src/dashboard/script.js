@@ -100,7 +100,7 @@ function showMigration(migration) {
     ["Remaining", count(remaining)],
     ["Items a block", migration.items_per_block?.toLocaleString("en")],
     ["Ceiling", limits.map(([unit, limit]) => several(limit, unit)).join(", ") || null],
-    ["Pace limited by", migration.held_by_name],
+    ["Pace limited by", migration.held_by_name ?? migration.limited_by],
     ["Cursor", hash(migration.cursor?.slice(0, 20))],
   ]);
   const most = Math.max(1, ...migration.staged.map(({ steps }) => steps));

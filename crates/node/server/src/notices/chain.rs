@@ -141,11 +141,8 @@ impl Chain<'_> {
                     "Unless items are being parked, keep the logs and a snapshot, and report it."
                 }),
             Phase::Migrating => {
-                let has_ceiling =
-                    migration.ceiling.is_some_and(|it| it.items.is_some() || it.steps.is_some());
-                let pace = if has_ceiling { " The operators have set a ceiling on the pace." } else { "" };
-                let limiter = migration.held_by_name.as_ref().map(|name| format!(" {name} limits the pace."));
-                Kind::Migrating.because(format!("{payments}{pace}{}", limiter.unwrap_or_default()))
+                let limit = migration.limited_because.as_ref().map(|it| format!(" {it}"));
+                Kind::Migrating.because(format!("{payments}{}", limit.unwrap_or_default()))
             }
         })
     }

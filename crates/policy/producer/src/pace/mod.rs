@@ -2,15 +2,21 @@
 //!
 //! Each validator adopts the steps that it has staged before the proposal comes, and times them. So only calls
 //! and the commit are predicted. Its [`Pace`] turns that into a [`Capacity`], which it reports, and the leader's
-//! [`Peers`] choose a block that fits every report. `docs/internals/pace.md` has the rules for operators.
+//! [`Peers`] choose a block that fits those who are present. `docs/internals/pace.md` has the rules for operators.
 
+mod catch_up;
 mod cost;
+mod limiter;
+mod limits;
 mod peers;
 mod rate;
 mod update;
 mod work;
 
-pub use peers::{CARRIED_BLOCKS, Limits, MEMORY_BLOCKS, Peers, Plan, RECOVERY_BLOCKS, STALL_BLOCKS, Speeds};
+pub use catch_up::{FULL_SPEED_BLOCKS, RECOVERY_BLOCKS, Standing, staging_time};
+pub use limiter::Limiter;
+pub use limits::{Limits, Plan};
+pub use peers::{CARRIED_BLOCKS, Chunk, Peers, STALL_BLOCKS, Swept};
 pub use rate::Rate;
 pub use update::{Capacity, MAX_STEPS, Report, Staged, Update};
 pub use work::{Measured, Probe, Step};
@@ -29,11 +35,14 @@ const TARGET_PERCENT: u32 = 75;
 /// Calls that are dearer than planned may take it to this percent.
 const CUTOFF_PERCENT: u32 = 90;
 
-/// The percent that the sweep gets however busy a block is, so that a migration ends. It always gets one step.
+/// The percent that the sweep gets however busy a block is, so that a migration ends. One step always fits.
 const FLOOR_PERCENT: u32 = 5;
 
 /// The floor for steps that payments wait for.
 const AWAITED_PERCENT: u32 = 45;
+
+/// The percent that staged steps may take in the first block of new code.
+const ENACTMENT_PERCENT: u32 = 25;
 
 /// A block that took less than this percent says little about a large one.
 const SMALL_PERCENT: u32 = 25;
@@ -50,6 +59,9 @@ const STEP_CALLS: u64 = 128;
 /// A sweep may write so many times what the last one did, and so much for each millisecond of the budget.
 const GROWTH: u64 = 4;
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
+
+/// A stager rests once it is so many slots of its own work ahead of the cursor.
+pub const LOOKAHEAD_SLOTS: u32 = 2;
 
 /// How long before the slot a node adopts its steps and reports them.
 ///
@@ -179,11 +191,6 @@ impl Pace {
         if self.call.is_measured() { calls } else { calls.div_ceil(2).min(before) }
     }
 
-    /// The time that the sweep gets however busy a block is.
-    pub fn floor_time(&self) -> Duration {
-        self.share(FLOOR_PERCENT)
-    }
-
     /// Whether one more step like the last would be within the floor.
     pub fn floor_wants_step(&self, done: &[Step]) -> bool {
         done.len() < MAX_STEPS
@@ -216,26 +223,6 @@ impl Pace {
             floor: floor.steps,
             beside_step: self.beside_each(done.iter()),
         }
-    }
-
-    /// Whether a block of so many `steps` and `calls` passes the budget if all but the `done` steps are swept unstaged.
-    ///
-    /// A wrong yes makes a block late that would have fitted, since it then waits for staging. So the steps to come
-    /// count at their least: one step's weight each, at the lowest cost that has shown. It takes two steps to
-    /// tell, since the first starts the converters.
-    pub fn must_overrun(&self, done: &[Step], steps: u32, step_weight: u64, calls: usize) -> bool {
-        let (writing_ns, swept) = (self.writing.expected(), done.iter().filter(|step| !step.is_adopted));
-        let cost_ns = |steps: &[Step]| sums(steps.iter()).last().map_or(0, |sum| sum.cost_ns(writing_ns));
-        let whole_ns = |step: &Step| {
-            let weight = u128::from(step.swept_weight.max(step_weight));
-            (u128::from(cost_ns(&[*step])) * u128::from(step_weight) / weight) as u64
-        };
-        let Some(each_ns) = swept.clone().map(whole_ns).min().filter(|_| swept.count() > 1) else {
-            return false;
-        };
-        let to_come = u64::from(steps).saturating_sub(done.len() as u64);
-        let beside_ns = (self.call.expected() + writing_ns) * calls as u64 + nanos(self.bare_commit);
-        (cost_ns(done) + beside_ns).saturating_add(each_ns.saturating_mul(to_come)) > nanos(self.budget)
     }
 
     /// How long before the slot a leader starts on this many calls. New code gets half the budget at least.
@@ -278,9 +265,15 @@ impl Pace {
         sums(steps).take_while(|sum| sum.steps == 1 || fits(sum)).last().unwrap_or_default()
     }
 
-    /// No block shows yet what calls cost under new code, so its first one leaves them all the room.
+    /// No block shows yet what calls cost under new code, so its first one leaves them twice their room.
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
-        let is_safe = |sum: &Sweep| !sum.last.is_enactment && sum.bytes <= self.proven_bytes();
+        let is_modest = |sum: &Sweep| {
+            sum.last.is_adopted
+                && sum.cost_ns(self.writing.expected()) <= nanos(self.share(ENACTMENT_PERCENT))
+                && self.room()(*sum).is_some_and(|room| u64::from(room) >= 2 * self.calls[0])
+        };
+        let is_safe =
+            |sum: &Sweep| (!sum.last.is_enactment || is_modest(sum)) && sum.bytes <= self.proven_bytes();
         let leaves_commit = |sum: &Sweep| sum.time + self.bare_commit <= self.share(TARGET_PERCENT);
         sums(steps).take_while(is_safe).take_while(leaves_commit).map_while(self.room()).collect()
     }

@@ -25,11 +25,19 @@ const STAGED: u8 = 1;
 pub struct Staged {
     /// The steps beyond the cursor.
     pub steps: u32,
-    /// The steps that it can stage in a slot: zero while it replays missed blocks, and the highest value if it has timed none.
+    /// The steps that it stages for each block.
     pub rate: u32,
 }
 
-/// What a validator tells the coming leaders once it has run steps ahead. It lapses with its block.
+impl Staged {
+    /// What a validator says to have the sweep ease, so that it can catch up.
+    pub const BEHIND: Self = Self { steps: 0, rate: 0 };
+
+    /// That of one which has timed no staging.
+    pub const UNKNOWN: Self = Self { steps: 0, rate: u32::MAX };
+}
+
+/// What a validator tells the coming leaders once it has run steps ahead. It lapses after the block that follows its own.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The block that it is for.

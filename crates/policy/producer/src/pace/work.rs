@@ -11,10 +11,6 @@ pub struct Step {
     pub bytes: u64,
     /// Whether most of it was staged.
     pub is_adopted: bool,
-    /// The weight that was.
-    pub adopted_weight: u64,
-    /// The weight that was not.
-    pub swept_weight: u64,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,
     /// Whether it is in the first block of new code.

@@ -1,15 +1,14 @@
 //! Keeps what jobs give back.
 
-use super::{Held, Producer, Running};
+use super::{Producer, Running};
 use crate::{
-    Answer, Disagreement, Output, Request, Work,
+    Answer, Disagreement, Output, Request, Ticket, Work,
     job::{Ahead, Executed, Outcome},
-    pace::{Measured, Report, Staged, Step, Update},
+    pace::{Chunk, FULL_SPEED_BLOCKS, Measured, Report, Staged, Update, staging_time},
     staging::{Piece, Staging},
 };
-use std::sync::Arc;
 use stepwise_engine::{Fault, State};
-use stepwise_types::{Block, Header};
+use stepwise_types::Height;
 
 impl Producer {
     pub(super) fn finish(&mut self, result: Result<Outcome, Fault>) {
@@ -21,29 +20,28 @@ impl Producer {
             (_, Ok(Outcome::Probed(probe))) => self.pace.calibrate(probe, self.is_cold),
             (_, Ok(Outcome::Drafted(ahead))) => self.put_back(ahead),
             (_, Ok(Outcome::Prepared(ahead, staged))) => {
-                self.report(ahead.draft.parent().header(), &ahead.steps, staged);
-                self.staging.iter_mut().filter(|_| staged == 0).for_each(Staging::found_empty);
+                self.offer(&ahead, staged);
+                self.staging.iter_mut().filter(|_| staged.steps == 0).for_each(Staging::found_empty);
                 if self.preparing.is_some_and(|it| it.parent == ahead.parent) {
                     self.stop_preparing(Answer::Prepared);
                 }
                 self.put_back(ahead);
             }
-            (_, Ok(Outcome::Waits(ahead))) => {
-                let is_working = self.staging.as_ref().is_some_and(|staging| !staging.is_idle);
-                let (ticket, _) = *self.waiting.front().expect("the request has kept its place");
-                let since = self.held.map_or(self.now, |held| held.since);
-                self.held = Some(Held { ticket, since, may_look: !is_working });
+            (Running::Executing(header), Ok(Outcome::Waits(ahead))) => {
+                let (ticket, request) = self.served();
+                self.waits.hold(ticket, request, &header, self.now);
+                self.put_back(ahead);
+            }
+            (_, Ok(Outcome::Screened(ahead, fits))) => {
+                let (ticket, _) = self.served();
+                self.answer(ticket, Answer::Screened(fits));
                 self.put_back(ahead);
             }
             (Running::Building(ticket), Ok(Outcome::Built(ahead, executed, built))) => {
                 self.keep(ahead, executed);
                 self.answer(ticket, Answer::Built(Box::new(built)));
             }
-            (Running::Executing(block, recovery), Ok(Outcome::Ran(ahead, mut result))) => {
-                result.iter_mut().for_each(|executed| executed.work.recovery = recovery);
-                self.held = None;
-                self.ran(block, ahead, result)
-            }
+            (_, Ok(Outcome::Ran(ahead, result))) => self.ran(ahead, result),
             (Running::Committing(ticket), Ok(Outcome::Stored(state, work, measured))) => {
                 self.stored(state, work, measured);
                 self.answer(ticket, Answer::Stored);
@@ -58,17 +56,25 @@ impl Producer {
         }
     }
 
+    /// Takes the request that the job on a block was for.
+    fn served(&mut self) -> (Ticket, Request) {
+        self.waiting.pop_front().expect("the request has kept its place")
+    }
+
     fn staged_piece(&mut self, piece: Piece) {
         let was_interrupted = self.background.take().expect("a staging job was out");
-        self.held = self.held.map(|held| Held { may_look: true, ..held });
+        self.try_held();
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
             let fault = staging.finish(piece, was_interrupted, state.height(), self.params.block_time());
-            self.outputs.extend(fault.map(Output::StagingFailed));
+            if let Some(fault) = fault {
+                self.standing.fault(state.height());
+                self.outputs.push(Output::StagingFailed(fault));
+            }
         }
     }
 
-    fn ran(&mut self, block: Arc<Block>, ahead: Ahead, result: Result<Executed, Disagreement>) {
-        let (ticket, request) = self.waiting.pop_front().expect("the request has kept its place");
+    fn ran(&mut self, ahead: Ahead, result: Result<Executed, Disagreement>) {
+        let (ticket, request) = self.served();
         let answer = match result {
             Ok(executed) => {
                 let state = executed.applied.state.clone();
@@ -81,7 +87,7 @@ impl Producer {
             Err(disagreement) => {
                 self.put_back(ahead);
                 let reason = disagreement.reason.clone();
-                if let Request::Commit { .. } = request {
+                if let Request::Commit { block, .. } = request {
                     self.disagree(block, disagreement);
                 }
                 Answer::Invalid(reason)
@@ -98,42 +104,49 @@ impl Producer {
         self.put_back(ahead);
         self.forks.insert(executed);
         self.last_run = Some(self.now);
+        self.try_held();
     }
 
     fn stored(&mut self, state: State, mut work: Work, measured: Measured) {
         self.forks.advance(state.header().hash());
         self.follow_epoch(&state);
         self.pace.observe(measured);
-        (self.last_commit, self.last_run) = (Some((self.now, work.total())), Some(self.now));
+        let is_paced = self.last_commit.is_some_and(|(at, _)| self.now >= at + self.params.block_time() / 2);
+        let is_live = is_paced && self.peers.own().height >= state.height();
+        (self.last_commit, self.last_run) = (Some((self.now, work)), Some(self.now));
         let staging = self.staging.as_mut().expect("a state is kept during its commit");
-        work.staging = staging.committed(&state, &work);
-        if state.system().open_migration().is_none() {
-            self.held_by = None;
-        } else if work.catching_up || !work.recovery.is_zero() {
-            self.outputs.push(Output::Say(Update::Staged(Staged { steps: 0, rate: 0 })));
-        }
+        work.staging = staging.committed(&state);
+        self.standing.committed(state.height(), &work, is_live, &self.params);
+        self.waits.forget_through(state.height());
+        self.try_held();
         self.outputs.push(Output::Committed { state, transactions: measured.transactions as usize, work });
     }
 
-    /// Says what this node can take in the child of `parent`, and keeps that to compare others with.
-    fn report(&mut self, parent: &Header, steps: &[Step], staged_steps: u32) {
-        let idle = self.params.block_time().saturating_sub(self.last_commit.unwrap_or_default().1);
-        let rate = self.staging.as_ref().map_or(u32::MAX, |it| it.rate(idle, self.params.step_weight));
-        let staged = Staged { steps: staged_steps, rate };
-        let report = Report { height: parent.height + 1, time_ms: 0, capacity: self.pace.capacity(steps) };
+    /// Says what this node can take in the block that it has prepared, and keeps that to compare others with.
+    fn offer(&mut self, ahead: &Ahead, staged: stepwise_engine::Staged) {
+        let parent = ahead.draft.parent();
+        let report =
+            Report { height: parent.height() + 1, time_ms: 0, capacity: self.pace.capacity(&ahead.steps) };
+        let chunk = Chunk {
+            is_last: staged.is_all && report.capacity.steps(0) >= staged.steps,
+            leaves_slack: age(parent, report.height) >= FULL_SPEED_BLOCKS
+                && !ahead.steps.first().is_some_and(|step| step.is_awaited),
+        };
+        let staged = Staged { steps: staged.steps, rate: self.rate_at(parent, report.height) };
         if self.peers.own() != &report {
             self.outputs.extend([Update::Staged(staged), Update::Report(report.clone())].map(Output::Say));
         }
-        self.peers.set_own(report, staged);
-        let full_floor = self
-            .staging
-            .as_ref()
-            .and_then(|it| it.steps_to_fill(self.pace.floor_time(), self.params.step_weight));
-        self.peers.set_full_floor(full_floor.unwrap_or(0));
-        let unstaged = self.staging.as_ref().map(|it| it.speed(self.params.budget()).unstaged(steps));
-        // New code and demands put other work first.
-        let goes_on = steps.first().is_some_and(|step| !step.is_enactment && !step.is_awaited);
-        let unstaged = self.pace.capacity(&unstaged.unwrap_or_default());
-        self.peers.set_unstaged(unstaged, goes_on.then_some(parent.sweep_steps));
+        self.peers.set_own(report, staged, chunk);
     }
+
+    /// The steps that this node stages for the block at `height`, in the migration of `state`.
+    pub(super) fn rate_at(&self, state: &State, height: Height) -> u32 {
+        let (_, last) = self.last_commit.unwrap_or_default();
+        self.steps_in(staging_time(&self.params, age(state, height), last.total() - last.sweep, last.sweep))
+    }
+}
+
+/// How many blocks after H that `height` is.
+fn age(state: &State, height: Height) -> Height {
+    state.system().open_migration().map_or(0, |it| height - it.enacted_at)
 }

@@ -4,11 +4,12 @@ mod finish;
 mod serve;
 
 use crate::{
-    Answer, Disagreement, Event, Machine, Output, Request, Ticket,
+    Answer, Disagreement, Event, Machine, Output, Request, Ticket, Work,
     forks::Forks,
     job::Ahead,
-    pace::{Pace, Peers, Speeds, Update},
+    pace::{Limiter, Pace, Peers, Staged, Standing, Update},
     staging::Staging,
+    waits::Waits,
 };
 use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
 use stepwise_engine::State;
@@ -22,7 +23,9 @@ pub struct Producer {
     staging: Option<Staging>,
     pace: Pace,
     peers: Peers,
-    held_by: Option<PublicKey>,
+    standing: Standing,
+    /// The latest height for which this node has seen a proposal with steps, and how many.
+    proposals: (Height, u32),
     /// The requests that have no job yet, in order.
     waiting: VecDeque<(Ticket, Request)>,
     /// Steps are run on this block when nothing else waits.
@@ -31,14 +34,14 @@ pub struct Producer {
     running: Option<Running>,
     /// If a staging job is out, whether another job has run beside it.
     background: Option<bool>,
-    held: Option<Held>,
+    waits: Waits,
     is_cold: bool,
     needs_probe: bool,
     is_stopped: bool,
     /// The time of the latest event.
     now: Duration,
-    /// When the last block was committed, and the time that it took.
-    last_commit: Option<(Duration, Duration)>,
+    /// When the last block was committed, and what it took.
+    last_commit: Option<(Duration, Work)>,
     /// When a job on a block last started or ended, apart from preparing.
     last_run: Option<Duration>,
     outputs: Vec<Output>,
@@ -50,21 +53,12 @@ struct Preparing {
     parent: Hash,
 }
 
-/// The first request, while it waits for staging.
-#[derive(Clone, Copy)]
-struct Held {
-    ticket: Ticket,
-    since: Duration,
-    /// Whether the stager may have done more since it last looked.
-    may_look: bool,
-}
-
 /// Which request, if any, gets the result of the running job.
 enum Running {
     /// None directly. A request that needed the job is looked at again when it ends.
     Aside,
-    /// The first waiting request, which has this block run after waiting so long for staging.
-    Executing(Arc<Block>, Duration),
+    /// The first waiting request, which is about the block with this header.
+    Executing(Header),
     Building(Ticket),
     Committing(Ticket),
 }
@@ -78,12 +72,13 @@ impl Producer {
             staging: None,
             pace: Pace::new(&genesis.params),
             peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
-            held_by: None,
+            standing: Standing::default(),
+            proposals: (0, 0),
             waiting: VecDeque::new(),
             preparing: None,
             running: None,
             background: None,
-            held: None,
+            waits: Waits::default(),
             is_cold: true,
             needs_probe: false,
             is_stopped: false,
@@ -101,11 +96,13 @@ impl Producer {
         match event {
             Event::Start(state, stager) => {
                 (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
+                self.standing.start(state.height());
+                self.try_held();
                 self.follow_epoch(&state);
                 self.forks.reset(state);
             }
             Event::Carried(calls) => self.peers.carry(calls),
-            Event::Recalled(speeds) => self.peers.recall(&speeds),
+            Event::Tick(tip) => self.tick(tip),
             Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
             Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
@@ -114,13 +111,18 @@ impl Producer {
                 self.stop_preparing(Answer::Unknown);
                 self.preparing = Some(Preparing { ticket, parent });
             }
+            Event::Asked(ticket, Request::Screen(header)) => {
+                self.count_proposal(header.height);
+                let own = self.peers.own();
+                match own.height == header.height && header.sweep_steps <= own.capacity.steps(0) {
+                    true => self.answer(ticket, Answer::Screened(true)),
+                    false => self.waiting.push_back((ticket, Request::Screen(header))),
+                }
+            }
             Event::Asked(ticket, request) => self.waiting.push_back((ticket, request)),
             Event::Done(done) => self.finish(*done.0),
         }
         while self.running.is_none() && self.serve() {}
-        if let Some(staging) = self.staging.as_ref().filter(|it| !it.is_idle) {
-            staging.stager.set_owed(self.peers.owed());
-        }
         self.stage();
         mem::take(&mut self.outputs)
     }
@@ -132,7 +134,7 @@ impl Producer {
         while let Some(event) = events.pop_front() {
             for output in self.handle(machine.now(), event) {
                 match output {
-                    Output::Job(job) if !job.is_background() || self.held.is_some() => {
+                    Output::Job(job) if !job.is_background() || !self.waits.is_empty() => {
                         events.push_back(Event::Done(job.run(machine)))
                     }
                     output => outputs.push(output),
@@ -167,33 +169,19 @@ impl Producer {
         self.is_cold && calls > self.pace.capacity(&[]).transactions as usize
     }
 
-    /// If a proposal has more steps than this node has reported, a check that says whether they would fit its budget.
-    /// The check may block. A node that cannot tell has no doubt.
-    pub fn doubt(&self, header: &Header) -> Option<impl FnOnce() -> bool + Send + use<>> {
-        let (own, staging) = (self.peers.own(), self.staging.as_ref()?);
-        let reported = if own.height == header.height { own.capacity.steps(0) } else { 0 };
-        let steps = Some(header.sweep_steps).filter(|&steps| steps > reported.max(1))?;
-        let unstaged = staging.steps_within(self.params.budget(), self.params.step_weight)?;
-        let (stager, parent) = (staging.stager.clone(), self.state(&header.parent)?.clone());
-        Some(move || {
-            let staged = stager.staged(&parent);
-            staged.is_all || u64::from(steps.saturating_sub(staged.steps)) <= unstaged
-        })
+    /// The steps that this node stages in a slot, if it is [outrun](Standing::is_outrun).
+    pub fn outrun_at(&self) -> Option<u32> {
+        self.standing.is_outrun().then(|| self.steps_in(self.params.block_time()))
     }
 
-    /// The validator that limited the last block's steps, if one did.
-    pub fn held_by(&self) -> Option<PublicKey> {
-        self.held_by
+    /// What limits the pace of a running sweep, if this node can tell.
+    pub fn limiter(&self) -> Option<Limiter> {
+        self.peers.limiter()
     }
 
     /// The steps that each validator last said it had staged, but for silent ones.
     pub fn staged(&self) -> Vec<(PublicKey, u32)> {
         self.peers.staged()
-    }
-
-    /// How fast the other validators usually are, for [`Event::Recalled`].
-    pub fn speeds(&self) -> Speeds {
-        self.peers.speeds()
     }
 
     /// Forgets the state if it is below `height` and no commit is under way. It then gives all that it held of that
@@ -202,9 +190,40 @@ impl Producer {
         let is_kept = self.committed().is_some_and(|state| state.height() >= height)
             || matches!(self.running, Some(Running::Committing(_)));
         (!is_kept).then(|| {
-            self.held = None;
+            self.try_held();
             (mem::take(&mut self.forks), self.staging.take())
         })
+    }
+
+    fn tick(&mut self, tip: Height) {
+        let Some(state) = self.forks.committed() else { return };
+        let (tip, system) = (tip.max(state.height()), state.system());
+        if let Some(header) = self.waits.final_block()
+            && self.waits.of(header, self.now) >= self.params.budget() * 3 / 4
+        {
+            self.standing.fell_behind(self.peers.is_slow(self.rate_at(state, tip.saturating_add(1))));
+            self.outputs.push(Output::FellBehind);
+        }
+        let may_sweep = system.open_migration().is_some()
+            || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
+        if may_sweep && self.standing.asks_to_ease(tip, self.now, &self.params) {
+            self.outputs.push(Output::Say(Update::Staged(Staged::BEHIND)));
+        }
+        if self.background.is_none() {
+            self.try_held();
+        }
+    }
+
+    /// Has the requests that wait for the stager looked at again.
+    fn try_held(&mut self) {
+        self.waiting.extend(self.waits.release());
+    }
+
+    /// Gives how many proposals of that height came before this one.
+    fn count_proposal(&mut self, height: Height) -> u32 {
+        let before = if self.proposals.0 == height { self.proposals.1 } else { 0 };
+        self.proposals = (height, before.saturating_add(1));
+        before
     }
 
     /// Sizes blocks for the validators of the one after `state`.
@@ -230,8 +249,6 @@ impl Producer {
     }
 
     fn answer(&mut self, ticket: Ticket, answer: Answer) {
-        // Its block may never run, and the next must not be charged for the wait.
-        self.held.take_if(|held| held.ticket == ticket);
         self.outputs.push(Output::Answer(ticket, answer));
     }
 }

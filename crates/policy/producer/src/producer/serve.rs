@@ -3,12 +3,17 @@
 use super::{Preparing, Producer, Running};
 use crate::{
     Answer, Disagreement, Job, Offer, Output, Request, Ticket,
-    job::{Ahead, Storing, Task, Unstaged},
-    pace::{Limits, STALL_BLOCKS},
+    job::{Ahead, Screening, Storing, Task, Unstaged},
+    pace::{LOOKAHEAD_SLOTS, STALL_BLOCKS, Swept},
+    staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
 use stepwise_engine::State;
-use stepwise_types::{Block, Hash, Seal};
+use stepwise_types::{Block, Hash, Header, Phase, Seal};
+
+/// The stager goes by the committed state, so a block on a later one may wait in vain. After so many block times it
+/// is swept, since its parent may become final only with it.
+const UNCOMMITTED_PATIENCE: u32 = 4;
 
 impl Producer {
     /// Starts a job or answers a request, and says whether there was anything to do.
@@ -19,12 +24,11 @@ impl Producer {
         } else if let Some(state) = self.committed().filter(|_| self.needs_probe) {
             self.start(Running::Aside, Task::Probe(state.clone(), self.now.as_nanos() as u64));
             self.needs_probe = false;
-        } else if self.held.is_some_and(|held| !held.may_look) && !self.is_stopped {
-            return false;
         } else if let Some((ticket, request)) = self.waiting.pop_front() {
             match request {
                 _ if self.is_stopped => self.answer(ticket, Answer::Unknown),
                 Request::Build(offer) => self.build(ticket, offer),
+                Request::Screen(header) => self.screen(ticket, header),
                 Request::Verify(block) => self.verify(ticket, block),
                 Request::Commit { block, seal, catching_up } => self.commit(ticket, block, seal, catching_up),
                 Request::Prepare { .. } => unreachable!("it has a place of its own"),
@@ -46,29 +50,42 @@ impl Producer {
         let is_free = self.running.is_none() && self.background.is_none() && !self.is_stopped;
         if let (Some(staging), Some(state)) = (&self.staging, self.forks.committed())
             && is_free
-            && !staging.is_idle
+            && staging.has_work(!self.waits.is_empty())
         {
+            let owed = self.peers.limits().owed().max(self.waits.steps());
+            let lookahead = self.steps_in(self.params.block_time()).max(owed).saturating_mul(LOOKAHEAD_SLOTS);
+            let aim = Aim { is_awaited: !self.waits.is_empty(), owed, lookahead };
             self.background = Some(false);
-            self.outputs.push(Output::Job(Job(Box::new(Task::Stage(state.clone(), staging.stager.clone())))));
+            self.outputs.push(Output::Job(Job(Box::new(Task::Stage(
+                state.clone(),
+                staging.stager.clone(),
+                aim,
+            )))));
         }
     }
 
-    fn prepare(&mut self, ahead: Ahead) {
-        let unstaged = match &self.staging {
-            Some(staging) if staging.is_idle => Unstaged::All,
-            _ => Unstaged::Floor,
+    /// The steps that this node stages in so much time.
+    pub(super) fn steps_in(&self, time: Duration) -> u32 {
+        self.staging.as_ref().map_or(u32::MAX, |it| it.steps_in(time, self.params.step_weight))
+    }
+
+    /// What becomes of unstaged steps in a child of `parent` that has `waited` so long for them.
+    fn unstaged(&self, parent: &State, waited: Duration) -> Unstaged {
+        let is_in_vain = match self.committed().is_some_and(|it| it.height() == parent.height()) {
+            true => self.staging.as_ref().is_none_or(Staging::is_stuck),
+            false => waited >= self.params.block_time() * UNCOMMITTED_PATIENCE,
         };
-        self.prepare_with(ahead, unstaged);
+        if is_in_vain { Unstaged::IsSwept } else { Unstaged::Waits }
     }
 
-    fn prepare_with(&mut self, ahead: Ahead, unstaged: Unstaged) {
-        let speed = self.staging.as_ref().map(|it| it.speed(self.params.budget()));
-        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged, speed));
+    fn prepare(&mut self, ahead: Ahead) {
+        let unstaged = self.unstaged(ahead.draft.parent(), Duration::ZERO);
+        self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
     }
 
-    /// What each validator can take in the child of `parent`, if this node has reported for it.
-    fn limits(&self, parent: &State) -> Option<Limits<'_>> {
-        (self.peers.own().height == parent.height() + 1).then(|| self.peers.limits())
+    /// Whether this node has made its offer for the child of `parent`.
+    fn has_offered(&self, parent: &State) -> bool {
+        self.peers.own().height == parent.height() + 1
     }
 
     fn build(&mut self, ticket: Ticket, offer: Offer) {
@@ -77,21 +94,37 @@ impl Producer {
         };
         let parent = ahead.draft.parent().clone();
         self.notice_stall();
-        let Some(limits) = self.limits(&parent).filter(|_| ahead.is_ready) else {
+        if !(ahead.is_ready && self.has_offered(&parent)) {
             self.waiting.push_front((ticket, Request::Build(offer)));
-            return self.prepare_with(ahead, Unstaged::Floor);
-        };
+            return self.prepare(ahead);
+        }
+        let failed = self.count_proposal(parent.height() + 1);
+        let limits = self.peers.limits_to_lead();
         let lag = parent.height() - self.committed().map_or(0, State::height);
         let waiting = offer.transactions.len() as u32;
         // Calls that may yet come take room from the sweep, but never make the block count as full.
         let expected = offer.late.as_ref().map_or(0, |late| late.expected);
-        let plan = limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag);
-        self.held_by = limits.held_by(plan.transactions).filter(|_| !ahead.steps.is_empty());
+        let plan =
+            limits.plan(waiting + expected.min(limits.most_calls().saturating_sub(waiting)), lag, failed);
         if waiting <= plan.transactions {
             self.peers.carry(waiting);
         }
         let orders = self.pace.orders(plan, ahead.draft.begins_fold());
-        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders, self.pace.clone()));
+        self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
+    }
+
+    /// A node that has had a fault waits for up to a slot's staging, since the chain may need its vote. Any other
+    /// waits only for what its budget has to spare.
+    fn screen(&mut self, ticket: Ticket, header: Header) {
+        let (slot, budget) = (self.params.block_time(), self.params.budget());
+        let screening = Screening {
+            steps: header.sweep_steps,
+            most_awaited: self.steps_in(if self.standing.is_recovering() { slot } else { budget / 4 }),
+            most_swept: self.steps_in(budget / 2),
+        };
+        self.work_on(ticket, &header, Request::Screen(header.clone()), |ahead, unstaged| {
+            Task::Screen(ahead, screening, unstaged)
+        });
     }
 
     fn verify(&mut self, ticket: Ticket, block: Arc<Block>) {
@@ -101,24 +134,33 @@ impl Producer {
         }
     }
 
-    /// Has a block run, and keeps the place of the request that needs it.
     fn execute(&mut self, ticket: Ticket, block: Arc<Block>, request: Request) {
-        let Some(ahead) = self.take_draft(&block.header.parent) else {
-            return self.open_for(ticket, block.header.parent, request);
+        let (header, is_final) = (block.header.clone(), matches!(request, Request::Commit { .. }));
+        self.work_on(ticket, &header, request, |ahead, unstaged| Task::Run {
+            ahead,
+            block,
+            is_final,
+            unstaged,
+        });
+    }
+
+    /// Starts a job on a block, and keeps the place of the request that needs it.
+    fn work_on(
+        &mut self,
+        ticket: Ticket,
+        header: &Header,
+        request: Request,
+        task: impl FnOnce(Ahead, Unstaged) -> Task,
+    ) {
+        let Some(ahead) = self.take_draft(&header.parent) else {
+            return self.open_for(ticket, header.parent, request);
         };
         self.notice_stall();
-        self.notice_absence(&block, ahead.draft.parent());
-        let (header, calls) = (&block.header, block.body.transactions.len() as u32);
-        let limits = self.limits(ahead.draft.parent()).filter(|_| header.sweep_steps > 0);
-        self.held_by = limits.and_then(|limits| limits.held_by(calls));
-        let may_wait = self.staging.as_ref().is_some_and(|it| it.may_wait(header.height));
-        let is_final = matches!(request, Request::Commit { .. });
+        self.notice_absence(header, ahead.draft.parent());
         self.waiting.push_front((ticket, request));
-        let waited = self.held.map_or(Duration::ZERO, |held| self.now.saturating_sub(held.since));
-        self.start(
-            Running::Executing(block.clone(), waited),
-            Task::Run { ahead, block, is_final, waits_by: may_wait.then(|| self.pace.clone()) },
-        );
+        self.waits.pause(header, self.now);
+        let unstaged = self.unstaged(ahead.draft.parent(), self.waits.of(header, self.now));
+        self.start(Running::Executing(header.clone()), task(ahead, unstaged));
     }
 
     fn commit(&mut self, ticket: Ticket, block: Arc<Block>, seal: Option<Seal>, catching_up: bool) {
@@ -133,15 +175,19 @@ impl Producer {
             self.disagree(block, Disagreement { reason, ours: None, state: None });
             return self.answer(ticket, Answer::Unknown);
         }
-        if let Some(staging) = self.staging.as_mut().filter(|_| catching_up) {
-            staging.replay(&held);
-        }
         let Some(mut executed) = self.forks.get_mut(&hash).and_then(|fork| fork.executed.take()) else {
             return self.execute(ticket, block.clone(), Request::Commit { block, seal, catching_up });
         };
-        executed.work.catching_up = catching_up;
-        let full =
-            self.limits(&held).map_or_else(|| self.pace.capacity(&[]).transactions, |it| it.most_calls());
+        let waited = self.waits.of(&block.header, self.now);
+        executed.work.recovery = waited;
+        executed.work.catching_up = catching_up || self.standing.is_recovering() && !waited.is_zero();
+        let full = match self.has_offered(&held) {
+            true => self.peers.limits().most_calls(),
+            false => self.pace.capacity(&[]).transactions,
+        };
+        let (steps, calls) = (block.header.sweep_steps, block.body.transactions.len() as u32);
+        let goes_on = block.header.migration.phase == Phase::Migrating;
+        self.peers.committed(height, goes_on.then_some(Swept { steps, calls, bound: executed.bound }));
         let calls_per_block = self.pace.assured(full, self.peers.carried());
         let storing = Storing { block, seal, executed, calls_per_block, spent: self.take_draft(&parent) };
         self.start(Running::Committing(ticket), Task::Commit(storing));
@@ -156,14 +202,15 @@ impl Producer {
         }
     }
 
-    /// A node that has long had no block to run, while the chain went on, was paused or cut off. One that is only
-    /// slow always has a block to run, and a stall of the whole chain shows in the stamps.
-    fn notice_absence(&mut self, block: &Block, parent: &State) {
+    /// A node to which a block comes much later than its stamp says was paused or cut off. One that is only slow
+    /// always has a block to run, and a stall of the whole chain shows in the stamps.
+    fn notice_absence(&mut self, header: &Header, parent: &State) {
         let idle = self.last_run.replace(self.now).map(|at| self.now.saturating_sub(at));
-        let between = Duration::from_millis(block.header.time_ms.saturating_sub(parent.header().time_ms));
-        let was_away = idle.is_some_and(|idle| self.is_stall(idle)) && !self.is_stall(between);
-        if let Some(staging) = self.staging.as_mut().filter(|_| was_away && self.held.is_none()) {
-            staging.recover(parent);
+        let between = Duration::from_millis(header.time_ms.saturating_sub(parent.header().time_ms));
+        if idle > Some(between.saturating_add(self.params.budget()))
+            && self.waits.of(header, self.now).is_zero()
+        {
+            self.standing.fault(parent.height());
         }
     }
 

@@ -6,7 +6,7 @@ use model::{BUDGET, Block, Network, Role};
 use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 use stepwise_producer::{
     Event, Producer,
-    pace::{Measured, Pace, Plan, Step},
+    pace::{Measured, Pace, Plan},
 };
 use stepwise_types::{Genesis, Hash, Params};
 
@@ -31,7 +31,8 @@ fn play(script: &str) -> String {
             [command @ ("restart" | "restart-cold"), which] => chosen(which, &network)
                 .for_each(|index| network.machines[index].restart(command == "restart-cold")),
             ["leader", index] => network.lead(number(index) as usize),
-            ["resume"] => network.resume(),
+            ["withhold"] => network.is_withheld = true,
+            ["failed", count] => network.failed = number(count),
             ["lag", blocks] => network.lag = number(blocks).into(),
             [command @ ("enact" | "fold")] => {
                 (network.is_enactment, network.folds) = (true, command == "fold")
@@ -63,7 +64,7 @@ fn set(machine: &mut model::Machine, setting: &str) {
             "honest" => Role::Honest,
             "late" => Role::Late,
             "away" => Role::Away,
-            "replaying" => Role::Replaying,
+            "lying-behind" => Role::LyingBehind,
             "lying-low" => Role::LyingLow,
             "lying-high" => Role::LyingHigh,
             _ => panic!("no such role: {setting}"),
@@ -118,6 +119,8 @@ fn measure(block: &Block, name: &str) -> u32 {
     match name {
         "steps" => block.plan.steps,
         "calls" => block.plan.transactions,
+        "behind" => block.behind as u32,
+        "named" => block.held_by.is_some().into(),
         "percent" => (block.slowest.as_millis() * 100 / BUDGET.as_millis()) as u32,
         "percent_if_full" => measure(block, "percent") * u32::from(block.is_full),
         _ => panic!("no such measure: {name}"),
@@ -248,47 +251,64 @@ fn the_first_block_of_a_fold_allows_for_calls_that_get_dearer_on_some_machines()
 }
 
 #[test]
-fn full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
-    check(
-        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n warm 200 90000 \n expect percent=..100",
-    );
-}
-
-#[test]
-fn a_validator_that_was_slow_only_just_before_it_died_does_not_keep_blocks_small() {
-    check(
-        "warm 16 90000 \n set 3 slowness=400 \n warm 3 90000 \n set 3 away \n warm 32 90000 \n expect calls=..40000
-        warm 20 90000 \n expect calls=55000..",
-    );
-}
-
-#[test]
-fn full_blocks_fit_a_slow_validator_that_their_leader_has_never_heard() {
-    check(
-        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n leader 0 \n warm 50 90000 \n expect percent=..100",
-    );
-}
-
-#[test]
-fn a_restarted_leader_sizes_blocks_by_the_speed_that_an_absent_validator_had() {
-    for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
+fn an_absent_validator_costs_no_payments_however_slow_it_was() {
+    for slowness in [100, 200, 400] {
         check(&format!(
-            "machines 100 100 100 {slowness} \n warm 16 90000 \n set 3 away \n resume \n warm 10 90000
-            warm 40 90000 \n expect percent=..100 calls={calls}"
+            "warm 16 90000 \n set 3 slowness={slowness} \n warm 3 90000 \n set 3 away \n warm 1 90000
+            warm 200 90000 \n expect calls=55000.. percent=..80"
         ));
     }
 }
 
-/// Seeds 202046 and 1000037 of the simulation, in a form that no change to a node shifts. Their steps take a sixth of
-/// the budget, and their migrations need two a block to end in time.
 #[test]
-#[should_panic(expected = "known issue: budget-in-simulation")]
-fn known_issue_a_silent_liar_leaves_a_migration_of_very_dear_steps_two_a_block() {
-    let first = "set all step_ms=380 adopt_us=15000 \n warm 8 10 \n warm 4 10 \n expect steps=8..
-        set 3 lying-low \n warm 1 10 \n set 3 away \n warm 1 10";
-    check(first);
-    let played = play(&format!("{first} \n warm 20 10 \n expect steps=2.."));
-    assert!(!played.contains("BROKEN"), "known issue: budget-in-simulation: {played}");
+fn a_restarted_leader_sizes_full_blocks_for_those_who_are_present() {
+    for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
+        check(&format!(
+            "machines 100 100 {slowness} 200 \n warm 16 90000 \n set 3 away \n leader 0
+            warm 50 90000 \n expect percent=..100 calls={calls}"
+        ));
+    }
+}
+
+#[test]
+fn full_blocks_fit_a_slow_validator_that_their_leader_needs_and_has_not_heard() {
+    check(
+        "machines 100 100 100 200 \n warm 16 90000 \n set 2..3 late \n leader 0 \n warm 1 90000 \n expect percent=..100",
+    );
+}
+
+/// A step takes a sixth of the budget.
+#[test]
+fn a_silent_liar_leaves_a_migration_of_very_dear_steps_its_pace() {
+    check(
+        "set all step_ms=380 adopt_us=15000 \n warm 8 10 \n warm 4 10 \n expect steps=8..
+        set 3 lying-low \n warm 1 10 \n set 3 away \n warm 1 10 \n warm 20 10 \n expect steps=8..",
+    );
+}
+
+/// The machines are equal, and nothing but blocks takes their time, so the one that returns has no advantage. It never
+/// fetches the state. The longest absence is over three hours.
+#[test]
+fn a_returning_validator_catches_up_within_its_absence_and_ten_blocks() {
+    let starts = [0, 6, 40].into_iter().flat_map(|it| [(it, 0), (it, 18_000), (it, 36_000), (it, 900_000)]);
+    let short = starts.flat_map(|start| [1, 2, 3, 5, 8, 12, 40].map(|absence| (absence, start)));
+    for (absence, (before, calls)) in short.chain([(2000, (0, 18_000))]) {
+        check(&format!(
+                "set all step_ms=120 adopt_us=6000 \n warm 12 {calls} \n restart all \n enact \n warm {before} {calls}
+                set 3 away \n warm {absence} {calls} \n restart 3 \n set 3 honest \n warm {} {calls}
+                expect steps=1.. \n warm 5 {calls} \n expect behind=0 percent=..90",
+                absence + 9
+            ));
+    }
+}
+
+#[test]
+fn none_of_four_equal_machines_is_named_and_one_at_half_speed_soon_is() {
+    let start = "set all step_ms=60 adopt_us=1500 noise=30 \n warm 12 18000 \n restart all \n enact";
+    check(&format!("machines 100 100 100 108 \n {start} \n warm 100 18000 \n expect named=0"));
+    check(&format!(
+        "machines 100 100 100 200 \n {start} \n warm 2 18000 \n warm 100 18000 \n expect named=1"
+    ));
 }
 
 /// That traffic fits only because blocks stretch to take all that waits.
@@ -312,23 +332,6 @@ fn soon_after_an_outage_blocks_hold_the_traffic_that_they_carried_before() {
     let after =
         "restart-cold all \n leader 0 \n stall \n warm 3 1000000 \n run 6 1000000 \n expect calls=34000..";
     check(&format!("{before} \n {after} percent=..90"));
-}
-
-/// A step takes a twentieth of the budget, and so do 1,000 calls.
-#[test]
-fn a_block_waits_for_staging_only_if_its_own_calls_and_steps_cannot_fit() {
-    let (mut pace, step) = (Pace::new(&Params::for_devnet(3 * BUDGET, 2)), BUDGET / 20);
-    pace.observe(Measured { transactions: 14_000, execution: step * 14, ..Measured::default() });
-    let waits = |weights: &[u32], steps, calls| {
-        let swept =
-            |&weight: &u32| Step { time: step * weight / 10, swept_weight: weight.into(), ..Step::default() };
-        pace.must_overrun(&Vec::from_iter(weights.iter().map(swept)), steps, 10, calls)
-    };
-    for weights in [[10, 10], [19, 19]] {
-        assert_eq!([15, 25].map(|steps| waits(&weights, steps, 0)), [false, true]);
-        assert_eq!([2000, 14_000].map(|calls| waits(&weights, 15, calls)), [false, true]);
-    }
-    assert!(!waits(&[10], 25, 0));
 }
 
 #[test]

@@ -1,8 +1,12 @@
 //! Validators whose true costs the pace does not know, with 6 s slots and a budget of 2 s.
 
-use std::time::Duration;
-use stepwise_producer::pace::{
-    Capacity, MAX_STEPS, Measured, Pace, Peers, Plan, Probe, Rate, Report, Staged, Step,
+use std::{collections::VecDeque, time::Duration};
+use stepwise_producer::{
+    Work,
+    pace::{
+        Capacity, Chunk, FULL_SPEED_BLOCKS, Limiter, MAX_STEPS, Measured, Pace, Peers, Plan, Probe, Rate,
+        Report, Staged, Standing, Step, Swept, staging_time,
+    },
 };
 use stepwise_types::{Hash, Height, Params, PublicKey};
 
@@ -22,10 +26,10 @@ pub enum Role {
     Honest,
     /// Its report comes after the leader has chosen.
     Late,
-    /// It reports nothing, and runs each block later, a fifth more slowly and with no time to stage more.
+    /// It misses blocks, and catches up on them once it has another role.
     Away,
-    /// The same, and it says that it is replaying.
-    Replaying,
+    /// It asks the sweep to ease for ever.
+    LyingBehind,
     LyingLow,
     LyingHigh,
 }
@@ -59,7 +63,11 @@ pub struct Machine {
     pace: Pace,
     /// In thousandths of a step.
     staged: u32,
-    busy: Duration,
+    work: Work,
+    standing: Standing,
+    /// The blocks that it has missed, and the time that it has put into the first.
+    backlog: VecDeque<(Height, Work)>,
+    replayed: Duration,
     calls: u32,
     rate: Rate,
 }
@@ -75,19 +83,29 @@ pub struct Network {
     /// Whether new code begins a fold.
     pub folds: bool,
     pub is_awaited: bool,
-    /// Those of the last block.
-    steps: u32,
+    /// Whether the next block's leader lies, and takes no steps.
+    pub is_withheld: bool,
+    /// The earlier proposals of each height.
+    pub failed: u32,
+    /// Block H, once there has been one. Until then the sweep stays at full speed.
+    enacted_at: Option<Height>,
     draws: u64,
 }
 
 /// A block, and how it went.
 pub struct Block {
     pub plan: Plan,
-    /// The time of the slowest validator that does not lie.
+    /// The time of the slowest validator that is present and does not lie, with its wait for staging.
     pub slowest: Duration,
     pub held_by: Option<usize>,
+    /// The validators that have blocks to catch up on.
+    pub behind: usize,
     /// Whether it left calls waiting.
     pub is_full: bool,
+}
+
+fn params() -> Params {
+    Params::for_devnet(SLOT, 2)
 }
 
 fn key(index: usize) -> PublicKey {
@@ -112,9 +130,12 @@ impl Machine {
             sync_ms: 5,
             pause_ms: 0,
             stall_ms: 0,
-            pace: Pace::new(&Params::for_devnet(SLOT, 2)),
+            pace: Pace::new(&params()),
             staged: 0,
-            busy: Duration::ZERO,
+            work: Work::default(),
+            standing: Standing::default(),
+            backlog: VecDeque::new(),
+            replayed: Duration::ZERO,
             calls: 0,
             rate: Rate::default(),
         }
@@ -142,44 +163,54 @@ impl Machine {
     }
 
     /// Stages in the time that the last block has left, and gives its rate.
-    fn stage(&mut self) -> u32 {
-        let idle = SLOT.saturating_sub(self.busy);
+    fn stage(&mut self, age: Height) -> u32 {
+        let idle = SLOT.saturating_sub(self.work.total() + self.work.recovery);
         let (own, each) =
             (idle.saturating_sub(self.time(self.admission_us * self.calls)), self.time(1000 * self.step_ms));
-        if self.stages() && !self.is_absent() {
+        if self.stages() {
             let steps = (1000 * own.as_nanos() / each.as_nanos()) as u32;
             self.staged = (self.staged + steps).min(1000 * LOOKAHEAD);
             self.rate.observe(steps.into(), Some(idle));
             self.rate.keep(steps.max(self.staged).into());
         }
-        self.rate.weight_in(idle).map_or(u32::MAX, |steps| steps as u32 / 1000)
+        let time = staging_time(&params(), age, self.work.total() - self.work.sweep, self.work.sweep);
+        self.rate.weight_in(time).map_or(u32::MAX, |steps| (steps as u32 / 1000).max(1))
+    }
+
+    /// Spends a slot on the blocks that it has missed, and says whether it asks the sweep to ease.
+    fn catch_up(&mut self, tip: Height) -> bool {
+        self.replayed += SLOT;
+        let time = |work: &Work| work.total() + work.recovery;
+        while let Some((height, work)) = self.backlog.pop_front_if(|(_, work)| time(work) <= self.replayed) {
+            self.replayed -= time(&work);
+            self.standing.committed(height, &work, false, &params());
+        }
+        if self.backlog.is_empty() {
+            self.work =
+                Work { recovery: SLOT.saturating_sub(std::mem::take(&mut self.replayed)), ..Work::default() };
+        }
+        self.standing.asks_to_ease(tip, SLOT * tip as u32, &params())
     }
 
     fn step(&self, index: u32, kind: Step) -> Step {
         let hard = self.hard.filter(|(from, ..)| index >= *from);
         let (ms, mib) = hard.map_or((self.step_ms, self.step_mib), |(_, ms, mib)| (ms, mib));
-        let is_staged = self.stages() && index < self.staged / 1000;
+        let is_staged = self.stages();
         let (micros, mib) = if is_staged { (self.adopt_us, 0) } else { (1000 * ms, mib) };
         Step { time: self.time(micros), bytes: u64::from(mib) << 20, is_adopted: is_staged, ..kind }
     }
 
     fn is_absent(&self) -> bool {
-        matches!(self.role, Role::Away | Role::Replaying)
+        self.role == Role::Away || !self.backlog.is_empty()
     }
 
-    /// What it can take, and what it could with nothing staged.
-    fn capacities(&self, kind: Step) -> (Capacity, Capacity) {
-        let mut done = Vec::new();
-        while done.len() < ALLOWANCE {
-            let is_waiting = self.stages() && done.len() as u32 >= self.staged / 1000;
-            if !if is_waiting { self.pace.floor_wants_step(&done) } else { self.pace.wants_step(&done) } {
-                break;
-            }
+    fn capacity(&self, kind: Step) -> Capacity {
+        let (mut done, ready) =
+            (Vec::new(), if self.stages() { self.staged as usize / 1000 } else { usize::MAX });
+        while done.len() < ALLOWANCE.min(ready) && self.pace.wants_step(&done) {
             done.push(self.step(done.len() as u32, kind));
         }
-        let bare = Self { adopt_us: 0, ..self.clone() };
-        let unstaged = Vec::from_iter((0..done.len() as u32).map(|index| bare.step(index, kind)));
-        (self.pace.capacity(&done), self.pace.capacity(&unstaged))
+        self.pace.capacity(&done)
     }
 
     fn execution(&self, calls: u32) -> Duration {
@@ -195,7 +226,7 @@ impl Machine {
         u64::from(self.call_bytes) * u64::from(calls)
     }
 
-    fn run(&mut self, plan: Plan, kind: Step, mut draw: impl FnMut() -> u32) -> Duration {
+    fn run(&mut self, height: Height, plan: Plan, kind: Step, mut draw: impl FnMut() -> u32) -> Duration {
         let noise = self.noise;
         let mut noisy = |time: Duration| time * (100 - noise + (draw() + draw()) * noise / 255) / 100;
         let steps = Vec::from_iter((0..plan.steps).map(|index| self.step(index, kind)));
@@ -219,9 +250,18 @@ impl Machine {
             is_enactment: kind.is_enactment,
             ..Measured::default()
         });
-        self.busy = steps.iter().map(|step| step.time).sum::<Duration>() + execution + commit;
+        let missing = if self.stages() { (1000 * plan.steps).saturating_sub(self.staged) } else { 0 };
+        let (sweep, recovery) = (steps.iter().map(|step| step.time).sum(), self.time(self.step_ms) * missing);
+        self.work =
+            Work { sweep, execution, commit, recovery, catching_up: self.is_absent(), ..Work::default() };
         (self.staged, self.calls) = (self.staged.saturating_sub(1000 * plan.steps), plan.transactions);
-        if self.is_absent() { self.busy * 12 / 10 } else { self.busy }
+        if self.is_absent() {
+            self.standing.fault(height);
+            self.backlog.push_back((height, self.work));
+            return Duration::ZERO;
+        }
+        self.standing.committed(height, &self.work, true, &params());
+        self.work.total() + recovery
     }
 }
 
@@ -238,7 +278,9 @@ impl Network {
             is_enactment: false,
             folds: false,
             is_awaited: false,
-            steps: 0,
+            is_withheld: false,
+            failed: 0,
+            enacted_at: None,
             draws: 0,
         }
     }
@@ -250,13 +292,6 @@ impl Network {
         self.peers.carry(self.machines[leader].calls);
     }
 
-    /// Starts the leader's process again, with the speeds that it has stored.
-    pub fn resume(&mut self) {
-        let speeds = self.peers.speeds();
-        self.lead(self.leader);
-        self.peers.recall(&speeds);
-    }
-
     pub fn stall(&mut self) {
         self.peers.stall(self.height + 1);
     }
@@ -265,22 +300,28 @@ impl Network {
         self.height += 1;
         let (height, is_enactment) = (self.height, std::mem::take(&mut self.is_enactment));
         let kind = Step { is_enactment, is_awaited: self.is_awaited, ..Step::default() };
-        let mut late = Vec::new();
+        self.enacted_at = is_enactment.then_some(height).or(self.enacted_at);
+        let (age, mut late) = (self.enacted_at.map_or(0, |at| height - at), Vec::new());
         let leader_first = (0..self.machines.len()).cycle().skip(self.leader).take(self.machines.len());
         for index in leader_first {
             let machine = &mut self.machines[index];
-            let rate = machine.stage();
-            let (capacity, unstaged) = machine.capacities(kind);
+            if machine.role != Role::Away && machine.is_absent() && machine.catch_up(height - 1) {
+                self.peers.hear_staged(key(index), Staged::BEHIND);
+            }
+            if machine.is_absent() {
+                continue;
+            }
+            let (rate, capacity) = (machine.stage(age), machine.capacity(kind));
             let staged = Staged { steps: machine.staged / 1000, rate };
             let lie = |most: u32, steps| {
                 let capacity = Capacity { transactions: most, floor: most, beside_step: vec![most; steps] };
-                (Some(capacity), Some(Staged { steps: most, rate: most }))
+                (Some(capacity), Some(Staged { steps: most, rate: most.max(1) }))
             };
             let report = |capacity| Report { height, time_ms: 0, capacity };
             let (capacity, staged) = match machine.role {
                 _ if index == self.leader => {
-                    self.peers.set_own(report(capacity), staged);
-                    self.peers.set_unstaged(unstaged, Some(self.steps));
+                    let chunk = Chunk { is_last: false, leaves_slack: age >= FULL_SPEED_BLOCKS };
+                    self.peers.set_own(report(capacity), staged, chunk);
                     continue;
                 }
                 Role::Late => {
@@ -289,7 +330,7 @@ impl Network {
                 }
                 Role::Honest => (Some(capacity), Some(staged)),
                 Role::Away => (None, None),
-                Role::Replaying => (None, Some(Staged { steps: 0, rate: 0 })),
+                Role::LyingBehind => (None, Some(Staged::BEHIND)),
                 Role::LyingLow => lie(0, 0),
                 Role::LyingHigh => lie(u32::MAX, MAX_STEPS),
             };
@@ -297,15 +338,21 @@ impl Network {
             capacity.into_iter().for_each(|capacity| self.peers.hear(key(index), report(capacity)));
         }
 
-        let limits = self.peers.limits();
-        let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag));
+        let limits = self.peers.limits_to_lead();
+        let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag, self.failed));
         let orders = leader.pace.orders(plan, is_enactment && self.folds);
         let cut = (0..plan.transactions).step_by(16).find(|&run| {
             run >= FIRST_BATCH && leader.running(run) >= orders.deadline
                 || orders.write_limit.is_reached(run as usize, leader.written_bytes(run))
         });
-        let plan = Plan { transactions: cut.unwrap_or(plan.transactions), ..plan };
-        let held_by = limits.held_by(plan.transactions).and_then(|it| (0..).find(|&index| key(index) == it));
+        let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { plan.steps };
+        let plan = Plan { steps, transactions: cut.unwrap_or(plan.transactions), ..plan };
+        self.peers
+            .committed(height, Some(Swept { steps: plan.steps, calls: plan.transactions, bound: None }));
+        let held_by = match self.peers.limiter() {
+            Some(Limiter::Slow(it) | Limiter::CatchingUp(it)) => (0..).find(|&index| key(index) == it),
+            _ => None,
+        };
         if waiting <= plan.transactions {
             self.peers.carry(waiting);
         }
@@ -314,20 +361,21 @@ impl Network {
             self.peers.hear(key(index), report);
         }
 
-        self.steps = plan.steps;
-
         let mut draw = || {
             self.draws += 1;
             u32::from(Hash::of(&self.draws.to_le_bytes()).0[0])
         };
-        let times =
-            self.machines.iter_mut().map(|machine| (machine.role, machine.run(plan, kind, &mut draw)));
+        let times = self
+            .machines
+            .iter_mut()
+            .map(|machine| (machine.role, machine.run(height, plan, kind, &mut draw)));
         let honest = times.filter(|(role, _)| !matches!(role, Role::LyingLow | Role::LyingHigh));
         Block {
             plan,
             is_full: plan.transactions < waiting,
             slowest: honest.map(|(_, time)| time).max().unwrap(),
             held_by,
+            behind: self.machines.iter().filter(|it| it.is_absent()).count(),
         }
     }
 }

@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App};
-use stepwise_node::{Halt, Work, recorded_halt};
+use stepwise_node::{Halt, Limiter, Work, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use stepwise_state::Disk;
@@ -35,7 +35,7 @@ fn validators_stage_from_the_block_before_h_and_a_silent_ones_report_lapses() {
         cluster.reach(enactment, ALL).await;
         assert!(staged(cluster, 0).iter().all(|&steps| steps > 0), "{:?}", staged(cluster, 0));
         // The operators' ceiling holds the pace, and no validator does.
-        assert_eq!(cluster.node(0).staging().held_by, None);
+        assert_eq!(cluster.node(0).staging().limiter, Some(Limiter::Ceiling));
 
         cluster.crash(3).await;
         cluster.traffic(4, &[0, 1, 2]).await;
@@ -70,31 +70,34 @@ fn cost(effort: Effort, percent: u32) -> Duration {
 
 /// Runs `test` just after H, on machines with these costs, and then finishes the migration. Gives its blocks.
 fn migrate(percents: [u32; 4], test: impl AsyncFnOnce(&mut Cluster, Height)) -> u64 {
+    migrate_under(Protocol::newest(), 160_000, percents, test)
+}
+
+fn migrate_under(
+    protocol: Protocol,
+    accounts: u64,
+    percents: [u32; 4],
+    test: impl AsyncFnOnce(&mut Cluster, Height),
+) -> u64 {
     let mut blocks = 0;
-    simulate_from(
-        genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
-        Protocol::newest(),
-        4,
-        31,
-        async |cluster| {
-            (0..4).for_each(|index| model(cluster, index, percents[index]));
-            let enactment = cluster.upgrade_at_full_pace().await;
-            cluster.reach(enactment, ALL).await;
-            test(cluster, enactment).await;
-            while cluster.phase(0) != Some(Phase::Finished) {
-                cluster.traffic(1, &[0]).await;
-            }
-            let finish = cluster.height(0).unwrap();
-            cluster.settle(ALL).await;
-            for (index, work) in ALL
-                .iter()
-                .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
-            {
-                assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
-            }
-            blocks = finish + 1 - enactment;
-        },
-    );
+    simulate_from(genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT), protocol, 4, 31, async |cluster| {
+        (0..4).for_each(|index| model(cluster, index, percents[index]));
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment, ALL).await;
+        test(cluster, enactment).await;
+        while cluster.phase(0) != Some(Phase::Finished) {
+            cluster.traffic(1, &[0]).await;
+        }
+        let finish = cluster.height(0).unwrap();
+        cluster.settle(ALL).await;
+        for (index, work) in ALL
+            .iter()
+            .flat_map(|&index| works(cluster, index, enactment..finish + 1).map(move |it| (index, it)))
+        {
+            assert!(work.total() <= cluster.genesis.params.budget(), "node {index}: {work:?}");
+        }
+        blocks = finish + 1 - enactment;
+    });
     blocks
 }
 
@@ -110,16 +113,47 @@ fn assert_within_budget(cluster: &Cluster, index: usize, heights: Range<Height>)
     }
 }
 
+fn steps_of(cluster: &Cluster, height: Height) -> u32 {
+    cluster.node(0).history().unwrap().header(height).unwrap().unwrap().sweep_steps
+}
+
+/// Node 3 has just come back after so many block times. It must be voting at the tip within ten more than that, and
+/// must keep its budget in each block `from` a height on. Only its waits for staging until then are left out.
+async fn catches_up(cluster: &Cluster, absence: u32, from: Height) {
+    let (start, node) = (cluster.host().elapsed(), cluster.node(3));
+    let is_level = || node.work(cluster.held(0)).is_some_and(|it| !it.catching_up) && node.health().voting;
+    cluster.until("caught up", || cluster.height(3) >= Some(cluster.held(0)) && node.health().voting).await;
+    let took = cluster.host().elapsed() - start;
+    assert!(took <= BLOCK_TIME * (absence + 10), "it took {took:?}");
+    let caught_up = cluster.held(0);
+    cluster.until("ran a block as it came", || cluster.held(0) > caught_up && is_level()).await;
+    let level = cluster.held(0);
+    assert!(cluster.host().elapsed() - start <= BLOCK_TIME * (absence + 12), "it fell behind again");
+    cluster.reach(level + 3, ALL).await;
+    assert!(works(cluster, 3, from..level).all(|work| !work.overruns(cluster.genesis.params.budget())));
+    assert_within_budget(cluster, 3, level..level + 3);
+    (0..3).for_each(|index| assert_within_budget(cluster, index, from..level + 3));
+}
+
+/// These blocks must have taken nearly the 53 steps that a usual machine stages in a slot.
+fn assert_full_speed(cluster: &Cluster, heights: Range<Height>) {
+    let steps = Vec::from_iter(heights.map(|height| steps_of(cluster, height)));
+    assert!(steps.iter().sum::<u32>() >= 45 * steps.len() as u32, "{steps:?}");
+}
+
 #[test]
 fn a_validator_at_half_speed_keeps_its_budget_is_named_and_costs_under_two_and_a_half_times() {
     let even = migrate([100; 4], async |cluster, _| {
         cluster.traffic(3, ALL).await;
-        assert_eq!(cluster.node(0).staging().held_by, None);
+        assert_eq!(cluster.node(0).staging().limiter, Some(Limiter::Nobody));
     });
     let uneven = migrate([100, 100, 100, 200], async |cluster, enactment| {
-        cluster.traffic(4, ALL).await;
+        cluster.reach(enactment + 3, ALL).await;
         for &index in ALL {
-            assert_eq!(cluster.node(index).staging().held_by, Some(cluster.genesis.validators[3].identity));
+            assert_eq!(
+                cluster.node(index).staging().limiter,
+                Some(Limiter::Slow(cluster.genesis.validators[3].identity))
+            );
             assert!(works(cluster, index, enactment..enactment + 4).all(|work| work.recovery.is_zero()));
         }
     });
@@ -152,10 +186,10 @@ fn steps_at_h_with_one_staged(percent: u32) -> u32 {
     steps
 }
 
-/// Unstaged, four of these steps take 83% of the floor, and five pass it.
+/// Unstaged, four of these steps would fit in the floor.
 #[test]
-fn a_block_takes_its_floor_though_only_a_part_of_that_is_staged() {
-    assert_eq!(steps_at_h_with_one_staged(20), 4);
+fn a_block_takes_no_unstaged_step_however_cheap() {
+    assert_eq!(steps_at_h_with_one_staged(20), 1);
 }
 
 #[test]
@@ -197,7 +231,7 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
         cluster.reach(enactment + 4, ALL).await;
         let work = cluster.node(3).work(enactment + 3).unwrap();
         assert!(
-            !work.catching_up && work.recovery + work.total() > cluster.genesis.params.budget(),
+            work.catching_up && work.recovery + work.total() > cluster.genesis.params.budget(),
             "{work:?}"
         );
     });
@@ -205,24 +239,18 @@ fn after_a_power_loss_on_all_in_the_middle_of_a_vote_no_block_passes_the_budget(
 
 #[test]
 fn a_returning_validator_is_level_within_its_downtime_and_ten_blocks_while_the_migration_goes_on() {
-    migrate([100, 100, 100, 200], async |cluster, enactment| {
+    migrate_under(Protocol::newest(), 400_000, [100, 100, 100, 200], async |cluster, enactment| {
         cluster.crash(3).await;
         cluster.traffic(6, &[0, 1, 2]).await;
-        let returned = cluster.height(0).unwrap();
         cluster.start(3).await;
         model(cluster, 3, 200);
-        cluster.until("level", || cluster.height(3) >= cluster.height(0)).await;
-        let level = cluster.height(0).unwrap();
-        assert!(
-            level <= returned + 6 + 10 && cluster.phase(0) == Some(Phase::Migrating),
-            "{level} after {returned}"
-        );
-        assert_within_budget(cluster, 3, enactment + 1..level);
+        catches_up(cluster, 6, enactment + 1).await;
+        assert_eq!(cluster.phase(0), Some(Phase::Migrating));
     });
 }
 
 #[test]
-fn a_validator_that_was_down_across_h_replays_what_it_missed_within_its_budget() {
+fn a_validator_that_was_down_across_h_costs_no_pace_and_catches_up_in_time() {
     simulate_from(
         genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT),
         Protocol::newest(),
@@ -236,21 +264,21 @@ fn a_validator_that_was_down_across_h_replays_what_it_missed_within_its_budget()
             cluster.reach(enactment + 5, &[0, 1, 2]).await;
             cluster.start(3).await;
             model(cluster, 3, 100);
-            cluster.reach(enactment + 6, ALL).await;
-            assert_within_budget(cluster, 3, enactment..enactment + 6);
+            catches_up(cluster, 7, enactment).await;
+            assert_full_speed(cluster, enactment + 1..enactment + 5);
         },
     );
 }
 
 #[test]
-fn a_validator_that_was_cut_off_replays_what_it_missed_within_its_budget() {
+fn a_validator_that_was_cut_off_costs_no_pace_and_catches_up_in_time() {
     migrate([100; 4], async |cluster, enactment| {
         let machines = Vec::from_iter(cluster.sites.iter().map(|site| site.machine.clone()));
         cluster.sim.partition(&machines[..3], &machines[3..]);
         cluster.reach(enactment + 7, &[0, 1, 2]).await;
         cluster.sim.heal();
-        cluster.reach(enactment + 8, ALL).await;
-        assert_within_budget(cluster, 3, enactment..enactment + 8);
+        catches_up(cluster, 7, enactment).await;
+        assert_full_speed(cluster, enactment + 1..enactment + 5);
     });
 }
 
@@ -304,7 +332,7 @@ fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage
 }
 
 #[test]
-fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step() {
+fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_sweeps_none_and_stages_them_again() {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
         (0..4).for_each(|index| model(cluster, index, 100));
@@ -326,7 +354,10 @@ fn a_leader_whose_staged_files_are_lost_after_it_adopted_them_still_takes_a_step
         }
         cluster.reach(enactment, ALL).await;
         let header = cluster.node(0).health().header.unwrap();
-        assert!(header.height == enactment && header.sweep_steps > 0, "{header:?}");
+        assert!(header.height == enactment && header.sweep_steps == 0, "{header:?}");
+        cluster.reach(enactment + 2, ALL).await;
+        ALL.iter().for_each(|&index| assert_within_budget(cluster, index, enactment..enactment + 2));
+        assert_full_speed(cluster, enactment + 1..enactment + 2);
     });
 }
 
@@ -345,9 +376,12 @@ fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
             cluster.sim.partition(&machines[..2], &machines[2..]);
             cluster.pass(4 * BLOCK_TIME).await;
             cluster.sim.heal();
-            cluster.until("stored", || cluster.node(3).work(enactment + 16).is_some()).await;
-            for &index in ALL {
-                assert!(works(cluster, index, enactment..enactment + 17).all(|work| work.recovery.is_zero()));
+            cluster.until("fell behind", || cluster.held(0) > cluster.held(3) + 5).await;
+            assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
+            for index in 0..3 {
+                assert!(
+                    works(cluster, index, enactment..cluster.held(0)).all(|work| work.recovery.is_zero())
+                );
             }
             assert!(cluster.node(3).health().over_budget_blocks > 0);
         },
@@ -356,8 +390,8 @@ fn neither_a_stall_of_the_chain_nor_falling_behind_excuses_a_slow_validator() {
 
 /// That is the worst that lying leaders can do. Once it is notarized no validator refuses it, since their verdicts would differ.
 #[test]
-fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
-    migrate([100; 4], async |cluster, _| {
+fn the_heaviest_chunk_of_protocol_3_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
+    migrate_under(Protocol::numbered(3).unwrap(), 160_000, [100; 4], async |cluster, _| {
         let (node, parent) = (cluster.node(3), cluster.node(3).serving().unwrap());
         let mut draft = parent.draft().unwrap();
         while draft.can_step() {
@@ -370,4 +404,15 @@ fn the_heaviest_chunk_is_accepted_with_nothing_staged_and_takes_about_a_slot() {
         assert!(node.verify(Arc::new(block), Ancestors::from_blocks(Vec::new())).await);
         assert!(cluster.host().elapsed() - start < BLOCK_TIME * 5 / 4);
     });
+}
+
+#[test]
+fn the_allowance_is_named_where_it_limits_the_pace_and_protocol_4_has_a_larger_one() {
+    let blocks = [(3, Limiter::Allowance), (4, Limiter::Nobody)].map(|(version, limiter)| {
+        migrate_under(Protocol::numbered(version).unwrap(), 160_000, [50; 4], async |cluster, enactment| {
+            cluster.reach(enactment + 1, ALL).await;
+            assert!(ALL.iter().all(|&index| cluster.node(index).staging().limiter == Some(limiter)));
+        })
+    });
+    assert!(blocks[1] < blocks[0], "{blocks:?}");
 }

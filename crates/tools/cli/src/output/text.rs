@@ -52,7 +52,7 @@ pub fn migration(migration: &Migration) -> Vec<String> {
         row("items", counts.join(", ")),
     ];
     rows.extend(migration.ceiling.as_ref().map(|it| row("ceiling", it)));
-    rows.extend(migration.held_by_name.as_ref().map(|name| row("pace held by", name)));
+    rows.extend(migration.limited_because.as_ref().map(|cause| row("pace", cause)));
     let staged = Vec::from_iter(migration.staged.iter().map(|it| format!("{} {}", it.name, it.steps)));
     rows.extend((!staged.is_empty()).then(|| row("staged steps", staged.join(", "))));
     rows.extend(migration.cursor.as_ref().map(|cursor| row("cursor", cursor)));

@@ -192,7 +192,7 @@ impl Validator {
                 Output::Disagrees(_, disagreement) => return Err(Error::Fault(disagreement.reason)),
                 Output::Job(job) => self.staging = Some(job),
                 Output::Say(Update::Report(report)) => self.capacity = report.capacity,
-                Output::Say(_) => {}
+                Output::Say(_) | Output::FellBehind => {}
             }
         }
         Ok((answer, cost))

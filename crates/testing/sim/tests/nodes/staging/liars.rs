@@ -15,6 +15,7 @@ struct Plot {
     /// It lies from this height on, and claims so many steps more than it has run.
     from: Option<Height>,
     extra_steps: u32,
+    most_steps: u32,
     lies: Vec<Height>,
     /// What each node has spent on steps that were not staged, also in blocks that never became final.
     swept: [Duration; 4],
@@ -42,7 +43,7 @@ impl App for Liar {
                 .ok()?;
             let parent = self.node.serving().ok()?;
             let mut draft = parent.draft().unwrap();
-            while draft.can_step() {
+            while draft.can_step() && draft.steps() < self.plot.lock().most_steps {
                 draft.step().unwrap();
             }
             let time_ms = parent.header().time_ms + BLOCK_TIME.as_millis() as u64;
@@ -70,7 +71,11 @@ impl App for Liar {
 }
 
 /// Has node 0 lie in a migration, and runs `check` once a block of that height is final.
-fn lie(percents: [u32; 4], extra_steps: u32, check: impl FnOnce(&Cluster, Height, [Duration; 4])) {
+fn lie(
+    percents: [u32; 4],
+    (most_steps, extra_steps): (u32, u32),
+    check: impl FnOnce(&Cluster, Height, [Duration; 4]),
+) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
         let plot = Arc::new(Mutex::new(Plot { extra_steps, ..Plot::default() }));
@@ -92,7 +97,7 @@ fn lie(percents: [u32; 4], extra_steps: u32, check: impl FnOnce(&Cluster, Height
         }
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment + 2, ALL).await;
-        *plot.lock() = Plot { from: Some(enactment + 2), extra_steps, ..Plot::default() };
+        *plot.lock() = Plot { from: Some(enactment + 2), extra_steps, most_steps, ..Plot::default() };
         cluster.until("lied", || !plot.lock().lies.is_empty()).await;
         let height = plot.lock().lies[0];
         cluster.reach(height + 1, ALL).await;
@@ -111,19 +116,21 @@ fn no_honest_validator_passes_its_budget(cluster: &Cluster, height: Height, swep
 
 #[test]
 fn a_block_that_ignores_the_reports_costs_no_validator_its_budget() {
-    lie([150; 4], 0, no_honest_validator_passes_its_budget);
+    for steps in [70, u32::MAX] {
+        lie([150; 4], (steps, 0), no_honest_validator_passes_its_budget);
+    }
 }
 
 #[test]
 fn a_block_that_claims_too_many_steps_costs_no_validator_its_budget() {
-    lie([150; 4], 1, no_honest_validator_passes_its_budget);
+    lie([150; 4], (u32::MAX, 1), no_honest_validator_passes_its_budget);
 }
 
 /// The faster validators have piled up staged steps, and make a quorum with the liar.
 #[test]
 #[should_panic(expected = "known issue: lying-leader")]
 fn known_issue_a_lying_leaders_block_that_a_quorum_can_take_fits_the_slowest_validator() {
-    lie([100, 100, 100, 200], 0, |cluster, height, _| {
+    lie([100, 100, 100, 200], (70, 0), |cluster, height, _| {
         let work = works(cluster, 3, height..height + 1).next().unwrap();
         assert!(
             work.total() + work.recovery <= cluster.genesis.params.budget(),

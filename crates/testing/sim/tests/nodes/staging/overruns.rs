@@ -1,12 +1,13 @@
 //! Faults that could make a block pass the budget.
 
-use super::{ALL, STEP_WEIGHT, assert_within_budget, cost, migrate, model, works};
+use super::{ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, migrate, model, steps_of, works};
 use std::time::Duration;
+use stepwise_node::Limiter;
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use stepwise_state::Disk;
 use stepwise_types::{
-    Height, Phase, Protocol, PublicKey,
+    Height, Phase, Protocol,
     governance::{Action, Ceiling},
 };
 
@@ -18,7 +19,7 @@ async fn longest_block(cluster: &Cluster, from: Height) -> Duration {
 }
 
 #[test]
-fn a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget() {
+fn a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget_and_catches_up() {
     migrate([100; 4], async |cluster, enactment| {
         let budget = cluster.genesis.params.budget();
         assert!(longest_block(cluster, enactment).await <= budget);
@@ -27,8 +28,7 @@ fn a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget() {
         cluster.sites[3].machine.set_paused(true);
         cluster.pass(BLOCK_TIME * 8 / 3).await;
         cluster.sites[3].machine.set_paused(false);
-        let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "{longest:?} of {budget:?}");
+        catches_up(cluster, 3, enactment).await;
     });
 }
 
@@ -62,19 +62,39 @@ async fn isolate(cluster: &Cluster, blocks: Height) {
     cluster.sim.heal();
 }
 
+/// Makes every node's steps cost this percent of the usual.
+fn make_steps_dear(cluster: &Cluster, percent: u32) {
+    for &index in ALL {
+        cluster.node(index).model_costs(move |effort| match effort {
+            Effort::Staging { .. } | Effort::Step { .. } => cost(effort, percent),
+            _ => cost(effort, 100),
+        });
+    }
+}
+
+/// It runs every block, as it must where the state is too large to fetch.
 #[test]
-fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_within_its_budget() {
-    migrate([100; 4], async |cluster, enactment| {
+fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_in_time_and_within_its_budget() {
+    let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
+    simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
+        make_steps_dear(cluster, 600);
+        let enactment = cluster.upgrade_at_full_pace().await;
+        cluster.reach(enactment, ALL).await;
         isolate(cluster, 40).await;
-        cluster.reach(enactment + 41, ALL).await;
-        assert_within_budget(cluster, 3, enactment..enactment + 41);
+        let is_named =
+            || cluster.node(0).staging().limiter == Some(Limiter::CatchingUp(cluster.sites[3].identity()));
+        let abstains = async {
+            cluster.until("eased", is_named).await;
+            assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
+        };
+        futures::join!(catches_up(cluster, 40, enactment), abstains);
+        assert_eq!(works(cluster, 3, enactment..enactment + 41).count(), 41);
         assert_eq!(cluster.phase(0), Some(Phase::Migrating));
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost-staging")]
-fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
+fn a_validator_that_restarts_after_its_report_keeps_its_budget_and_catches_up() {
     migrate([100; 4], async |cluster, enactment| {
         let budget = cluster.genesis.params.budget();
         assert!(longest_block(cluster, enactment).await <= budget);
@@ -83,14 +103,13 @@ fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
         cluster.crash(3).await;
         cluster.start(3).await;
         model(cluster, 3, 100);
-        let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "known issue: lost-staging: {longest:?} of {budget:?}");
+        catches_up(cluster, 0, enactment).await;
     });
 }
 
-/// Unstaged, a block of 12 steps takes 62% of the budget, and its commit a quarter. Node 3's stager gets little time.
+/// Unstaged, a block of 12 steps takes 62% of the budget, and its commit a quarter.
 #[test]
-fn a_restarted_validator_does_not_wait_for_the_staging_of_a_block_that_it_can_sweep() {
+fn a_restarted_validator_stages_a_small_block_within_its_budget() {
     migrate([100; 4], async |cluster, _| {
         cluster.decide(Action::Pace(Ceiling { steps: Some(12), items: None })).await;
         cluster.reach(cluster.height(0).unwrap() + 2, ALL).await;
@@ -99,61 +118,24 @@ fn a_restarted_validator_does_not_wait_for_the_staging_of_a_block_that_it_can_sw
         cluster.pass(BLOCK_TIME * 5 / 6).await;
         cluster.crash(3).await;
         cluster.start(3).await;
-        cluster.node(3).model_costs(|effort| match effort {
-            Effort::Staging { .. } => cost(effort, 2000),
-            _ => cost(effort, 100),
-        });
+        model(cluster, 3, 100);
         cluster.reach(next + 2, ALL).await;
         assert_within_budget(cluster, 3, next..next + 1);
-        assert!(cluster.node(3).work(next).unwrap().sweep > budget / 2);
-        model(cluster, 3, 100);
+        assert!(cluster.node(3).work(next).unwrap().sweep < budget / 10);
         cluster.decide(Action::Pace(Ceiling::default())).await;
     });
 }
 
 /// One step takes node 3 nine tenths of its budget, and its commit a quarter.
 #[test]
-#[should_panic(expected = "known issue: dear-step")]
-fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget() {
+fn very_dear_steps_that_a_validator_missed_fit_its_budget_and_it_catches_up() {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
-        for &index in ALL {
-            cluster.node(index).model_costs(|effort| match effort {
-                Effort::Staging { .. } | Effort::Step { .. } => cost(effort, 1800),
-                _ => cost(effort, 100),
-            });
-        }
-        let (enactment, budget) = (cluster.upgrade_at_full_pace().await, cluster.genesis.params.budget());
+        make_steps_dear(cluster, 1800);
+        let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 2, ALL).await;
         isolate(cluster, 4).await;
-        cluster.reach(enactment + 2, ALL).await;
-        let header = cluster.node(3).history().unwrap().header(enactment).unwrap();
-        assert_eq!(header.map(|it| it.sweep_steps), Some(1));
-        let work = cluster.node(3).work(enactment).unwrap();
-        assert!(work.total() + work.recovery <= budget, "known issue: dear-step: {work:?}");
-    });
-}
-
-#[test]
-fn a_validator_keeps_the_speed_of_an_absent_one_through_a_restart() {
-    simulate(30, async |cluster| {
-        let (home, absent) = (&cluster.sites[0].folders.home, cluster.genesis.validators[3].identity);
-        let stored = async || {
-            cluster.pass(BLOCK_TIME * 40).await;
-            let speeds: Vec<(PublicKey, u64)> = borsh::from_slice(&home.read("speeds").unwrap()).unwrap();
-            speeds.into_iter().find(|(key, _)| *key == absent).unwrap().1
-        };
-        cluster.crash(3).await;
-        cluster.start(3).await;
-        model(cluster, 3, 200);
-        let before = stored().await;
-        assert!(before < 100, "{before}");
-
-        cluster.crash(3).await;
-        cluster.crash(0).await;
-        cluster.start(0).await;
-        cluster.reach(cluster.height(1).unwrap() + 2, &[0, 1, 2]).await;
-        home.remove("speeds").unwrap();
-        assert_eq!(stored().await, before);
+        catches_up(cluster, 4, enactment).await;
+        assert!(steps_of(cluster, enactment + 1) > 1 && cluster.node(3).work(enactment + 1).is_some());
     });
 }
