@@ -19,7 +19,7 @@ mod workloads;
 pub use books::{Books, Call, Question};
 pub use clock::SimulatedTime;
 pub use faults::Fault;
-pub use record::{Answer, Counts, Draft, Excuse, Final, Record, Said, Spent, Stop};
+pub use record::{Answer, Counts, Draft, Final, Record, Said, Stop};
 pub use scenario::{Character, Costs, Scenario, Witnesses};
 pub use seeds::{Summary, run_seeds, simulate};
 pub use workloads::{Migration, Workload};

@@ -32,6 +32,8 @@ struct Arguments {
 enum Family {
     /// An upgrade under ordinary faults, with at most f validators that lie or lose data
     Migration,
+    /// A long migration, while up to f validators restart, stall, flap, come back empty or lie
+    Churn,
     /// Changes of roster, while any number of validators lose their memory and their disks
     Disasters,
     /// Both at once, with a Byzantine validator and an overload
@@ -65,6 +67,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let scenario = |seed| {
         let drawn = match family {
             Family::Migration => Scenario::migration(seed),
+            Family::Churn => Scenario::churn(seed),
             Family::Disasters => Scenario::disasters(seed),
             Family::Everything => Scenario::everything(seed),
             Family::WayBack => Scenario::way_back(seed),

@@ -7,8 +7,9 @@ use std::{
 };
 use stepwise_engine::{Rejection, State};
 use stepwise_host::sim::SignedVote;
-use stepwise_node::{Halt, TransactionStatus, Work};
+use stepwise_node::{Halt, TransactionStatus};
 use stepwise_signer::Place;
+use stepwise_timekeeper::{Chain, Charge, Log, Verdict};
 use stepwise_trust::Recovery;
 use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
 
@@ -44,10 +45,10 @@ pub struct Record {
     pub calls: BTreeMap<Hash, Call>,
     /// What nodes told clients.
     pub answers: Vec<Answer>,
-    /// What honest validators spent on the blocks that they stored.
-    pub spent: Vec<Spent>,
-    /// For each proposal, at most how many blocks before it its leader had yet to store.
-    pub lags: BTreeMap<Hash, u64>,
+    /// By machine, its faults, and for an honest validator how it stood and what it spent on blocks.
+    pub logs: Vec<Log>,
+    /// For each proposal, at most how many blocks its leader had yet to store, and how many others of its height came first.
+    pub handicaps: BTreeMap<Hash, (u64, u64)>,
     /// The halts.
     pub stops: Vec<Stop>,
     /// Each machine that voted below the height that it had to catch up to, with that height.
@@ -75,6 +76,8 @@ pub struct Record {
 pub struct Final {
     /// The block.
     pub block: Block,
+    /// When it became final.
+    pub time: Duration,
     /// The state after it.
     pub state: State,
     /// Its receipts.
@@ -93,45 +96,6 @@ pub struct Final {
     pub weight_with_next_step: Option<u64>,
     /// Whether any validator counted as hit by a fault when it became final.
     pub is_disturbed: bool,
-}
-
-/// One validator's time for one block.
-#[derive(Clone, Debug)]
-pub struct Spent {
-    /// Who spent it.
-    pub site: usize,
-    /// The block.
-    pub height: Height,
-    /// The time, by its own report.
-    pub work: Work,
-    /// Why the block may pass the budget, if it may.
-    pub excuse: Option<Excuse>,
-}
-
-/// Why no leader could have made a block fit a validator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Excuse {
-    /// The block was sized for what it had staged, and it has lost that since.
-    LostStaging,
-    /// It missed the block, so it had staged nothing, and the block has only the step that each must take.
-    SingleStep,
-}
-
-impl Excuse {
-    /// The name under which a summary counts the overruns that it excused.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::LostStaging => "overruns excused by lost staging",
-            Self::SingleStep => "overruns excused by a single missed step",
-        }
-    }
-}
-
-impl Spent {
-    /// All of the time, with the wait for staging.
-    pub fn time(&self) -> Duration {
-        self.work.total() + self.work.recovery
-    }
 }
 
 /// A node's word to a client, other than a refusal to answer at all.
@@ -194,6 +158,7 @@ pub struct Draft {
 impl Record {
     pub(crate) fn new(scenario: Scenario, first: State, books: Books) -> Self {
         Self {
+            logs: vec![Log::default(); scenario.cast.len()],
             scenario,
             first,
             books,
@@ -207,8 +172,7 @@ impl Record {
             held: Vec::new(),
             calls: BTreeMap::new(),
             answers: Vec::new(),
-            spent: Vec::new(),
-            lags: BTreeMap::new(),
+            handicaps: BTreeMap::new(),
             stops: Vec::new(),
             early_votes: Vec::new(),
             unmarked_votes: Vec::new(),
@@ -227,6 +191,7 @@ impl Record {
         self.abandoned.push(Self { abandoned: Vec::new(), is_abandoned: true, ..self.clone() });
         *self.counts.entry("final blocks given up").or_default() += self.chain.len() as u64 - height;
         self.chain.truncate(height as usize);
+        self.logs.fill(Log::default());
         self.held.retain(|(_, header)| header.height <= height);
         self.answers.retain(|answer| answer.height <= height);
         while self.before_migration.as_ref().is_some_and(|before| before.height() >= height) {
@@ -238,7 +203,12 @@ impl Record {
     pub(crate) fn add_totals(&mut self) {
         let transactions = self.chain.iter().map(|block| block.receipts.len()).sum();
         let paced = self.chain.iter().filter(|block| block.weight_with_next_step.is_some()).count();
+        let verdicts = Vec::from_iter(self.verdicts().map(|(_, verdict)| verdict));
+        let waits = verdicts.iter().flat_map(|it| &it.blocks).filter(|it| it.charge == Charge::CatchingUp);
+        let returns = verdicts.iter().flat_map(|it| &it.absences).filter(|it| it.caught_up.is_some());
         let totals = [
+            ("returns", returns.count()),
+            ("blocks over the budget by a wait in catching up", waits.count()),
             ("sweeps held by the pace", paced),
             ("blocks", self.chain.len()),
             ("stalls excused as past f", usize::from(self.is_past_bound)),
@@ -246,6 +216,14 @@ impl Record {
             ("double votes", self.double_votes.len()),
         ];
         self.counts.extend(totals.map(|(name, count)| (name, count as u64)));
+    }
+
+    /// The timekeeper's verdict on each honest validator.
+    pub fn verdicts(&self) -> impl Iterator<Item = (usize, Verdict)> {
+        let chain =
+            Chain::new(&self.scenario.params, (1..).zip(self.chain.iter().map(|it| it.time)).collect());
+        let honest = (0..self.logs.len()).filter(|&site| self.scenario.cast[site].is_honest_validator());
+        honest.map(move |site| (site, stepwise_timekeeper::judge(&chain, &self.logs[site])))
     }
 
     /// The state at each height, from 0.

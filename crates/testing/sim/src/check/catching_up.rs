@@ -1,9 +1,12 @@
 //! A node neither votes nor answers before it has caught up, and never serves a long outdated state.
 //!
-//! At a start, it must reach what it held before, and what every quorum of validators could tell it.
+//! At a start, it must reach what it held before, and what every quorum of validators could tell it. After a
+//! fault it has the timekeeper's deadline.
 
+use super::budget::forbid;
 use crate::Record;
 use anyhow::{Result, bail, ensure};
+use stepwise_timekeeper::Breach;
 
 pub fn check(record: &Record) -> Result<()> {
     if let Some((site, least)) = record.early_votes.first() {
@@ -11,5 +14,5 @@ pub fn check(record: &Record) -> Result<()> {
     }
     let outdated = record.answers.iter().find(|answer| answer.height < answer.least);
     ensure!(outdated.is_none(), "a node answered from an outdated state: {outdated:?}");
-    Ok(())
+    forbid(record, |breach| matches!(breach, Breach::Late { .. } | Breach::ActedBehind { .. }))
 }

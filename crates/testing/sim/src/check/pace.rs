@@ -1,34 +1,46 @@
-//! The migration moves at its floor at least, as far as the rules and the ceiling allow.
+//! The sweep keeps its pace, as far as the rules and the ceiling allow.
 
-use crate::{Record, scenario::Character};
+use crate::{Final, Record, scenario::Character};
 use anyhow::{Result, ensure};
+use std::time::Duration;
 
-/// The percent of the budget that the sweep always gets.
-const FLOOR_PERCENT: u32 = 5;
+/// A block's steps take the slowest machine at least this part of a slot to stage.
+const SLOT_PARTS: u32 = 4;
+
+/// Liars, and validators that catch up, may divide the steps by this. It is three, and twice that in a full block.
+const SLOWING: u32 = 6;
+
+/// The blocks that are judged together. One may be short: its leader may lie or have just started.
+const WINDOW_BLOCKS: usize = 8;
 
 /// With this many blocks waiting to become final, a leader leaves its own empty.
 const EMPTY_AT_LAG: u64 = 8;
 
 pub fn check(record: &Record) -> Result<()> {
     let scenario = &record.scenario;
-    let floor = scenario.params.budget() * FLOOR_PERCENT / 100;
-    let has_liars = scenario.cast.contains(&Character::Liar);
-    for entry in &record.chain {
-        let Some(weight) = entry.weight_with_next_step else { continue };
+    let may_be_slowed = scenario.cast.contains(&Character::Liar);
+    // What a block's steps take with one more, and the least that this should be.
+    let times = |entry: &Final| {
         let header = &entry.block.header;
-        let (height, steps) = (header.height, header.sweep_steps);
-        let lag = record.lags.get(&header.hash()).copied().unwrap_or(0);
-        ensure!(steps > 0 || lag >= EMPTY_AT_LAG, "block {height} took no step, with {lag} blocks waiting");
-
-        // A liar or a validator that catches up may cut the steps to a quarter, and a lag halves them.
-        let cut =
-            if has_liars || entry.is_disturbed { 4 } else { 1 } << lag.saturating_sub(1).min(EMPTY_AT_LAG);
-        let time = scenario.costs.longest_sweep(steps + 1, weight);
+        let (lag, failed) = record.handicaps.get(&header.hash()).copied().unwrap_or_default();
+        let time = scenario.costs.longest_sweep(header.sweep_steps + 1, entry.weight_with_next_step?);
+        let slowing = if may_be_slowed || entry.is_disturbed { SLOWING } else { 1 };
+        // Each block that waits, and each proposal that has failed, halves the steps.
+        let parts = (SLOT_PARTS * slowing) << (lag.saturating_sub(1) + failed).min(16);
+        (lag < EMPTY_AT_LAG).then(|| (time, scenario.params.block_time() / parts, failed))
+    };
+    let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
+    for window in paced.windows(WINDOW_BLOCKS) {
+        let Some(times) = window.iter().map(|it| it.1).collect::<Option<Vec<_>>>() else { continue };
+        let (first, steps) = (window[0].0.height, Vec::from_iter(window.iter().map(|it| it.0.sweep_steps)));
+        let time: Duration = times.iter().map(|it| it.0).sum();
+        let least: Duration = times.iter().map(|it| it.1).sum();
         ensure!(
-            lag >= EMPTY_AT_LAG || time * cut > floor,
-            "block {height} stopped at {steps} steps, though with one more they take {time:?} of a floor of {:?}",
-            floor / cut
+            time > least,
+            "blocks from {first} took {steps:?} steps: {time:?} of staging, under {least:?}"
         );
+        let idle = steps.iter().zip(&times).filter(|(steps, (.., failed))| **steps == 0 && *failed == 0);
+        ensure!(2 * idle.count() <= WINDOW_BLOCKS, "most blocks from {first} took no step: {steps:?}");
     }
     Ok(())
 }

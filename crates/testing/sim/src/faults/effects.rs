@@ -45,10 +45,20 @@ impl Run {
 
     /// Whether a fault is on this machine or on one of its links.
     pub fn is_hit(&self, site: usize) -> bool {
+        self.suffers(site, |_| true)
+    }
+
+    /// The same, but for cuts from a validator that reaches nobody. Its absence must cost the others nothing.
+    pub fn is_impeded(&self, site: usize) -> bool {
+        let is_cut = |from, to| from == to || self.effects.cuts.contains(&(from, to));
+        self.suffers(site, |peer| !self.world.validators().into_iter().all(|other| is_cut(peer, other)))
+    }
+
+    fn suffers(&self, site: usize, is_missed: impl Fn(usize) -> bool) -> bool {
         self.active().any(|effect| match effect {
             Effect::Twin => false,
             Effect::Congested => true,
-            Effect::Cut(from, to) => from == site || to == site,
+            Effect::Cut(from, to) => from == site && is_missed(to) || to == site && is_missed(from),
             Effect::Off(hit)
             | Effect::Paused(hit)
             | Effect::Overloaded(hit)
@@ -58,6 +68,10 @@ impl Run {
             | Effect::WitnessDown(hit)
             | Effect::Doomed(hit) => hit == site,
         })
+    }
+
+    pub fn will_be_off(&self, site: usize) -> bool {
+        self.effects.spans.iter().any(|(_, effect)| *effect == Effect::Off(site))
     }
 
     /// Whether no fault lasts.

@@ -7,6 +7,8 @@ use crate::Character;
 pub enum Fault {
     /// A process is killed.
     Kill,
+    /// A process is killed again and again, just after each start.
+    Flap,
     /// A process is stopped for a while.
     Pause,
     /// A machine is off until its peers may have pruned what it missed.
@@ -109,6 +111,7 @@ impl Fault {
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Kill => "kills",
+            Self::Flap => "flapping machines",
             Self::Overload => "overloads",
             Self::Pause => "paused processes",
             Self::Outage => "outages",

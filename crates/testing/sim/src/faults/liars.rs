@@ -132,6 +132,9 @@ fn garble(world: &World, message: Bytes) -> Bytes {
 fn false_report(world: &World, report: &[u8]) -> Bytes {
     let Report { height, time_ms, .. } = match Update::decode(report).expect("the node sends words here") {
         Update::Clock(time_ms) => return Update::Clock(world.pick(&[0, time_ms, u64::MAX])).encode().into(),
+        Update::Staged(_) if world.scenario.has_idle_liars => {
+            return Update::Staged(Staged { steps: 0, rate: 0 }).encode().into();
+        }
         Update::Staged(Staged { steps, rate }) => {
             let [steps, rate] = [steps, rate].map(|truth| world.pick(&[0, truth, u32::MAX]));
             return Update::Staged(Staged { steps, rate }).encode().into();
@@ -139,6 +142,7 @@ fn false_report(world: &World, report: &[u8]) -> Bytes {
         Update::Report(report) => report,
     };
     let (room, steps) = world.pick(&[(0, 0), (0, MAX_STEPS), (u32::MAX, MAX_STEPS)]);
+    let (room, steps) = if world.scenario.has_idle_liars { (0, 0) } else { (room, steps) };
     world.count("false pace reports");
     let capacity = Capacity { transactions: room, floor: room, beside_step: vec![room; steps] };
     encode(&Report { height, time_ms: world.pick(&[0, time_ms, u64::MAX]), capacity }).into()

@@ -1,10 +1,15 @@
 //! Injects one fault.
 
 use super::{Effect, Fault, NOW};
-use crate::{Character, cluster::Backup, run::Run};
+use crate::{
+    Character,
+    cluster::Backup,
+    run::{Run, TICK},
+};
 use rand::RngExt;
 use std::time::Duration;
 use stepwise_state::Disk;
+use stepwise_types::faults;
 
 /// Long enough for peers with a short history to prune what the machine misses.
 const OUTAGE_BLOCKS: u32 = 14;
@@ -16,11 +21,16 @@ impl Run {
         // Until it has voted, a validator has no vote record, and so is one of the f itself.
         let is_founded = self.watches[..world.scenario.founders].iter().all(|site| site.has_voted);
         let in_service = world.in_service();
+        let away = Vec::from_iter(world.seated().into_iter().filter(|&site| self.is_away(site)));
+        let has_margin = !world.scenario.stays_within_f || away.len() < faults(world.seated().len());
         let victims = |fault: Fault| {
             let mut sites = world.scenario.playing(fault.victims());
             let is_allowed = is_founded || fault.victims().contains(&Character::Steady);
             sites.retain(|&site| {
-                is_allowed && in_service.contains(&site) && target.is_none_or(|target| target == site)
+                is_allowed
+                    && in_service.contains(&site)
+                    && (has_margin || away.contains(&site))
+                    && target.is_none_or(|target| target == site)
             });
             sites
         };
@@ -42,6 +52,15 @@ impl Run {
         Ok(true)
     }
 
+    /// Whether a validator lies, does not vote, or has a fault on it or before it.
+    fn is_away(&self, site: usize) -> bool {
+        let watch = &self.watches[site];
+        watch.counts_as_faulty()
+            || self.is_impeded(site)
+            || self.will_be_off(site)
+            || !watch.health.as_ref().is_some_and(|it| it.voting)
+    }
+
     async fn inject(&mut self, fault: Fault, site: usize, time: Duration) -> Result<(), String> {
         let world = self.world.clone();
         let validators = world.validators();
@@ -49,6 +68,15 @@ impl Run {
             Fault::Kill => {
                 self.kill(site).await;
                 self.impose(NOW..time, Effect::Off(site));
+            }
+            Fault::Flap => {
+                let (mut from, block_time) = (NOW, world.block_time());
+                self.kill(site).await;
+                while from <= time + 2 * block_time {
+                    let until = from + world.up_to(block_time) + 2 * TICK;
+                    self.impose(from..until, Effect::Off(site));
+                    from = until + world.up_to(2 * block_time);
+                }
             }
             Fault::Pause => {
                 self.cluster.sites[site].machine.set_paused(true);

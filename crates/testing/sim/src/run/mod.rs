@@ -4,6 +4,7 @@ mod founding;
 mod healing;
 mod operators;
 mod scan;
+mod times;
 mod watch;
 mod watched;
 mod world;
@@ -24,6 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_host::{Task, sim::Sim};
 use stepwise_producer::pace::RECOVERY_BLOCKS;
+use stepwise_timekeeper::FaultKind;
 use stepwise_types::{Height, quorum};
 use watch::Watch;
 use watched::Watched;
@@ -164,6 +166,12 @@ impl Run {
     /// A machine counts as hit from a fault until some blocks after it has caught up.
     fn follow_hits(&mut self, number: usize) {
         let (is_hit, latest) = (self.is_hit(number), self.world.latest.borrow().height());
+        // Damage does its harm when it is found. The checker of halts demands a cause for each.
+        if self.watches[number].is_halted() {
+            self.note_fault(number, FaultKind::DataLoss);
+        } else if self.is_impeded(number) || !self.cluster.sites[number].machine.is_running() {
+            self.note_fault(number, FaultKind::Outage);
+        }
         let watch = &mut self.watches[number];
         let until = &mut self.world.hit_until.lock()[number];
         if is_hit || watch.is_halted() {
@@ -173,9 +181,6 @@ impl Run {
             && self.world.endpoints[number].node().is_some()
         {
             *until = latest + RECOVERY_BLOCKS;
-        }
-        if *until < Height::MAX {
-            watch.last_level = latest;
         }
     }
 

@@ -1,7 +1,7 @@
 //! Counts what a block did to the stored items, without asking the engine's counters.
 
 use crate::Final;
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 use stepwise_engine::{Cursor, QueryError, State, item::Item};
 use stepwise_state::Range;
 use stepwise_types::{Block, Receipt};
@@ -13,6 +13,7 @@ pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &St
     let block = block.clone();
     let mut entry = Final {
         block,
+        time: Duration::ZERO,
         state: state.clone(),
         receipts,
         old_items: 0,

@@ -2,14 +2,15 @@
 
 use super::{Run, World};
 use crate::{
-    Character, Excuse, Spent, Stop,
+    Character, Stop,
     cluster::{Backup, Site},
 };
 use std::sync::Arc;
 use stepwise_host::sim::{Choice, SignedVote};
-use stepwise_node::{Halt, Health, Node, Unavailable, Work};
+use stepwise_node::{Halt, Health, Node, Unavailable};
 use stepwise_signer::{Mark, Past, Place};
 use stepwise_state::Disk;
+use stepwise_timekeeper::FaultKind;
 use stepwise_types::Height;
 
 /// A node with more panics in a row would discard a sound vote record, and so be one more than f.
@@ -64,12 +65,10 @@ pub struct Watch {
     pub has_voted: bool,
     /// The height that this process must reach before it votes.
     catching_up_to: Option<Height>,
-    /// The last block that may have been sized for staged work which it has lost.
-    lost_to: Height,
-    /// The chain's height when it last had no fault and was caught up.
-    pub last_level: Height,
     /// The last block whose time this process has reported.
-    accounted: Height,
+    pub(super) accounted: Height,
+    /// How many of its key's votes were for a block.
+    pub(super) backings: usize,
     halt: Option<Halt>,
     /// The processes in a row that a panic has ended.
     panics: u32,
@@ -79,11 +78,8 @@ impl Run {
     /// Ends the process. What it wrote without syncing stays in the page cache.
     pub async fn kill(&mut self, number: usize) {
         self.observe(number);
-        let watch = &mut self.watches[number];
-        if watch.health.take().is_some() {
-            // It may have reported for the block after the highest, and leaders go by a report for one more.
-            watch.lost_to = *self.world.proposed.lock() + 2;
-        }
+        self.note_fault(number, FaultKind::Outage);
+        self.watches[number].health = None;
         self.cluster.kill(number).await;
         self.observe(number);
         self.world.hit_until.lock()[number] = Height::MAX;
@@ -143,6 +139,7 @@ impl Run {
 
     /// Replaces all its disks, while it is off.
     pub fn restore(&mut self, number: usize, backup: &Backup) {
+        self.note_fault(number, FaultKind::DataLoss);
         self.cluster.sites[number].restore(backup);
         self.watches[number].height = 0;
         self.watches[number].lose_votes();
@@ -189,6 +186,9 @@ impl Run {
         if has_voted {
             world.record.lock().unmarked_votes.extend(self.unmarked_vote(number));
         }
+        if self.watches[number].character.is_honest_validator() {
+            self.note_standing(number, has_voted);
+        }
     }
 
     fn unmarked_vote(&self, number: usize) -> Option<(SignedVote, Place)> {
@@ -225,8 +225,7 @@ impl Watch {
             sealed: 0,
             has_voted: false,
             catching_up_to: None,
-            lost_to: 0,
-            last_level: 0,
+            backings: 0,
             accounted: 0,
             halt: None,
             panics: 0,
@@ -319,9 +318,6 @@ impl Watch {
             self.height = header.height;
             world.record.lock().held.push((self.number, header.clone()));
         }
-        if self.character.is_honest_validator() {
-            self.account(world, node);
-        }
         if let Some(Unavailable::Halted(halt)) = &health.unavailable
             && self.halt.replace(halt.clone()).as_ref() != Some(halt)
         {
@@ -334,33 +330,5 @@ impl Watch {
             world.record.lock().stops.push(Stop { site, halt: halt.clone(), had_failing_disk, had_damage });
         }
         Some(health)
-    }
-
-    /// Records the time of each block that the node has stored since the last look.
-    fn account(&mut self, world: &World, node: &Node) {
-        for height in self.accounted + 1..=self.height {
-            let Some(work) = node.work(height) else { continue };
-            let spent = Spent { site: self.number, height, work, excuse: self.excuse(world, height, &work) };
-            self.accounted = height;
-            match spent.excuse {
-                Some(excuse) if spent.time() > world.scenario.params.budget() => world.count(excuse.name()),
-                None if !work.sweep.is_zero() => world.count(match world.is_hit(self.number, height) {
-                    true => "sweeps timed on validators after a fault",
-                    false => "sweeps timed on spared validators",
-                }),
-                _ => {}
-            }
-            world.record.lock().spent.push(spent);
-        }
-    }
-
-    fn excuse(&self, world: &World, height: Height, work: &Work) -> Option<Excuse> {
-        let has_one_step = world.record.lock().header(height).is_some_and(|header| header.sweep_steps == 1);
-        if height <= self.lost_to {
-            Some(Excuse::LostStaging)
-        } else {
-            (height > self.last_level && has_one_step && work.recovery.is_zero())
-                .then_some(Excuse::SingleStep)
-        }
     }
 }

@@ -33,12 +33,9 @@ impl App for Watched {
             if let Some(Block { header, .. }) = block {
                 self.world.count("proposals");
                 let mut proposed = self.world.proposed.lock();
-                *proposed = header.height.max(*proposed);
-                self.world
-                    .record
-                    .lock()
-                    .lags
-                    .insert(header.hash(), (header.height - 1).saturating_sub(stored));
+                let earlier = proposed.entry(header.height).and_modify(|count| *count += 1).or_default();
+                let handicap = ((header.height - 1).saturating_sub(stored), *earlier);
+                self.world.record.lock().handicaps.insert(header.hash(), handicap);
             }
         });
         self.late(built.boxed()).boxed()

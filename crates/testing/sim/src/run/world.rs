@@ -9,12 +9,13 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 use stepwise_engine::{Applied, ApplyError, State};
 use stepwise_host::Host;
+use stepwise_timekeeper::FaultKind;
 use stepwise_trust::Recovery;
 use stepwise_types::{Block, Epoch, Header, Height, PublicKey, governance::Message};
 use tokio::sync::watch;
@@ -48,8 +49,8 @@ pub struct World {
     pub slowness: Mutex<Vec<Duration>>,
     /// The last height at which each machine counts as hit by a fault. It is open until the machine has caught up.
     pub hit_until: Mutex<Vec<Height>>,
-    /// The highest block that any leader has built.
-    pub proposed: Mutex<Height>,
+    /// How many blocks leaders have built at each height.
+    pub proposed: Mutex<BTreeMap<Height, u64>>,
     pub record: Mutex<Record>,
     random: Mutex<ChaCha8Rng>,
     began: Duration,
@@ -75,7 +76,7 @@ impl World {
             hit_until: Mutex::new(
                 (0..sites.len()).map(|site| if is_late(site) { Height::MAX } else { 0 }).collect(),
             ),
-            proposed: Mutex::new(0),
+            proposed: Mutex::default(),
             record: Mutex::new(Record::new(scenario.clone(), founding.state.clone(), founding.books.clone())),
             random: Mutex::new(random),
             began: host.elapsed(),
@@ -203,7 +204,9 @@ impl World {
         let may_replace = |loss: &mut Recovery| is_new && header.height > loss.last.height;
         if loss.take_if(may_replace).is_some() && header.height <= record.chain.len() as Height {
             self.latest.send_replace(record.abandon_after(header.height - 1));
-            *self.proposed.lock() = header.height;
+            // Every machine may have to go back too.
+            let now = self.now();
+            record.logs.iter_mut().for_each(|log| log.suffer(FaultKind::DataLoss, now..now));
         }
     }
 
@@ -220,7 +223,7 @@ impl World {
                 let is_disturbed =
                     self.seated().into_iter().any(|site| self.is_hit(site, block.header.height));
                 let entry = scanned(&parent, block, applied.receipts, &applied.state);
-                record.chain.push(Final { weight_with_next_step, is_disturbed, ..entry });
+                record.chain.push(Final { time: self.now(), weight_with_next_step, is_disturbed, ..entry });
                 if parent.system().layout != applied.state.system().layout {
                     record.before_earlier_migration = record.before_migration.replace(parent);
                 }

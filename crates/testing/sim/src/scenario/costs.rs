@@ -35,6 +35,11 @@ impl Costs {
         Self { step_weight: params.step_weight, step, commit, percents: vec![100], noise: 0 }
     }
 
+    /// The same machines, on which a usual one converts a step in this time.
+    pub fn with_step(self, step: Duration) -> Self {
+        Self { step, ..self }
+    }
+
     pub(crate) fn draw(seed: u64, params: &Params, machines: usize) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         Self {

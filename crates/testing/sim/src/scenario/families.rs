@@ -53,6 +53,8 @@ impl Scenario {
                 Workload::Payments { clients: 10 },
             ],
             faults,
+            stays_within_f: false,
+            has_idle_liars: false,
             longest_calm: block_time * pick(random, &[3, 8, 20]),
             longest_storm: 300 * block_time,
             restored_for: Duration::from_secs(20),
@@ -78,6 +80,33 @@ impl Scenario {
             Workload::OddAmounts,
         ];
         scenario
+    }
+
+    /// A long migration that only staging limits, while up to f validators restart, stall, flap, come back empty or lie.
+    pub fn churn(seed: u64) -> Self {
+        let (random, usual) = (&mut generator(seed, 10), Self::migration(seed));
+        let (founders, block_time) = (pick(random, &[4, 7, 7]), usual.params.block_time());
+        let mut cast = vec![Character::Frail; founders];
+        cast[..random.random_range(0..=faults(founders))].fill(Character::Liar);
+        let upgrade = Migration { folds: random.random_ratio(1, 3), ..Migration::default() };
+        Self {
+            founders,
+            costs: Costs::draw(seed, &usual.params, founders).with_step(block_time / pick(random, &[12, 24])),
+            cast,
+            workloads: vec![Workload::Upgrade(upgrade), Workload::Payments { clients: 3 }],
+            faults: some_of(
+                random,
+                &[Fault::Kill, Fault::Pause, Fault::Flap, Fault::Wipe, Fault::Isolation],
+                1,
+            ),
+            stays_within_f: true,
+            has_idle_liars: random.random(),
+            longest_calm: block_time * pick(random, &[3, 8]),
+            accounts: 600,
+            giant_holds: 1200,
+            longest_memo: 20,
+            ..usual
+        }
     }
 
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.

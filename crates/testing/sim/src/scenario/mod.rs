@@ -53,6 +53,10 @@ pub struct Scenario {
     pub workloads: Vec<Workload>,
     /// The kinds of fault that strike. A few at a time reach states that all together would not.
     pub faults: Vec<Fault>,
+    /// Whether a fault spares the other validators while f are away or lie.
+    pub stays_within_f: bool,
+    /// Whether liars always say that they have staged nothing, which slows the sweep most.
+    pub has_idle_liars: bool,
     /// The longest time between two faults, while the chain moves.
     pub longest_calm: Duration,
     /// Faults stop after this time, even if they have kept a workload from ending.

@@ -3,11 +3,12 @@
 use std::sync::LazyLock;
 use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
-use stepwise_node::{Halt, TransactionStatus, Work};
+use stepwise_node::{Halt, TransactionStatus};
 use stepwise_sim::{
     Answer, Character, Costs, Draft, Final, Migration, Record, Said, Scenario, Stop, Workload, check::judge,
     simulate,
 };
+use stepwise_timekeeper::{FaultKind, Log, Spent, Standing};
 use stepwise_trust::Recovery;
 use stepwise_types::{Hash, Outcome, Phase, governance::Ceiling};
 
@@ -230,22 +231,51 @@ fn a_wrong_root_after_the_migration_that_comes_before_a_fold() {
 }
 
 #[test]
-fn a_validator_with_no_excuse_that_passes_its_budget_or_claims_to_recover() {
+fn a_validator_that_passes_its_budget_or_waits_for_staging_with_no_fault() {
     let budget = RECORD.first.params().budget();
-    fn spared(record: &mut Record) -> &mut Work {
-        &mut record.spent.iter_mut().find(|spent| spent.excuse.is_none()).unwrap().work
+    catches("budget", |record| record.logs[1].blocks[12].wait += budget);
+    catches("budget", |record| {
+        let log = &mut record.logs[1];
+        log.suffer(FaultKind::Outage, log.blocks[11].told_at..log.blocks[13].told_at);
+        log.blocks[12].work += budget;
+    });
+}
+
+/// Node 1 has block 2 when a fault of one block ends. It then waits until block `last` is final for the staging of 3.
+fn stage_until(record: &mut Record, last: usize, serves: bool, votes: bool) {
+    let (time, mut log) = (|height: usize| record.chain[height - 1].time, Log::default());
+    log.suffer(FaultKind::Outage, time(2)..time(3));
+    for height in 3..last {
+        log.see(time(height)..time(height), Standing { height: 2, serves, votes: Some(votes) });
     }
-    catches("budget", |record| spared(record).sweep += budget);
-    catches("budget", |record| spared(record).recovery += budget);
+    log.see(time(last)..time(last), Standing { height: last as u64, serves: true, votes: Some(true) });
+    log.blocks.push(Spent {
+        height: 3,
+        told_at: time(last),
+        work: Default::default(),
+        wait: time(last) - time(3),
+    });
+    record.logs[1] = log;
 }
 
 #[test]
-fn a_migration_that_stands_still_or_stops_short_of_its_floor() {
+fn a_validator_that_returns_late_or_acts_while_it_is_behind() {
+    let mut in_time = RECORD.clone();
+    stage_until(&mut in_time, 13, false, false);
+    assert_eq!(judge(&in_time).len(), 0);
+    catches("catching up", |record| stage_until(record, 17, false, false));
+    catches("catching up", |record| stage_until(record, 13, true, false));
+    catches("catching up", |record| stage_until(record, 13, false, true));
+}
+
+#[test]
+fn a_migration_that_stands_still_or_stops_short_of_its_pace() {
     for (steps, weight) in [(0, 1_000_000), (1, 1)] {
         catches("pace", |record| {
-            let entry = near_enactment(record, 1);
-            (entry.block.header.sweep_steps, entry.weight_with_next_step) = (steps, Some(weight));
-            entry.is_disturbed = false;
+            for distance in 1..=8 {
+                let entry = near_enactment(record, distance);
+                (entry.block.header.sweep_steps, entry.weight_with_next_step) = (steps, Some(weight));
+            }
         });
     }
 }

@@ -1,0 +1,43 @@
+//! Keeps each machine's log for the timekeeper: the faults that it suffers, how it stands, and its time on blocks.
+
+use super::{Run, TICK};
+use stepwise_host::sim::Choice;
+use stepwise_timekeeper::{FaultKind, Spent, Standing};
+
+impl Run {
+    /// Notes that a fault is on a machine from now until the next look.
+    pub(super) fn note_fault(&self, number: usize, kind: FaultKind) {
+        let now = self.world.now();
+        self.world.record.lock().logs[number].suffer(kind, now..now + TICK);
+    }
+
+    /// Notes how a node stands. It counts as voting if it `has_voted` since the last look, whatever it says.
+    pub(super) fn note_standing(&mut self, number: usize, has_voted: bool) {
+        let (world, watch, now) = (&self.world, &mut self.watches[number], self.world.now());
+        // Giving up a view helps no block, so a validator may do that while it is behind.
+        let has_backed = has_voted && {
+            let votes = self.cluster.sim.votes_of(&world.identity(number));
+            let backings = votes.iter().filter(|vote| vote.choice != Choice::Nullify).count();
+            std::mem::replace(&mut watch.backings, backings) < backings
+        };
+        let (Some(health), Some(node)) = (&watch.health, world.endpoints[number].node()) else { return };
+        let standing = Standing {
+            height: health.header.as_ref().map_or(0, |header| header.height),
+            serves: health.unavailable.is_none(),
+            votes: world.seated().contains(&number).then_some(health.voting || has_backed),
+        };
+        world.record.lock().logs[number].see(now..now, standing);
+        for height in watch.accounted + 1..=watch.height {
+            let Some(work) = node.work(height) else { continue };
+            watch.accounted = height;
+            if !work.sweep.is_zero() {
+                world.count(match world.is_hit(number, height) {
+                    true => "sweeps timed on validators after a fault",
+                    false => "sweeps timed on spared validators",
+                });
+            }
+            let spent = Spent { height, told_at: now, work: work.total(), wait: work.recovery };
+            world.record.lock().logs[number].blocks.push(spent);
+        }
+    }
+}
