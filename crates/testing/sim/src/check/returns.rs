@@ -16,6 +16,9 @@ use stepwise_types::{
     governance::{Action, Mode},
 };
 
+/// The memo that the lossy inverse gives a hold.
+const LOST: &str = "lost";
+
 /// An account's id, and a hold's if the item is one.
 type Item = (String, Option<u64>);
 
@@ -118,18 +121,20 @@ impl Model {
             for ((id, hold), _) in Vec::from_iter(garbled) {
                 let account = self.books.0.get_mut(&id).expect("it was just listed");
                 match hold {
-                    Some(hold) => _ = account.holds.insert(hold, (GARBLED, "lost".into())),
+                    Some(hold) => _ = account.holds.insert(hold, (GARBLED, LOST.into())),
                     None => account.owner.0[0] ^= 1,
                 }
             }
             *self = Self { books: std::mem::take(&mut self.books), ..Self::default() };
         } else if is_first {
             (self.is_provisional, self.is_lossy) = (true, is(LOSSY));
-            let fails = |amount| match amount {
+            let fails = |((id, hold), amount): &(Item, u64)| match *amount {
                 MARK => !is(V2.sound),
-                _ => self.is_lossy && (amount == GARBLED || NO_WAY_BACK.contains(&amount)),
+                // An earlier return may have changed its memo already.
+                GARBLED => self.is_lossy && hold.is_none_or(|it| *self.books.0[id].holds[&it].1 != *LOST),
+                _ => self.is_lossy && NO_WAY_BACK.contains(amount),
             };
-            self.unconverted = amounts(&self.books).filter(|it| fails(it.1)).map(|it| it.0).collect();
+            self.unconverted = amounts(&self.books).filter(fails).map(|it| it.0).collect();
         } else if !is(V2_1) {
             self.is_provisional &= !(is(ONE_WAY) && is_migrating);
             self.is_repaired |= !is(ONE_WAY);
