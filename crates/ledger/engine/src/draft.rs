@@ -1,7 +1,7 @@
 //! The next block, before its content is known.
 
 use crate::{
-    ApplyError, Conversion, Fault, Stager, State, all_signed,
+    ApplyError, Conversion, Fault, Stager, State, Worked, all_signed,
     calls::{Deferred, Traced},
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
@@ -12,7 +12,8 @@ use crate::{
     weight,
 };
 use std::{iter, sync::Arc};
-use stepwise_types::{Block, Body, Hash, Receipt, Transaction, governance::Message};
+use stepwise_state::{Seal, Store};
+use stepwise_types::{Block, Body, Hash, Header, Receipt, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
 /// The work on a block that depends on its parent alone: enactment and the sweep.
@@ -42,6 +43,8 @@ pub struct Applied {
     pub written_bytes: u64,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
     pub trace: Vec<Traced>,
+    /// The staged files that the state uses. It must not be committed once one has changed.
+    pub staged: Seal,
 }
 
 /// A leader's block.
@@ -173,6 +176,23 @@ impl Draft {
         if let Some(sweep) = self.sweep().filter(|_| self.can_step()) {
             let stage = sweep.step(self.last())?;
             self.stages.push(stage);
+        }
+        Ok(())
+    }
+
+    /// Whether the sweep of a block with this header would take too much memory if none of it were staged.
+    pub fn is_heavy(&self, header: &Header) -> bool {
+        header.sweep_steps > 0 && header.weight > self.last().system.block_weight
+    }
+
+    /// Computes up to `steps` steps for a caller that has no stager, and keeps their pages in `store` and not in
+    /// memory. The parent must be that store's latest commit.
+    pub fn stage_steps(&mut self, steps: u32, store: &Store) -> Result<(), Fault> {
+        let stager = self.stager.insert(Stager::new(store.clone())).clone();
+        stager.set_awaited(true);
+        while self.steps() < steps && self.can_step() {
+            while self.waits_for_staging() && stager.work(&self.parent, &|| ())? != Worked::Idle {}
+            self.step()?;
         }
         Ok(())
     }

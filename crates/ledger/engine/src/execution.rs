@@ -14,7 +14,7 @@ use crate::{
 use foldhash::fast::RandomState;
 use rayon::prelude::*;
 use std::{collections::HashSet, iter};
-use stepwise_state::Range;
+use stepwise_state::{Range, Seal};
 use stepwise_types::{
     Body, Hash, Header, Outcome, Receipt, Transaction, encode,
     governance::Message,
@@ -45,6 +45,7 @@ pub(crate) type Fate = Result<(), LeftOut>;
 
 pub(crate) struct Execution<'a> {
     parent: &'a State,
+    staged: &'a Seal,
     governance: Governance<'a>,
     system: System,
     changes: Changes,
@@ -125,6 +126,7 @@ impl<'a> Execution<'a> {
                 stage.call_weight(stored.conversion),
             )?,
             sweep_weight: stage.weight,
+            staged: &stage.adopted.seal,
             messages: 0,
             message_bytes: 0,
             transaction_bytes: 0,
@@ -309,6 +311,7 @@ impl<'a> Execution<'a> {
             sweep_weight: self.sweep_weight,
             written_bytes,
             trace: trace.unwrap_or_default(),
+            staged: self.staged.clone(),
         })
     }
 }

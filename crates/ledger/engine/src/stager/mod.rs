@@ -164,6 +164,11 @@ impl Stager {
         state.next_system().is_ok_and(|system| system.open_migration().is_some_and(|it| it.retry.is_none()))
     }
 
+    /// Whether something has changed a staged file that a fork may use.
+    pub fn has_lost_file(&self) -> bool {
+        self.0.store.has_lost_staged_file()
+    }
+
     /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.
     pub fn staged(&self, state: &State) -> Staged {
         let look = || {

@@ -397,3 +397,16 @@ fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earli
     follower.stage_all();
     parent.draft().unwrap().adopting(&follower.stager).apply(block).unwrap();
 }
+
+#[test]
+fn a_heavy_block_is_replayed_through_the_disk() {
+    for runtime in ["marrow-v2", "marrow-v3"] {
+        let mut chain = Follower::before(runtime, &accounts(3000, 1000), 4, Protocol::newest()).chain;
+        let block = chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
+        let mut draft = chain.state.draft().unwrap();
+        draft.stage_steps(block.header.sweep_steps, &chain.store).unwrap();
+        assert!(draft.steps() > 20 && draft.unstaged_weight() < draft.adopted_weight() / 10, "{runtime}");
+        chain.store.commit(draft.apply(&block).unwrap().state.tree(), &[]).unwrap();
+        chain.store.audit().unwrap();
+    }
+}

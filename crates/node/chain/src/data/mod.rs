@@ -164,7 +164,12 @@ impl Data {
         for height in self.current()?.state.height() + 1..=history.last().unwrap_or(0) {
             let failed = |reason| Error::Damaged(format!("block {height} cannot be replayed: {reason}"));
             let block = history.block(height)?.ok_or_else(|| failed("its body is missing".into()))?;
-            let applied = self.current()?.state.draft()?.apply(&block).map_err(|error| match error {
+            let Current { state, store, .. } = self.current()?;
+            let mut draft = state.draft()?;
+            if draft.is_heavy(&block.header) {
+                draft.stage_steps(block.header.sweep_steps, &store)?;
+            }
+            let applied = draft.apply(&block).map_err(|error| match error {
                 ApplyError::Fault(fault) => fault.into(),
                 error => failed(error.to_string()),
             })?;

@@ -45,6 +45,10 @@ impl Spill {
 
     /// The same on a draft, with the whole result.
     pub fn apply(&mut self, mut draft: Draft, block: &Block) -> Result<Applied, Unusable> {
+        if draft.is_heavy(&block.header) {
+            self.store.commit(draft.parent().tree(), &[]).map_err(Error::from)?;
+            draft.stage_steps(block.header.sweep_steps, &self.store)?;
+        }
         let next = match draft.apply(block) {
             Ok(applied) => applied,
             Err(ApplyError::Fault(fault)) => return Err(fault.into()),
