@@ -67,6 +67,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 | [last-gaps-in-marks.md](decisions/last-gaps-in-marks.md) | Three gaps that marks left open |
 | [pool-rules.md](decisions/pool-rules.md) | The pool in six rules |
+| [damaged-staged-files.md](decisions/damaged-staged-files.md) | Damaged staged files, and heavy blocks without a stager |
 
 | File | Findings of |
 |---|---|

@@ -105,7 +105,7 @@ impl<'t> Checked<'t> {
 impl<'a> Execution<'a> {
     pub fn new(
         parent: &'a State,
-        stage: &Stage,
+        stage: &'a Stage,
         runtime: &'a Runtime,
         stored: Stored<'a>,
         time_ms: u64,

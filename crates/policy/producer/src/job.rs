@@ -51,6 +51,8 @@ pub(crate) enum Outcome {
     Ran(Ahead, Result<Executed, Disagreement>),
     Stored(State, Work, Measured),
     NotStored,
+    /// A staged file was damaged after the final block had adopted from it.
+    Spoiled(Arc<Block>, Option<Seal>),
     Nothing,
     Staged(Piece),
 }
@@ -324,6 +326,9 @@ impl Storing {
         let Self { block, seal, executed, calls_per_block, spent } = self;
         let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running, .. } = executed;
         drop(spent);
+        if applied.staged.check().is_err() {
+            return Outcome::Spoiled(block, seal);
+        }
         let calls = applied.receipts.len() as u64;
         let (uncounted, time) = timed(machine, || {
             machine.charge(Effort::Commit { calls, sweep_bytes });

@@ -401,11 +401,12 @@ fn what_a_later_state_shows_of_accounts_without_entries_is_not_used_for_an_earli
 #[test]
 fn a_heavy_block_is_replayed_through_the_disk() {
     for runtime in ["marrow-v2", "marrow-v3"] {
-        let mut chain = Follower::before(runtime, &accounts(3000, 1000), 4, Protocol::newest()).chain;
+        let chain = Follower::before(runtime, &accounts(6000, 5000), 4, Protocol::newest()).chain;
         let block = chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
         let mut draft = chain.state.draft().unwrap();
         draft.stage_steps(block.header.sweep_steps, &chain.store).unwrap();
-        assert!(draft.steps() > 20 && draft.unstaged_weight() < draft.adopted_weight() / 10, "{runtime}");
+        let (steps, swept, adopted) = (draft.steps(), draft.unstaged_weight(), draft.adopted_weight());
+        assert!(steps > 20 && swept < adopted / 10, "{runtime}: {steps} steps, {swept} beside {adopted}");
         chain.store.commit(draft.apply(&block).unwrap().state.tree(), &[]).unwrap();
         chain.store.audit().unwrap();
     }

@@ -46,6 +46,16 @@ impl Producer {
                 self.stored(state, work, measured);
                 self.answer(ticket, Answer::Stored);
             }
+            (Running::Committing(ticket), Ok(Outcome::Spoiled(block, seal))) => {
+                self.drop_forks();
+                self.waiting.push_front((ticket, Request::Commit { block, seal, catching_up: false }));
+            }
+            (running, Err(_)) if self.blames_staged_file() => {
+                self.drop_forks();
+                if let Running::Building(ticket) = running {
+                    self.answer(ticket, Answer::Unknown);
+                }
+            }
             (running, failed) => {
                 self.is_stopped = true;
                 self.outputs.extend(failed.err().map(Output::Fault));
@@ -54,6 +64,20 @@ impl Producer {
                 }
             }
         }
+    }
+
+    /// Whether a job may have failed on a damaged staged file. Damage to the committed state shows again without it.
+    fn blames_staged_file(&self) -> bool {
+        self.dropped_forks_at != self.committed().map(State::height)
+            && self.staging.as_ref().is_some_and(|staging| staging.stager.has_lost_file())
+    }
+
+    /// Forgets all that may use a damaged staged file. Those blocks are then staged and run again.
+    fn drop_forks(&mut self) {
+        let Some(state) = self.committed().cloned() else { return };
+        self.dropped_forks_at = Some(state.height());
+        self.standing.fault(state.height());
+        self.forks.reset(state);
     }
 
     /// Takes the request that the job on a block was for.

@@ -38,6 +38,8 @@ pub struct Producer {
     is_cold: bool,
     needs_probe: bool,
     is_stopped: bool,
+    /// The committed height at which a damaged staged file last cost the forks.
+    dropped_forks_at: Option<Height>,
     /// The time of the latest event.
     now: Duration,
     /// When the last block was committed, and what it took.
@@ -82,6 +84,7 @@ impl Producer {
             is_cold: true,
             needs_probe: false,
             is_stopped: false,
+            dropped_forks_at: None,
             now: Duration::ZERO,
             last_commit: None,
             last_run: None,

@@ -3,7 +3,7 @@
 use super::{ALL, assert_within_budget, catches_up, steps_of};
 use crate::fold::{STEP_WEIGHT, authorize_fold, before_a_fold};
 use std::time::Duration;
-use stepwise_node::{Halt, Work, recorded_halt};
+use stepwise_node::{Work, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use stepwise_state::Disk;
@@ -153,8 +153,7 @@ fn replayed_blocks_of_dear_steps_fit_the_budget() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ten-thousand-seeds")]
-fn known_issue_a_staged_file_that_is_damaged_just_before_its_commit_halts_no_node() {
+fn a_staged_file_that_is_damaged_just_before_its_commit_halts_no_node() {
     simulate(async |cluster| {
         model(cluster, ALL, USUAL, 24);
         let enactment = cluster.upgrade_at_full_pace().await;
@@ -169,12 +168,7 @@ fn known_issue_a_staged_file_that_is_damaged_just_before_its_commit_halts_no_nod
         assert!(staged.filter(|name| damage(cluster, name)).count() > 0);
         let halt = || recorded_halt(&folders.home);
         cluster.until("went on or halted", || halt().is_some() || cluster.held(3) > enactment).await;
-        match halt() {
-            Some(Halt::Fault { reason, .. }) if reason.contains("was changed after it was staged") => {
-                panic!("known issue: ten-thousand-seeds: {reason}")
-            }
-            other => assert_eq!(other, None),
-        }
+        assert_eq!(halt(), None);
     });
 }
 
