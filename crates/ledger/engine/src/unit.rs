@@ -10,7 +10,7 @@ use crate::{
     weight,
 };
 use std::ops::{Add, Sub};
-use stepwise_state::{Batch, Decided, Extent, Limit, Range, Rewriter, Tree, Verdict};
+use stepwise_state::{Batch, Decided, Extent, Limit, Range, Replacement, Rewriter, Tree, Verdict};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
@@ -125,7 +125,7 @@ impl<'a> Units<'a> {
                 match note {
                     Note::Entries(old, new) => {
                         old_entries += old;
-                        entries.push((key, new));
+                        entries.push(Replacement { prefix: key, old_items: old, items: new });
                     }
                     Note::Left(why) => left.push(Left { key, why }),
                 }
@@ -137,7 +137,7 @@ impl<'a> Units<'a> {
             marks.push((mark.key, Sums { weight: mark.weight, visited: mark.visited, converted }));
         }
         let converted = rewritten.replaced + old_entries_before(None);
-        let sizes = entries.iter().map(|(_, new)| new.totals(0..new.len()).bytes);
+        let sizes = entries.iter().map(|new| new.items.totals(0..new.items.len()).bytes);
         Ok(Pass {
             next: rewritten.next,
             sums: Sums { weight: rewritten.weight, visited: rewritten.visited, converted },
@@ -218,16 +218,21 @@ impl Worker<'_> {
     /// [`Rewriter::ahead`] in a fold. It leaves a fault to the unit that has it.
     fn fold_ahead<'a>(
         &mut self,
-        coming: impl Iterator<Item = (&'a [u8], &'a [u8])>,
+        mut coming: impl Iterator<Item = (&'a [u8], &'a [u8])>,
         decided: &mut Decided<Note>,
     ) {
         let (mut old, mut scans) = (Vec::with_capacity(RUN_ACCOUNTS), Vec::with_capacity(RUN_ACCOUNTS));
-        for (key, value) in coming.take(RUN_ACCOUNTS) {
+        for (key, value) in coming.by_ref().take(RUN_ACCOUNTS) {
             let Ok(header) = Item::parse(self.range, key, value) else { break };
             scans.push((weight::of_scan(key, value), header.layout != self.converter.to));
             old.extend((header.layout != self.converter.to).then_some(header));
         }
-        let run = self.accounts.as_mut().and_then(|it| it.convert_run(&mut self.converter, &old).ok());
+        let last = coming
+            .last()
+            .map(|(key, _)| key)
+            .or(old.last().map(|it| &it.account_key[..]))
+            .unwrap_or_default();
+        let run = self.accounts.as_mut().and_then(|it| it.convert_run(&mut self.converter, &old, last).ok());
         let mut outcomes = run.unwrap_or_default().into_iter();
         for (scan, is_old) in scans {
             let start = decided.values.len();

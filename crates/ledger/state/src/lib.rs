@@ -50,7 +50,7 @@ pub use trie::{
     difference::Difference,
     excerpt::Excerpt,
     rewrite::{Decided, Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
+    scanner::Scanner,
     spans::Spans,
     splice::Replacement,
-    walk::Scanner,
 };

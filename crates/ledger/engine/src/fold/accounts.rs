@@ -119,13 +119,15 @@ impl<'a> InOrder<'a> {
         converter.fold_packed(header, self.entries.iter(), self.limit)
     }
 
-    /// The same for any number of these accounts, from the first on.
+    /// The same for any number of these accounts, from the first on. The accounts up to the key `last` will follow.
     pub fn convert_run(
         &mut self,
         converter: &mut Converter,
         headers: &[Item<'_>],
+        last: &[u8],
     ) -> Result<Vec<Outcome>, Fault> {
         let mut accounts = Vec::with_capacity(headers.len());
+        self.scanner.expect(last);
         self.entries.clear();
         for header in headers {
             let start = self.entries.len();

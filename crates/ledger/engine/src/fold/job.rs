@@ -3,7 +3,7 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, Output, audit::Trade, call_step, owned, run::append};
+use super::{Broken, Fold, Output, audit::Trade, call_step, run::append, sort};
 use crate::{Converter, Fault, conversion::record, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
@@ -49,6 +49,8 @@ pub(crate) struct Turn {
     pub end: End,
     /// The new entries that [`Self::place`] has seen.
     placed: usize,
+    /// The key that it looked up last, and the first stored one from there on.
+    gap: Option<(Vec<u8>, Option<Vec<u8>>)>,
 }
 
 /// How a turn ended.
@@ -70,8 +72,15 @@ impl Converter {
         limit: Limit,
     ) -> Result<Turn, Fault> {
         let (converter, mut output) = (bookmark.converter, Output::new(header)?);
-        let mut turn =
-            Turn { tree: tree.clone(), weight: 0, visited: 0, bytes: 0, end: End::Converted, placed: 0 };
+        let mut turn = Turn {
+            tree: tree.clone(),
+            weight: 0,
+            visited: 0,
+            bytes: 0,
+            end: End::Converted,
+            placed: 0,
+            gap: None,
+        };
         match self.try_turn(header, bookmark, limit, &mut output, &mut turn) {
             Ok(()) => {}
             Err(Broken::Fault(fault)) => return Err(fault),
@@ -229,7 +238,7 @@ impl RunAhead<'_> {
 impl Turn {
     /// A turn whose pages are on disk already.
     pub fn adopted(tree: Tree, weight: u64, visited: u64, end: End) -> Self {
-        Self { tree, weight, visited, bytes: 0, end, placed: 0 }
+        Self { tree, weight, visited, bytes: 0, end, placed: 0, gap: None }
     }
 
     /// Charges for each place among the stored entries at which new ones land. Keys that keep their order
@@ -238,12 +247,18 @@ impl Turn {
         output.entries.sort_from(self.placed);
         let entries = &output.entries;
         while self.placed < entries.len() {
-            let mut stored = None;
-            self.tree.scan::<Fault>(Range::Entries, entries.key(self.placed), |key, _| {
-                stored = Some(key.to_vec());
-                Ok(false)
-            })?;
-            let lands = |key: &[u8]| stored.as_ref().is_none_or(|next| key <= &next[..]);
+            let key = entries.key(self.placed);
+            self.gap
+                .take_if(|(from, next)| key < &from[..] || next.as_ref().is_some_and(|next| key > &next[..]));
+            if self.gap.is_none() {
+                let (_, next) = self.gap.insert((key.to_vec(), None));
+                self.tree.scan::<Fault>(Range::Entries, key, |key, _| {
+                    *next = Some(key.to_vec());
+                    Ok(false)
+                })?;
+            }
+            let stored = self.gap.as_ref().and_then(|(_, next)| next.as_ref());
+            let lands = |key: &[u8]| stored.is_none_or(|next| key <= &next[..]);
             self.placed = entries.partition_point(self.placed..entries.len(), lands);
             if self.placed < entries.len() {
                 output.weight += weight::ENTRY_PAGE;
@@ -253,17 +268,16 @@ impl Turn {
         Ok(())
     }
 
-    /// Stores the new entries beside the `earlier` ones, and counts all. If one replaced another, too few
+    /// Stores the new entries beside the `earlier` ones, and counts all. If two have one key, too few
     /// are stored.
     fn store(&mut self, output: &mut Output, earlier: u64) -> Result<u64, Broken> {
         self.place(output)?;
-        let mut entries = Vec::from_iter(owned(&take(&mut output.entries)));
+        let mut entries = take(&mut output.entries);
         let made = earlier + entries.len() as u64;
-        self.bytes += entries.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum::<u64>();
-        entries.sort();
-        entries.dedup_by(|a, b| a.0 == b.0);
-        let changes = entries.into_iter().map(|(key, value)| (key, Some(value))).collect();
-        self.tree = self.tree.apply_bulk(Range::Entries, changes)?;
+        self.bytes += entries.totals(0..entries.len()).bytes;
+        if sort(&mut entries).is_none() {
+            self.tree = self.tree.insert_bulk(Range::Entries, &entries)?;
+        }
         if self.tree.totals_under(Range::Entries, &output.prefix)?.items != made {
             return Err(Broken::Failed(Reason::SameKey.into()));
         }

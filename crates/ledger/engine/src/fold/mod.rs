@@ -221,8 +221,13 @@ impl Converter {
     }
 }
 
-fn owned(entries: &Batch) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
-    entries.iter().map(|(key, value)| (key.to_vec(), value.to_vec()))
+/// Sorts new entries, and gives the first that repeats a key, if one does.
+#[inline]
+fn sort(entries: &mut Batch) -> Option<usize> {
+    let disorder = |it: &Batch| (1..it.len()).find(|index| it.key(index - 1) >= it.key(*index));
+    disorder(entries)?;
+    entries.sort_from(0);
+    disorder(entries)
 }
 
 fn call_step(
@@ -295,13 +300,9 @@ impl Output {
     #[inline]
     fn pack(&mut self, header: item::HeaderValue, old_entries: u64) -> Result<Packed, Broken> {
         let mut entries = take(&mut self.entries);
-        let disorder = |it: &Batch| (1..it.len()).find(|index| it.key(index - 1) >= it.key(*index));
-        if disorder(&entries).is_some() {
-            entries.sort_from(0);
-            if let Some(index) = disorder(&entries) {
-                let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
-                return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
-            }
+        if let Some(index) = sort(&mut entries) {
+            let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
+            return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
         }
         Ok(Packed { header, entries, old_entries })
     }

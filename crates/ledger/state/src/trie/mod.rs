@@ -16,6 +16,7 @@ pub mod link;
 pub mod pages;
 mod revise;
 pub mod rewrite;
+pub mod scanner;
 pub mod spans;
 pub mod splice;
 pub mod tidy;

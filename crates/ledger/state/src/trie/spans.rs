@@ -2,11 +2,19 @@
 
 use std::ops::Range as Span;
 
+use rayon::prelude::*;
+
 use super::{Trie, link::Link, pages::halves};
 use crate::{
     MAX_KEY_BYTES, Result,
-    format::{Prefix, page::Batch},
+    format::{
+        Prefix,
+        page::{Batch, Sorted},
+    },
 };
+
+/// A thread makes this many pages at once.
+const SHARE_PAGES: usize = 64;
 
 /// Sorts after every key.
 const END: &[u8] = &[u8::MAX; MAX_KEY_BYTES + 1];
@@ -103,19 +111,26 @@ impl Trie {
         Ok(pieces)
     }
 
-    /// The same for a run of one or more items.
+    /// The same for a run of one or more items. Their pages are hashed side by side, on all cores.
     pub(super) fn cut_items(
         self,
-        batch: &Batch,
+        items: &(impl Sorted + Sync),
         run: Span<usize>,
         spans: &Spans,
         inside: bool,
         pieces: &mut Vec<Link>,
     ) {
-        let (first, last) = (batch.key(run.start), batch.key(run.end - 1));
-        if let Some(side) = spans.covers(&Prefix::spanning(first, last)) {
-            return self.paginate(batch, if side == inside { run } else { 0..0 }, pieces);
+        let (mut pages, mut ahead) = (Vec::new(), vec![run]);
+        while let Some(run) = ahead.pop() {
+            let (first, last) = items.ends(&run);
+            match spans.covers(&Prefix::spanning(first, last)) {
+                Some(side) if side == inside => self.split(items, run, &mut pages),
+                Some(_) => {}
+                None => ahead.extend(halves(items, run).into_iter().rev()),
+            }
         }
-        halves(batch, run).into_iter().for_each(|half| self.cut_items(batch, half, spans, inside, pieces));
+        pieces.par_extend(
+            pages.par_chunks(SHARE_PAGES).flat_map_iter(|pages| self.pages(items, pages, |_, _| None)),
+        );
     }
 }

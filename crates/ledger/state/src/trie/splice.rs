@@ -2,12 +2,13 @@
 
 use rayon::prelude::*;
 
-use super::{Trie, link::Link, spans::Spans, walk::Walk};
+use super::{Trie, link::Link, spans::Spans};
 use crate::{
     Fault, MAX_KEY_BYTES, Range, Result, Tree,
     format::{
         Prefix, check_item,
         page::{Batch, Reader},
+        run::Run,
     },
 };
 
@@ -88,24 +89,39 @@ impl Trie {
 }
 
 /// A thread takes this many subtrees at once.
-const SHARE_SUBTREES: usize = 16;
+const SHARE_SUBTREES: usize = 48;
 
-/// A prefix of whole bytes, and the items that are to be under it, in key order.
-pub type Replacement = (Vec<u8>, Batch);
+/// The items that are to be under a prefix of whole bytes.
+pub struct Replacement {
+    /// The start of the keys.
+    pub prefix: Vec<u8>,
+    /// How many are there now. A page that has no others is then dropped unread.
+    pub old_items: u64,
+    /// The new ones, in key order.
+    pub items: Batch,
+}
+
+/// What replacements do to a subtree.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Stays,
+    Goes,
+    Changes,
+}
 
 impl Tree {
     /// A fork in which the items under each prefix are the given ones. The prefixes must be sorted and disjoint.
     pub fn replace_under(&self, range: Range, replacements: &[Replacement]) -> Result<Self> {
-        if !replacements.is_sorted_by(|(a, _), (b, _)| a < b && !b.starts_with(a)) {
+        if !replacements.is_sorted_by(|a, b| a.prefix < b.prefix && !b.prefix.starts_with(&a.prefix)) {
             return Err(Fault::Misuse("the prefixes to replace must be sorted and disjoint".into()));
         }
         if replacements.is_empty() {
             return Ok(self.clone());
         }
         let (trie, mut walk, mut subtrees) = (Trie::cold(range), self.walk(range, &[]), Vec::new());
-        while let Some(is_touched) = walk.peek().map(|link| touches(replacements, &link.summary.prefix)) {
-            if !(is_touched && walk.descend()?) {
-                subtrees.extend(walk.skip().map(|link| (link, is_touched)));
+        while let Some(fate) = walk.peek().map(|link| trie.fate(link, replacements)) {
+            if !(fate == Fate::Changes && walk.descend()?) {
+                subtrees.extend(walk.skip().map(|link| (link, fate)));
             }
         }
         let shares = subtrees.len().div_ceil(SHARE_SUBTREES).max(1);
@@ -117,64 +133,101 @@ impl Tree {
         });
         self.with_top(range, trie.join(&pieces.collect::<Result<Vec<_>>>()?.concat())?)
     }
+
+    /// A fork with these items too, whose keys must be sorted and distinct. It is fastest if no stored key lies among them.
+    pub fn insert_bulk(&self, range: Range, items: &Batch) -> Result<Self> {
+        let Some((first, _)) = items.iter().next() else { return Ok(self.clone()) };
+        let mut is_apart = true;
+        self.scan::<Fault>(range, first, |key, _| {
+            is_apart = key > items.last_key();
+            Ok(false)
+        })?;
+        if !is_apart {
+            return self.apply_bulk(
+                range,
+                items.iter().map(|(key, value)| (key.to_vec(), Some(value.to_vec()))).collect(),
+            );
+        }
+        items
+            .iter()
+            .try_fold(&[][..], |previous, (key, value)| check_item(previous, key, value).map(|()| key))?;
+        let (trie, keys) =
+            (Trie::cold(range), Spans::between(first, Some(&[items.last_key(), &[0]].concat())));
+        let mut pieces = trie.cut(self.top(range).as_slice(), &keys, false)?;
+        trie.cut_items(items, 0..items.len(), &keys, true, &mut pieces);
+        pieces.sort_by(|a, b| a.summary.prefix.cmp(&b.summary.prefix));
+        self.with_top(range, trie.join(&pieces)?)
+    }
+}
+
+impl Replacement {
+    /// Whether all keys under it are below `key`.
+    fn is_below(&self, key: &[u8]) -> bool {
+        &self.prefix[..] < key && !key.starts_with(&self.prefix)
+    }
 }
 
 /// The replacements that have keys from `key` on.
 fn from_key<'a>(replacements: &'a [Replacement], key: &[u8]) -> &'a [Replacement] {
-    &replacements[replacements.partition_point(|(prefix, _)| &prefix[..] < key && !key.starts_with(prefix))..]
-}
-
-fn touches(replacements: &[Replacement], keys: &Prefix) -> bool {
-    let first = from_key(replacements, keys.lowest()).first();
-    first.is_some_and(|(prefix, _)| keys.covers(prefix) || keys.lowest().starts_with(prefix))
+    &replacements[replacements.partition_point(|it| it.is_below(key))..]
 }
 
 impl Trie {
-    /// The pieces between two keys, given the subtrees there. Those that are touched are pages.
+    fn fate(self, link: &Link, replacements: &[Replacement]) -> Fate {
+        let keys = &link.summary.prefix;
+        let coming = from_key(replacements, keys.lowest());
+        let inside = coming.iter().take_while(|it| keys.contains(&Prefix::of_bytes(&it.prefix)));
+        match coming.first().map(|first| Prefix::of_bytes(&first.prefix)) {
+            Some(first) if first.contains(keys) => Fate::Goes,
+            Some(first) if keys.contains(&first) => {
+                let goes = self.is_page(link)
+                    && inside.map(|it| it.old_items).sum::<u64>() == link.summary.totals.items;
+                if goes { Fate::Goes } else { Fate::Changes }
+            }
+            _ => Fate::Stays,
+        }
+    }
+
+    /// The pieces between two keys, given the subtrees there. Those that change are pages.
     fn replace(
         self,
-        subtrees: &[(Link, bool)],
+        subtrees: &[(Link, Fate)],
         (from, until): (&[u8], Option<&[u8]>),
         replacements: &[Replacement],
     ) -> Result<Vec<Link>> {
-        let side = |side| Vec::from_iter(subtrees.iter().filter(|it| it.1 == side).map(|it| it.0.clone()));
-        let (mut pieces, mut pages, mut batch) =
-            (side(false), Walk::over(self.range, &side(true)), Batch::default());
-        let mut coming = from_key(replacements, from);
-        let new = coming.iter().flat_map(|(prefix, items)| items.iter().map(move |item| (prefix, item)));
-        let mut new = new.skip_while(|(_, (key, _))| *key < from).peekable();
-        let mut add_new = |batch: &mut Batch, end: Option<&[u8]>| {
-            while let Some((prefix, (key, value))) =
-                new.next_if(|(_, (key, _))| end.is_none_or(|end| *key < end))
-            {
-                if !key.starts_with(prefix) {
-                    return Err(Fault::Misuse("a new item is not under its prefix".into()));
-                }
-                check_item(batch.last_key(), key, value)?;
-                batch.push(key, value);
-            }
-            Ok(())
-        };
-        while let Some(page) = pages.next_page()? {
-            let mut reader = Reader::new(page);
+        let with = |fate| Vec::from_iter(subtrees.iter().filter(|it| it.1 == fate).map(|it| it.0.clone()));
+        let (replacements, mut kept) = (from_key(replacements, from), Batch::default());
+        let mut coming = replacements;
+        for page in self.read_pages(&with(Fate::Changes), &mut Vec::new())? {
+            let mut reader = Reader::new(&page.content);
             while let Some((key, value)) = reader.next_item() {
-                while coming.first().is_some_and(|(prefix, _)| &prefix[..] < key && !key.starts_with(prefix))
-                {
+                while coming.first().is_some_and(|it| it.is_below(key)) {
                     coming = &coming[1..];
                 }
-                if !coming.first().is_some_and(|(prefix, _)| key.starts_with(prefix)) {
-                    add_new(&mut batch, Some(key))?;
-                    batch.push(key, value);
+                if !coming.first().is_some_and(|it| key.starts_with(&it.prefix)) {
+                    kept.push(key, value);
                 }
             }
         }
-        add_new(&mut batch, until)?;
-        if !batch.is_empty() {
-            let kept = Spans::of(pieces.iter().map(|link| link.summary.prefix.clone()));
+        let (mut items, mut kept) = (Vec::<(&[u8], &[u8])>::new(), kept.iter().peekable());
+        let new = replacements.iter().flat_map(|it| it.items.iter().map(|item| (&it.prefix, item)));
+        let new = new.skip_while(|(_, (key, _))| *key < from);
+        for (prefix, (key, value)) in new.take_while(|(_, (key, _))| until.is_none_or(|end| *key < end)) {
+            if !key.starts_with(prefix) {
+                return Err(Fault::Misuse("a new item is not under its prefix".into()));
+            }
+            items.extend(std::iter::from_fn(|| kept.next_if(|(old, _)| *old < key)));
+            check_item(items.last().map_or(&[], |last| last.0), key, value)?;
+            items.push((key, value));
+        }
+        items.extend(kept);
+        let (mut pieces, run) = (with(Fate::Stays), 0..items.len());
+        if !run.is_empty() {
+            let staying = Spans::of(pieces.iter().map(|link| link.summary.prefix.clone()));
             self.cut_items(
-                &batch,
-                0..batch.len(),
-                &Spans::between(from, until).without(&kept),
+                &Run::new(items),
+                run,
+                &Spans::between(from, until).without(&staying),
                 true,
                 &mut pieces,
             );

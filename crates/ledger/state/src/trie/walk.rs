@@ -9,8 +9,8 @@ use super::{
     link::{Link, Place},
 };
 use crate::{
-    Range, Result, Tree,
-    format::page::{Batch, Reader},
+    Range, Result,
+    format::page::Reader,
     store::{
         files::checked_page,
         record::{Location, Record},
@@ -148,60 +148,5 @@ impl Iterator for Items {
 
     fn next(&mut self) -> Option<Self::Item> {
         self.fill().map(|()| self.open.pop_front()).transpose()
-    }
-}
-
-/// Reads the items under one prefix after another. It is fastest if they ascend and lie close together.
-pub struct Scanner<'a> {
-    tree: &'a Tree,
-    /// The pages after the open one.
-    walk: Walk,
-    /// No item from this key on has been passed.
-    from: Vec<u8>,
-    /// The open page, and its next item.
-    page: Batch,
-    next: usize,
-}
-
-impl Tree {
-    /// Starts at the first item of a range.
-    pub fn scanner(&self, range: Range) -> Scanner<'_> {
-        Scanner { tree: self, walk: self.walk(range, &[]), from: Vec::new(), page: Batch::default(), next: 0 }
-    }
-}
-
-impl Scanner<'_> {
-    /// Shows `visit` the items whose keys start with `prefix`, until it returns false.
-    pub fn under(&mut self, prefix: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        if prefix < &self.from[..] {
-            (self.walk, self.next) = (self.tree.walk(self.walk.trie.range, prefix), self.page.len());
-        }
-        prefix.clone_into(&mut self.from);
-        loop {
-            while self.next < self.page.len() {
-                let (key, value) = (self.page.key(self.next), self.page.value(self.next));
-                if key.starts_with(prefix) {
-                    key.clone_into(&mut self.from);
-                    self.from.push(0);
-                    if !visit(key, value) {
-                        return Ok(());
-                    }
-                } else if key > prefix {
-                    return Ok(());
-                }
-                self.next += 1;
-            }
-            while let Some(is_before) = self.walk.peek().map(|link| link.summary.prefix.is_below(prefix)) {
-                if is_before {
-                    self.walk.skip();
-                } else if !self.walk.descend()? {
-                    break;
-                }
-            }
-            let Some(page) = self.walk.next_page()? else { return Ok(()) };
-            self.page.clear();
-            self.page.push_page(page, |_| true);
-            self.next = 0;
-        }
     }
 }

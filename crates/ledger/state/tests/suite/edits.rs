@@ -267,6 +267,7 @@ fn replacing_under_prefixes_and_scanning_them_agree_with_the_model() {
             prefixes[..30].sort();
             let mut scanner = version.tree.scanner(range);
             for prefix in prefixes {
+                scanner.expect(&key(random));
                 let (most, mut found) = (random.random_range(1..60), Vec::new());
                 let visit = |key: &[u8], value: &[u8]| {
                     found.push((key.to_vec(), value.to_vec()));
@@ -283,5 +284,28 @@ fn replacing_under_prefixes_and_scanning_them_agree_with_the_model() {
         version.check();
         store.commit(&version.tree, &[]).unwrap();
         store.audit().unwrap();
+    }
+}
+
+#[test]
+fn bulk_inserts_agree_with_the_model_among_stored_keys_and_apart_from_them() {
+    for seed in 0..60 {
+        let (random, (_, store)) = (&mut random(seed), new_store());
+        let mut version = Version::filled(&store, random, seed as usize * 8);
+        for range in Range::ALL {
+            let mut prefix = key(random);
+            prefix.truncate(random.random_range(0..6));
+            for turn in 0..3 {
+                let mut batch = stepwise_state::Batch::default();
+                for last in 0..random.random_range(0..80) {
+                    let (key, value) =
+                        ([&prefix[..], &[turn * 80 + last]].concat(), crate::model::value(random, range));
+                    batch.push(&key, &value);
+                    version.items[range as usize].insert(key, value);
+                }
+                version.tree = version.tree.insert_bulk(range, &batch).unwrap();
+            }
+        }
+        version.check();
     }
 }

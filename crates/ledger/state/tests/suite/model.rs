@@ -104,13 +104,13 @@ impl Version {
         prefixes.dedup_by(|later, first| later.starts_with(first));
         for prefix in prefixes {
             let (mut batch, items) = (Batch::default(), &mut items[range as usize]);
-            items.retain(|key, _| !key.starts_with(&prefix));
+            let old_items = items.extract_if(.., |key, _| key.starts_with(&prefix)).count() as u64;
             for last in 0..[0, 1, 3, 20][random.random_range(0..4)] {
                 let (key, value) = ([&prefix[..], &[last * 12]].concat(), value(random, range));
                 batch.push(&key, &value);
                 items.insert(key, value);
             }
-            replacements.push((prefix, batch));
+            replacements.push(Replacement { prefix, old_items, items: batch });
         }
         Self { tree: self.tree.replace_under(range, &replacements).unwrap(), items }
     }
