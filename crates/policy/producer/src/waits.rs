@@ -62,6 +62,11 @@ impl Waits {
         })
     }
 
+    /// Whether any block that is not committed yet has waited.
+    pub fn has_any(&self) -> bool {
+        !self.blocks.is_empty()
+    }
+
     pub fn forget_through(&mut self, height: Height) {
         self.blocks.retain(|(at, _), _| *at > height);
     }

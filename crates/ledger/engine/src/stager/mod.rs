@@ -129,7 +129,8 @@ impl Stager {
         let mut work = held.take().map_or_else(|| Work::new(store, terms.clone()), Ok)?;
         let publish = |table: &Table| published.store(Arc::new(table.clone()));
         (work.is_awaited, work.owed) = (is_awaited, owed);
-        work.lookahead = (!self.0.is_awaited.load(Relaxed)).then(|| self.0.lookahead.load(Relaxed));
+        (work.lookahead, work.block_waits) =
+            (self.0.lookahead.load(Relaxed), self.0.is_awaited.load(Relaxed));
         let worked = work.piece(state, migration, units, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.

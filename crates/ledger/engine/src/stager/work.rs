@@ -25,6 +25,9 @@ const PIECE_BYTES: u64 = 8 << 20;
 /// A piece weighs at most this many steps.
 const PIECE_STEPS: u64 = 4;
 
+/// The lookahead has so many pieces at least, so that dear steps do not reach blocks in lumps.
+const LEAST_PIECES: u32 = 16;
+
 /// It stages at most what this many of the heaviest blocks would take. One is being adopted while one is reported.
 const LOOKAHEAD_BLOCKS: u64 = 3;
 
@@ -48,12 +51,14 @@ pub(super) struct Work {
     spool: Spool,
     /// With what is not synced yet.
     pub table: Table,
-    /// As in [`super::Stager::set_awaited`].
+    /// Whether the next steps go first, since a block waits for them or they are owed.
     pub is_awaited: bool,
     /// As in [`super::Stager::set_owed`].
     pub owed: u32,
-    /// As in [`super::Stager::set_lookahead`]. There is none while a block waits.
-    pub lookahead: Option<u32>,
+    /// As in [`super::Stager::set_lookahead`].
+    pub lookahead: u32,
+    /// As in [`super::Stager::set_awaited`].
+    pub block_waits: bool,
     is_published: bool,
     /// The height of the state that it works on, and its ledger.
     base: Option<(Height, Tree)>,
@@ -76,7 +81,8 @@ impl Work {
             table: Table { terms, ..Table::default() },
             is_awaited: false,
             owed: 0,
-            lookahead: None,
+            lookahead: u32::MAX,
+            block_waits: false,
             is_published: false,
             base: None,
             stale: 0,
@@ -167,7 +173,8 @@ impl Piece<'_> {
 
     /// Fills the first gaps, as far as the bounds allow. Says whether it did nothing.
     fn stage(&mut self, state: &State, migration: &Migration) -> Result<bool, Fault> {
-        let most_weight = PIECE_STEPS * self.units.step_weight;
+        let most_weight =
+            u64::from(self.work.lookahead / LEAST_PIECES).clamp(1, PIECE_STEPS) * self.units.step_weight;
         let (mut is_idle, mut urgent) = (true, None);
         while self.weight < most_weight / 2 && self.bytes < PIECE_BYTES / 2 {
             let outlook = Outlook::of(&self.work.table, state.tree(), migration, self.units, u32::MAX)?;
@@ -222,14 +229,12 @@ impl Piece<'_> {
         let most_bytes = lookahead_bytes(&self.base);
         let most_steps = LOOKAHEAD_BLOCKS * u64::from(state.most_steps()?);
         let ceiling = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
-        let is_short = |lookahead: u32| {
-            u64::from(ahead.steps) < most_steps.min(lookahead.into())
+        let is_short = u64::from(ahead.steps) < most_steps.min(self.work.lookahead.into())
                 && ceiling.is_none_or(|most| ahead.visited < most.saturating_mul(LOOKAHEAD_BLOCKS))
                 && ahead.bytes < most_bytes
                 // An account in demand goes before work that is staged already.
-                && self.work.table.bytes() < 2 * most_bytes
-        };
-        Ok(self.work.lookahead.is_none_or(is_short) && self.work.spool.free_bytes()? > RESERVE_BYTES)
+                && self.work.table.bytes() < 2 * most_bytes;
+        Ok((is_short || self.work.block_waits) && self.work.spool.free_bytes()? > RESERVE_BYTES)
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {

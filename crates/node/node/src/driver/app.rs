@@ -7,13 +7,14 @@ use crate::{
     clock::Clock,
     env::Env,
     life::Life,
+    priority::wait_while,
     voting::Voting,
 };
 use futures::{FutureExt, future::BoxFuture};
 use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
-use stepwise_producer::{Answer, Request};
+use stepwise_producer::{Answer, Request, is_migrating};
 use stepwise_types::{Block, Hash, Header, Height, Seal};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
@@ -68,13 +69,19 @@ impl Driver {
         self.leader.lead(parent).await
     }
 
-    /// Waits until a proposal's steps are staged, unless that would take too long. Nor does a validator vote for steps
-    /// on a parent that it has yet to catch up to.
+    /// Waits until a proposal's steps are staged, and those of the blocks before it, unless that would take too long.
     async fn has_staged(&self, header: &Header) -> bool {
-        match self.jobs.ask(Request::Screen(header.clone())).await {
-            Answer::Screened(fits) => fits,
-            _ => self.life.status().is_caught_up(),
-        }
+        let is_behind = || {
+            let is_caught_up = self.life.status().is_caught_up();
+            self.jobs.producer(|it| {
+                let is_catching_up =
+                    it.has_waited() || !is_caught_up && it.committed().is_some_and(is_migrating);
+                is_catching_up && it.state(&header.parent).is_none()
+            })
+        };
+        wait_while(&self.env.host, self.env.block_time(), is_behind).await;
+        let screen = || self.jobs.ask(Request::Screen(header.clone()));
+        !is_behind() && (header.sweep_steps == 0 || !matches!(screen().await, Answer::Screened(false)))
     }
 
     async fn verdict(&self, block: Arc<Block>, ancestors: Ancestors) -> bool {
@@ -184,10 +191,7 @@ impl App for Driver {
     }
 
     fn can_take<'a>(&'a self, header: &'a Header) -> BoxFuture<'a, bool> {
-        async {
-            self.clock.is_plausible(header) && (header.sweep_steps == 0 || self.has_staged(header).await)
-        }
-        .boxed()
+        async { self.clock.is_plausible(header) && self.has_staged(header).await }.boxed()
     }
 
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {

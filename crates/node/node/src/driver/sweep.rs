@@ -8,7 +8,10 @@ use crate::{
 };
 use futures::future::join;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_producer::{Event, Request, pace::preparing_time};
+use stepwise_producer::{
+    Event, Request, is_migrating,
+    pace::{preparing_time, topping_up_time},
+};
 use stepwise_types::Hash;
 
 /// Starts each block's steps ahead of its slot.
@@ -36,10 +39,17 @@ impl Sweeper {
     async fn follow_heads(&self) -> Infallible {
         let mut heads = self.heads.subscribe();
         loop {
-            let head = heads.borrow_and_update().as_ref().map(|head| (head.hash, head.slot()));
+            let head = heads
+                .borrow_and_update()
+                .as_ref()
+                .map(|head| (head.hash, head.slot(), is_migrating(&head.state)));
             let sweep = async {
-                if let Some((parent, slot)) = head {
-                    self.prepare(parent, slot).await;
+                if let Some((parent, slot, sweeps)) = head {
+                    let params = &self.env.genesis.params;
+                    self.prepare(parent, slot, preparing_time(params)).await;
+                    if sweeps {
+                        self.prepare(parent, slot, topping_up_time(params)).await;
+                    }
                 }
                 std::future::pending().await
             };
@@ -51,10 +61,8 @@ impl Sweeper {
         }
     }
 
-    async fn prepare(&self, parent: Hash, slot: u64) {
-        self.env
-            .wait_out(|| self.clock.until(slot).saturating_sub(preparing_time(&self.env.genesis.params)))
-            .await;
+    async fn prepare(&self, parent: Hash, slot: u64, lead: Duration) {
+        self.env.wait_out(|| self.clock.until(slot).saturating_sub(lead)).await;
         while !self.life.status().is_caught_up() {
             self.env.host.sleep(self.env.tick().max(Duration::from_millis(50))).await;
         }

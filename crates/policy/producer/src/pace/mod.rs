@@ -65,10 +65,14 @@ pub const LOOKAHEAD_SLOTS: u32 = 2;
 
 /// How long before the slot a node adopts its steps and reports them.
 ///
-/// It waits as long as it can, since all that is staged by then goes into the block, and the stager has made up for
-/// the parent's calls. A leader starts a budget before the slot at the earliest, and the report must reach it.
+/// A leader starts a budget before the slot at the earliest, and the report must reach it.
 pub fn preparing_time(params: &Params) -> Duration {
     params.budget() * 5 / 4
+}
+
+/// How long before the slot it adds what it has staged since. Most leaders start later than this.
+pub fn topping_up_time(params: &Params) -> Duration {
+    preparing_time(params) / 2
 }
 
 /// One node's model of its own speed.

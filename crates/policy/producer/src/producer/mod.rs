@@ -172,6 +172,11 @@ impl Producer {
         self.is_cold && calls > self.pace.capacity(&[]).transactions as usize
     }
 
+    /// Whether a block that is not committed yet has had to wait for staging.
+    pub fn has_waited(&self) -> bool {
+        self.waits.has_any()
+    }
+
     /// The steps that this node stages in a slot, if it is [outrun](Standing::is_outrun).
     pub fn outrun_at(&self) -> Option<u32> {
         self.standing.is_outrun().then(|| self.steps_in(self.params.block_time()))
