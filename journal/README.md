@@ -68,6 +68,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [last-gaps-in-marks.md](decisions/last-gaps-in-marks.md) | Three gaps that marks left open |
 | [pool-rules.md](decisions/pool-rules.md) | The pool in six rules |
 | [damaged-staged-files.md](decisions/damaged-staged-files.md) | Damaged staged files, and heavy blocks without a stager |
+| [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 
 | File | Findings of |
 |---|---|
