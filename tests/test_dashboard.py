@@ -255,6 +255,17 @@ def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
     assert look(page, "Paused itself", "enact the corrected module") != parked
 
 
+def test_it_shows_what_each_trial_has_covered_and_found(devnet, page):
+    code = RUNTIMES / "faulty/marrow-v2-trap-transfer.wasm"
+    devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
+    devnet.run("upgrade", "upload", "--code", code)
+    expect(fact(page, "upgrade", "Tried here on")).to_have_text(re.compile(r"^all \d+ items, and 0 calls"))
+    expect(page.locator("#validators .ready", has_text="(tried all ")).to_have_count(4)
+    with load(devnet, 10):
+        look(page, "Upgrade failing", "objects: transaction ")
+    expect(fact(page, "upgrade", "Finding 1")).to_contain_text("planted bug in transfer")
+
+
 def test_it_compares_payments_with_those_before_the_upgrade(devnet, page):
     with load(devnet, 50):
         look(page, "Serving", "with a wait of")

@@ -150,7 +150,10 @@ impl Governance<'_> {
         if !pending.code_stored {
             return Err(Early("the code is not on chain yet".into()));
         }
-        pending.reports.check(report)
+        match system.rules().objections_count {
+            true => pending.reports.check_with_objections(report, self.height > pending.deadline),
+            false => pending.reports.check(report),
+        }
     }
 
     fn carry_out(

@@ -34,6 +34,18 @@ impl Reports {
         }
     }
 
+    /// The same where a last step leads from any report to an objection.
+    pub(crate) fn check_with_objections(
+        &self,
+        report: &Readiness,
+        is_locked_in: bool,
+    ) -> Result<(), MessageError> {
+        if self.get(&report.validator).is_some_and(Readiness::is_objection) {
+            return Err(MessageError::Stale("this validator has objected".into()));
+        }
+        if Readiness::is_objection(&report.obstacle) && !is_locked_in { Ok(()) } else { self.check(report) }
+    }
+
     pub(crate) fn add(&mut self, report: &Readiness) {
         self.0.insert(report.validator, report.obstacle.clone());
     }

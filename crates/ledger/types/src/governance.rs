@@ -333,7 +333,8 @@ impl Approval {
     }
 }
 
-/// A validator's report on one authorization. A "not ready" may later be replaced by a "ready".
+/// A validator's report on one authorization. A "not ready" may later be replaced by a "ready", unless it is an
+/// [objection](Self::objection).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Readiness {
@@ -351,7 +352,23 @@ pub struct Readiness {
     pub branch_signature: Option<Signature>,
 }
 
+/// Starts an objection. Blocks' results depend on it, so it never changes.
+const OBJECTION: &str = "objects: ";
+
 impl Readiness {
+    /// The obstacle of a validator whose trial has found something. From protocol 4 on it is final, so a replayed
+    /// report undoes nothing.
+    pub fn objection(finding: impl std::fmt::Display) -> String {
+        let mut text = format!("{OBJECTION}{finding}");
+        text.truncate(text.floor_char_boundary(crate::limits::MAX_ERROR_BYTES));
+        text
+    }
+
+    /// Whether an obstacle is an objection.
+    pub fn is_objection(obstacle: &Option<String>) -> bool {
+        obstacle.as_ref().is_some_and(|it| it.starts_with(OBJECTION))
+    }
+
     /// Makes and signs a report.
     pub fn sign(chain_id: &Hash, identity: &SecretKey, sequence: u64, obstacle: Option<String>) -> Self {
         let mut report = Self {

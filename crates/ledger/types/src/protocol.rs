@@ -71,6 +71,8 @@ pub struct Rules {
     pub requires_marks: bool,
     /// An upgrade can be provisional, and motions can return from it or confirm it.
     pub returns: bool,
+    /// Until an upgrade locks in, a validator's objection replaces its report, and nothing replaces the objection.
+    pub objections_count: bool,
 }
 
 impl Rules {
@@ -116,6 +118,7 @@ const PROTOCOL_1: Rules = Rules {
     binds_branch: false,
     requires_marks: false,
     returns: false,
+    objections_count: false,
 };
 
 /// Released with 0.5.0.
@@ -164,6 +167,7 @@ const PROTOCOL_4: Rules = Rules {
     binds_branch: true,
     requires_marks: true,
     returns: true,
+    objections_count: true,
     allowance_quarters: 28,
     fold_allowance_quarters: 28,
     ..PROTOCOL_3

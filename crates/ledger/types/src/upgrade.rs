@@ -61,6 +61,12 @@ pub struct Ceiling {
 }
 
 impl Upgrade {
+    /// Whether validators try it on every item and on live calls. A repair and a return are urgent, and are meant to
+    /// change outcomes.
+    pub fn gets_full_trial(&self, is_migrating: bool) -> bool {
+        !self.skip_trial && !is_migrating && self.mode != Mode::Return
+    }
+
     /// A final upgrade that the validators try first, with no ceiling.
     pub fn new(code_hash: Hash, height: Height, layout: Layout) -> Self {
         Self { code_hash, height, layout, ceiling: Ceiling::default(), skip_trial: false, mode: Mode::Final }

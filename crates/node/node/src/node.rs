@@ -12,12 +12,12 @@ use futures::{FutureExt, future::BoxFuture};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Epochs, History, Request, Response, Storage};
 use stepwise_consensus::{Ancestors, App, RecoveryFile, Testimony};
-use stepwise_engine::{QueryError, State};
+use stepwise_engine::{Pending, QueryError, State};
 use stepwise_host::{Host, Traffic};
 use stepwise_lifecycle::Halt;
 use stepwise_producer::{Effort, Work};
 use stepwise_types::{
-    Block, Epoch, Genesis, Hash, Header, Height, Protocol, PublicKey, Seal, Transaction, Void,
+    Block, Epoch, Genesis, Hash, Header, Height, Protocol, PublicKey, Seal, Transaction, Void, api,
     governance::Message,
 };
 use tokio::sync::watch;
@@ -254,6 +254,16 @@ impl Node {
     /// [`Node::answer`] offer it.
     pub async fn stored(&self) {
         self.0.work.stored().await
+    }
+
+    /// This node's full trial and shadow run of an upgrade, once they have begun.
+    pub fn trial(&self, upgrade: &Pending) -> Option<api::Trial> {
+        self.0.trials.view(upgrade)
+    }
+
+    /// What a validator has said of its own.
+    pub fn trial_coverage(&self, validator: PublicKey, upgrade: &Pending) -> Option<api::TrialCoverage> {
+        self.0.coverages.of(Some(validator), upgrade.sequence)
     }
 
     /// How far the validators have staged.

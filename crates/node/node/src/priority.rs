@@ -69,6 +69,24 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
     })
 }
 
+/// The name of the threads that try a pending upgrade. A panic on one of them ends only that trial.
+pub const TRIAL_THREAD: &str = "trial";
+
+/// The other cores are left to clients.
+pub(crate) fn trial_threads() -> usize {
+    (rayon::current_num_threads() / 2).max(1)
+}
+
+/// Runs a piece of a trial on threads that give way to blocks.
+pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+        let builder =
+            ThreadPoolBuilder::new().num_threads(trial_threads()).thread_name(|_| TRIAL_THREAD.to_owned());
+        builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
+    });
+    POOL.install(work)
+}
+
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a
 /// sweep step, or be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
 pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {

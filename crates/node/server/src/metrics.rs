@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use stepwise_node::{Traffic, Work};
 use stepwise_types::{
     Phase, PublicKey,
-    api::{Condition, Flow, NodeStatus, Payments, Status},
+    api::{Condition, Flow, NodeStatus, Payments, Status, TrialCoverage},
     quorum,
 };
 
@@ -165,6 +165,7 @@ fn register_chain(registry: &mut Registry, status: &Status) {
     registry.register("runtime", "The code in force", Info::new(labels));
     let ratio = status.work.map(|work| work.total_ms / status.budget_ms as f64);
     let upgrade = status.upgrade.as_ref();
+    let tried = |count: fn(TrialCoverage) -> u64| Some(count(upgrade?.trial.as_ref()?.coverage) as f64);
     let own =
         upgrade.and_then(|it| it.validators.iter().find(|it| Some(it.identity) == status.node.identity));
     let gauges = [
@@ -178,6 +179,13 @@ fn register_chain(registry: &mut Registry, status: &Status) {
             upgrade.map(|it| it.ready_now() as f64),
         ),
         ("upgrade_needed_validators", "Validators that must be", upgrade.map(|it| it.needed as f64)),
+        ("trial_items", "Items that this node has tried it on", tried(|it| it.items)),
+        ("trial_ledger_items", "Items that it has to try it on", tried(|it| it.total_items)),
+        ("trial_findings", "Failures and undeclared differences that it has found", tried(|it| it.findings)),
+        ("shadow_blocks", "Blocks that it has repeated under the pending code", tried(|it| it.blocks)),
+        ("shadow_skipped_blocks", "Blocks that it has skipped", tried(|it| it.skipped_blocks)),
+        ("shadow_calls", "Calls that it has compared", tried(|it| it.calls)),
+        ("shadow_skipped_calls", "Calls that it could not compare", tried(|it| it.skipped_calls)),
         (
             "migration_left_seconds",
             "Projected time to finish",

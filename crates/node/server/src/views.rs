@@ -99,6 +99,7 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
             None => genesis.params.notice_blocks,
         },
         change_notice_blocks: genesis.params.notice_blocks,
+        trial_notice_blocks: stepwise_node::trial_notice_blocks(state),
         sequence: system.ballots.sequence,
         branch: app.node.present_branch(),
         correction: correction(state),
@@ -213,7 +214,8 @@ fn readiness(
         let obstacle = report.cloned().flatten().filter(|_| !reports.is_unconfirmed(&identity));
         let (name, ready) = (app.names.of(&identity), report == Some(&None));
         let state = (ready && absent.has(&identity)).then_some(ReadyState::Down);
-        let validator = api::ValidatorReadiness { identity, name, ready, obstacle, state };
+        let validator =
+            api::ValidatorReadiness { identity, name, ready, obstacle, state, trial: None, tried: None };
         api::ValidatorReadiness { state: Some(validator.state()), ..validator }
     }));
     let down = all.iter().filter(|it| it.state() == ReadyState::Down).count();
@@ -237,7 +239,11 @@ pub fn pending(
 ) -> api::PendingUpgrade {
     let validators = &state.epoch().validators;
     let (ready, needed) = (pending.reports.ready(), quorum(validators.len()));
-    let (validators, down) = readiness(app, &pending.reports, validators, absent);
+    let (mut validators, down) = readiness(app, &pending.reports, validators, absent);
+    for validator in &mut validators {
+        validator.trial = app.node.trial_coverage(validator.identity, pending);
+        validator.tried = validator.trial.map(|coverage| coverage.to_string());
+    }
     let upgrade = api::PendingUpgrade {
         sequence: pending.sequence,
         approvals: None,
@@ -256,6 +262,7 @@ pub fn pending(
         down,
         validators,
         unlisted: 0,
+        trial: app.node.trial(pending),
     };
     api::PendingUpgrade { readiness: upgrade.readiness_in_words(), ..upgrade }
 }
@@ -307,6 +314,8 @@ mod tests {
         let identity = |index: u16| PublicKey(Hash::of(&index.to_le_bytes()).0);
         let listed = |count| {
             let report = |index| api::ValidatorReadiness {
+                trial: None,
+                tried: None,
                 identity: identity(index),
                 name: String::new(),
                 state: None,
@@ -315,6 +324,7 @@ mod tests {
             };
             let (code_hash, ceiling) = Default::default();
             let upgrade = api::PendingUpgrade {
+                trial: None,
                 sequence: 0,
                 terms: Upgrade { ceiling, ..Upgrade::new(code_hash, 9, 2) },
                 stage: Stage::Ready,

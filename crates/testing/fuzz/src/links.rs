@@ -94,6 +94,8 @@ static LINKS: LazyLock<Session> = LazyLock::new(|| {
         // A batch of one demand.
         let demand = stepwise_types::governance::Message::Demand("a1".to_owned());
         seeds.push(encode(&(1u8, vec![demand])));
+        let coverage = stepwise_types::api::TrialCoverage::default();
+        seeds.push(encode(&(1u8, u32::MAX - 1, 0u64, coverage)));
 
         let turn = async |input: Vec<u8>| {
             let Some((&number, message)) = input.split_first() else { return };

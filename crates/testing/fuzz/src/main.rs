@@ -12,6 +12,7 @@ mod peers;
 mod script;
 mod terms;
 mod text;
+mod trial;
 mod wasm;
 
 use peak_alloc::PeakAlloc;
@@ -38,7 +39,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 20] = [
+const TARGETS: [Target; 21] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -57,6 +58,7 @@ const TARGETS: [Target; 20] = [
     Target { name: "snapshot", seeds: disks::damages, run: disks::snapshot, heap_mib: 32 },
     Target { name: "rows", seeds: text::files, run: text::rows, heap_mib: 4 },
     Target { name: "json", seeds: text::documents, run: text::json, heap_mib: 1 },
+    Target { name: "trial", seeds: trial::inputs, run: trial::input, heap_mib: 64 },
     Target { name: "module", seeds: wasm::modules, run: wasm::module, heap_mib: 64 },
     Target { name: "rewriter", seeds: wasm::recipes, run: wasm::rewriter, heap_mib: 64 },
 ];

@@ -75,6 +75,20 @@ fn provisional(chain: &Governance) -> Result<Provisional> {
     chain.provisional.with_context(|| format!("no upgrade is provisional: {why}"))
 }
 
+/// Says so if an upgrade's height leaves the validators too little time to try it on every item.
+pub fn short_notice(chain: &Governance, action: &Action) -> Option<String> {
+    let Action::Upgrade(terms) = action else { return None };
+    let (left, needed) = (terms.height.saturating_sub(chain.height), chain.trial_notice_blocks);
+    let is_migrating = chain.migration.enactment_height.is_some() && chain.migration.finish_height.is_none();
+    (terms.gets_full_trial(is_migrating) && left < needed).then(|| {
+        format!(
+            "the notice is too short for a full trial: that takes about {needed} blocks from the upload, and height {} is \
+             {left} away. Validators will report on what they have covered by then",
+            terms.height
+        )
+    })
+}
+
 /// A node's status, and the module that its chain runs. A node of 0.6.0 does not serve the module.
 pub async fn running_module(nodes: &Nodes) -> Result<(Status, Option<Vec<u8>>)> {
     let asked = nodes.retry(|client| async move {

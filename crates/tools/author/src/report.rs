@@ -122,8 +122,11 @@ impl Report {
 
     /// Fails if the review found a problem whose kind is not among the `accepted`.
     pub fn verdict(&self, accepted: &[String]) -> Result<(), Refused> {
-        let problems =
-            self.review.iter().flat_map(Review::problems).filter(|it| !accepted.contains(&it.kind));
+        let problems = self
+            .review
+            .iter()
+            .flat_map(Review::problems)
+            .filter(|it| !stepwise_inspect::accepts(accepted, &it.kind));
         refuse("the module does not match its upgrade.toml", problems)
     }
 

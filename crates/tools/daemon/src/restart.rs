@@ -49,6 +49,11 @@ pub fn on_panic(home: &Home) {
             tracing::error!("the fast signature library failed, and is off until the next start ({panic})");
             return;
         }
+        if thread::current().name() == Some(stepwise_node::TRIAL_THREAD) {
+            return tracing::error!(
+                "the trial of the pending upgrade failed, so this node objects to it ({panic})"
+            );
+        }
         let file = panic.location().map_or("", |location| location.file());
         if is_consensus(file) {
             let is_full = OsDisk::new(&folder).free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);

@@ -189,3 +189,22 @@ fn a_node_that_starts_just_before_the_enactment_leaves_no_compiling_to_that_bloc
     state.compile_ahead().unwrap();
     assert!(runtimes.get(&hash).is_some());
 }
+
+#[test]
+fn an_objection_withdraws_a_report_for_good_until_the_deadline() {
+    for (protocol, blocks_late, counts) in [(4, 0, true), (4, 1, false), (3, 0, false)] {
+        let mut chain = Chain::on_protocol(protocol, &accounts(2, 0));
+        chain.decide(Action::Upgrade(Upgrade { height: 20, ..chain.terms("marrow-v2") }));
+        chain.govern(vec![Message::Upload(code("marrow-v2"))]);
+        let report = |text: &str| {
+            Message::Readiness(Readiness::sign(chain.state.chain_id(), &validator(0), 0, Some(text.into())))
+        };
+        let (passing, objection, ready) =
+            (report("its disk is full"), report("objects: a payment"), chain.ready(0..3));
+        assert_eq!(chain.govern([vec![passing.clone()], ready.clone(), vec![passing]].concat()), 4);
+        chain.idle_until(20 - chain.state.params().lead_blocks - 1 + blocks_late);
+        assert_eq!(chain.govern([vec![objection.clone(), objection], ready].concat()), usize::from(counts));
+        chain.idle_until(20);
+        assert_eq!(ending(&chain) != Ending::Enacted, counts);
+    }
+}

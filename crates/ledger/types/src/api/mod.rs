@@ -10,6 +10,7 @@ mod pool;
 mod problem;
 mod status;
 mod time_left;
+mod trial;
 mod upgrade;
 
 pub use checkpoint::*;
@@ -20,6 +21,7 @@ pub use pool::*;
 pub use problem::*;
 pub use status::*;
 pub use time_left::*;
+pub use trial::*;
 pub use upgrade::*;
 
 use crate::{Hash, Nonce, NonceTag, PublicKey, Signature};

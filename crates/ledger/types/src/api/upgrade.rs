@@ -1,6 +1,6 @@
 //! Answers about governance, upgrades and parked items.
 
-use super::Migration;
+use super::{Migration, Trial, TrialCoverage};
 use crate::{
     Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange, Rules,
     governance::{Decision, Motion, Upgrade},
@@ -27,6 +27,9 @@ pub struct Governance {
     /// The same for a change of protocol or roster, which is never shorter.
     #[serde(default)]
     pub change_notice_blocks: u64,
+    /// About how many blocks of notice this node needs to try an upgrade on every item.
+    #[serde(default)]
+    pub trial_notice_blocks: u64,
     /// The sequence number that the next motion must carry.
     pub sequence: u64,
     /// After an accepted loss, the hash of its recovery. An approval must sign that too.
@@ -226,6 +229,8 @@ pub struct PendingUpgrade {
     /// The validators that the list leaves out.
     #[serde(default)]
     pub unlisted: usize,
+    /// This node's full trial and shadow run. Null before they begin, and for an upgrade that gets none.
+    pub trial: Option<Trial>,
 }
 
 impl PendingUpgrade {
@@ -301,6 +306,10 @@ pub struct ValidatorReadiness {
     pub obstacle: Option<String>,
     /// What that comes to, as this node sees it.
     pub state: Option<ReadyState>,
+    /// What it has told this node of its trial. A follower is told nothing.
+    pub trial: Option<TrialCoverage>,
+    /// The same in words.
+    pub tried: Option<String>,
 }
 
 /// Whether a change can count on a validator.

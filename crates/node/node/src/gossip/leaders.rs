@@ -5,6 +5,7 @@ use crate::{
     clock::Clock,
     env::Env,
     links::decode,
+    membership::Coverages,
     pool::{BATCHES_PER_TICK, MESSAGE_BATCH, Messages, Owner, Pool, can_follow},
     protocols::Protocols,
     voting::Voting,
@@ -27,6 +28,7 @@ pub struct Forwarder {
     pub env: Arc<Env>,
     pub voting: Arc<Voting>,
     pub protocols: Arc<Protocols>,
+    pub coverages: Arc<Coverages>,
     pub clock: Arc<Clock>,
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
@@ -85,13 +87,19 @@ impl Forwarder {
     pub async fn receive_messages(&self, link: &Link) -> Infallible {
         loop {
             let waiting = waiting(link).await;
-            let receive = |(protocols, messages): &(Arc<Protocols>, Arc<Messages>)| {
-                let batches =
-                    waiting.filter(|(peer, bytes)| !protocols.hear(*peer, bytes.as_ref())).filter_map(decode);
-                batches
-                    .for_each(|(peer, Batch(batch)): (_, Governance)| messages.admit_forwarded(peer, batch));
-            };
-            self.env.blocking(&(self.protocols.clone(), self.messages.clone()), receive).await;
+            let receive =
+                |(protocols, coverages, messages): &(Arc<Protocols>, Arc<Coverages>, Arc<Messages>)| {
+                    let batches = waiting
+                        .filter(|(peer, bytes)| !protocols.hear(*peer, bytes.as_ref()))
+                        .filter(|(peer, bytes)| !coverages.hear(*peer, bytes.as_ref()))
+                        .filter_map(decode);
+                    batches.for_each(|(peer, Batch(batch)): (_, Governance)| {
+                        messages.admit_forwarded(peer, batch)
+                    });
+                };
+            self.env
+                .blocking(&(self.protocols.clone(), self.coverages.clone(), self.messages.clone()), receive)
+                .await;
         }
     }
 }

@@ -1,15 +1,19 @@
 //! A validator among the others: its seat in each term, its peers, its readiness for changes, and its leave to stop.
 
+mod coverage;
 mod cure;
 mod laggards;
 mod leave;
 mod readiness;
 mod roster;
 mod seat;
+mod trials;
 
+pub use coverage::Coverages;
 pub use cure::Cure;
 pub use laggards::Laggards;
 pub use leave::{Leave, Staying};
 pub use readiness::Preparation;
 pub use roster::{Contacts, Roster};
 pub use seat::Seating;
+pub use trials::{Trials, trial_notice_blocks};

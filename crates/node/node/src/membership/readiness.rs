@@ -1,16 +1,17 @@
 //! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
 
-use super::leave::Leave;
+use super::{leave::Leave, trials::Trials};
 use crate::{
     env::{Env, MIN_FREE_BYTES},
     life::Life,
     pool::Messages,
-    priority::in_background,
+    priority::{in_background, wait_while},
     protocols::{Protocols, rosters},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use stepwise_engine::{Pending, Scheduled, State};
 use stepwise_state::Range;
+use stepwise_trial::{Log, notice};
 use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
 
 /// Finds what would keep this node from a pending change.
@@ -20,17 +21,27 @@ pub struct Preparation {
     pub protocols: Arc<Protocols>,
     pub messages: Arc<Messages>,
     pub leave: Arc<Leave>,
+    pub trials: Arc<Trials>,
 }
 
 impl Preparation {
-    /// Tries each authorized module once it is stored. A follower has no key, and only compiles it.
+    /// Tries each authorized module once it is stored. A follower has no key, so what it finds is only advice.
     pub async fn prepare_upgrades(&self, identity: Option<&SecretKey>) -> Infallible {
+        self.trials.recall().await;
+        together!(self.report(identity), self.trials.run())
+    }
+
+    async fn report(&self, identity: Option<&SecretKey>) -> Infallible {
         let mut heights = self.life.heights();
         let mut tried: Option<(u64, Option<String>)> = None;
         loop {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
-            let Some(state) = self.life.state() else { continue };
+            let state = self.life.state();
+            if !state.as_ref().is_some_and(notice::has_trial) {
+                self.trials.follow(None);
+            }
+            let Some(state) = state else { continue };
             if let (Some(identity), Some(change)) = (identity, state.system().protocols.pending())
                 && !change.reports.is_ready(&identity.public())
             {
@@ -41,7 +52,8 @@ impl Preparation {
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
             };
-            if tried.as_ref().is_none_or(|(sequence, _)| *sequence != pending.sequence) {
+            let is_new = tried.as_ref().is_none_or(|(sequence, _)| *sequence != pending.sequence);
+            if is_new {
                 let state = state.clone();
                 let trial = self.env.blocking(&self.life, move |life| {
                     in_background(|| state.trial()).map_err(|fault| life.fault(fault))
@@ -50,12 +62,24 @@ impl Preparation {
                 tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
                 tried = Some((pending.sequence, obstacle));
             }
+            let goes_on = matches!(tried, Some((_, None))) && self.life.serving().is_ok();
+            self.trials.follow(goes_on.then_some(&state));
+            if is_new && goes_on && notice::has_trial(&state) {
+                // A small ledger is tried whole before the first report, however short the notice is.
+                let is_busy = || self.trials.log(&pending).is_none_or(|log| !log.coverage.complete);
+                wait_while(&self.env.host, self.env.block_time() / 4, is_busy).await;
+            }
             if let (Some(identity), Some((_, obstacle)), Ok(_)) = (identity, &tried, self.life.serving()) {
                 // The trial has compiled the code.
                 let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.life.fault(fault)) else {
                     continue;
                 };
-                let obstacle = obstacle.clone().or(held).or_else(|| self.lack_of_room(&state, &pending));
+                let log = self.trials.log(&pending).unwrap_or_else(|| Log::new(&pending));
+                let obstacle = log.objection().or(obstacle.clone()).or(held);
+                let obstacle = obstacle.or_else(|| self.lack_of_room(&state, &pending));
+                if obstacle.is_none() && !notice::is_time_to_report(&state, log.coverage) {
+                    continue;
+                }
                 let report = self.messages.report(&self.env.chain_id, identity, pending.sequence, obstacle);
                 // The engine refuses a report that adds nothing to what is on chain.
                 let _ = self.messages.admit(&state, report, true);

@@ -8,7 +8,7 @@ use crate::{
     env::Env,
     gossip::{Forwarder, Relay, Reports},
     life::Life,
-    membership::{Cure, Laggards, Leave, Preparation, Roster, Seating},
+    membership::{Coverages, Cure, Laggards, Leave, Preparation, Roster, Seating, Trials},
     pool::{Keeper, Messages, Pool},
     protocols::Protocols,
     recovery::{Losses, Recoveries, RecoveryFiles, Seals, Stranded, Testifier},
@@ -48,6 +48,8 @@ pub struct Parts {
     pub stranded: Arc<Stranded>,
     pub laggards: Arc<Laggards>,
     pub leave: Arc<Leave>,
+    pub coverages: Arc<Coverages>,
+    pub trials: Arc<Trials>,
     pub preparation: Arc<Preparation>,
     pub roster: Arc<Roster>,
     pub cure: Arc<Cure>,
@@ -65,6 +67,7 @@ impl Parts {
         let life = part!(Life::new(env, chain));
         let voting = part!(Voting::new(env, life));
         let protocols = part!(Protocols::new(env));
+        let coverages = part!(Coverages::new(env, life));
         let clock = part!(Clock::new(env, life, voting));
 
         let heads = part!(Heads::new(life));
@@ -84,7 +87,8 @@ impl Parts {
         let driver =
             part!(Driver { epoch, env, chain, life, voting, clock, heads, jobs, warmth, finalizer, leader });
         let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
-        let forwarder = part!(Forwarder { env, voting, protocols, clock, heads, jobs, messages, pool });
+        let forwarder =
+            part!(Forwarder { env, voting, protocols, coverages, clock, heads, jobs, messages, pool });
         let relay = part!(Relay { env, chain, heads, messages, pool });
         let reports = part!(Reports { voting, clock, jobs });
 
@@ -97,7 +101,8 @@ impl Parts {
 
         let laggards = part!(Laggards::new(env, life, voting));
         let leave = part!(Leave::new(env, chain, life, voting, protocols, laggards));
-        let preparation = part!(Preparation { env, life, protocols, messages, leave });
+        let trials = part!(Trials::new(env, chain, life, jobs, coverages));
+        let preparation = part!(Preparation { env, life, protocols, messages, leave, trials });
         let roster = part!(Roster { env, life, voting, messages, preparation });
         let cure = part!(Cure { env, life, clock, testifier });
         let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });
@@ -147,6 +152,8 @@ impl Parts {
             stranded,
             laggards,
             leave,
+            coverages,
+            trials,
             preparation,
             roster,
             cure,

@@ -144,6 +144,7 @@ async fn validate(
         parts.clock.show(&links.pace, &**clock_memory),
         parts.reports.receive(&links.pace),
         parts.protocols.advertise(&links.governance),
+        parts.coverages.tell(&links.governance),
         parts.forwarder.receive_messages(&links.governance),
         parts.forwarder.receive_transactions(&links.transactions),
         parts.keeper.admit_due(),

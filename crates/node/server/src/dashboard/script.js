@@ -215,6 +215,8 @@ function showUpgrade({ height, pending, ended, threshold }, status) {
     ["Approved", upgrade?.approvals && `by ${upgrade.approvals} operators in decision ${upgrade.sequence}; ${threshold} needed`],
     ["Outcome", !pending && ended ? `${ended.ending} at height ${count(ended.height)}${ended.reason ? `: ${ended.reason}` : ""}` : null],
     ["Ready", upgrade?.readiness],
+    ["Tried here on", upgrade?.trial?.summary],
+    ...(upgrade?.trial?.findings ?? []).map(({ place, reason }, index) => [`Finding ${index + 1}`, `${place}: ${reason}`]),
   ]);
   showValidators(upgrade?.validators ?? [], status.node.identity);
 }
@@ -223,9 +225,9 @@ function showUpgrade({ height, pending, ended, threshold }, status) {
 function showValidators(validators, own) {
   const rank = ({ identity, state }) => (identity === own ? -1 : Object.keys(READINESS).indexOf(state));
   const shown = validators.toSorted((one, other) => rank(one) - rank(other)).slice(0, SHOWN_VALIDATORS);
-  const items = shown.map(({ identity, name, state, obstacle }) => {
+  const items = shown.map(({ identity, name, state, obstacle, tried }) => {
     const [look, label] = READINESS[state];
-    const words = obstacle === null ? label : `${label}: ${obstacle}`;
+    const words = (obstacle === null ? label : `${label}: ${obstacle}`) + (tried && state !== "down" ? ` (tried ${tried})` : "");
     return element("li", look, element("bdi", "", name), identity === own ? " (this node) " : " ", element("bdi", "", words));
   });
   const hidden = validators.length - shown.length;

@@ -40,10 +40,22 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
             ))
             .then("`stepwise upgrade confirm` keeps it, and `stepwise upgrade return` undoes it.")
     });
-    [pending, provisional, untried, lapsed, protocol, roster]
+    [pending, provisional, untried, status.upgrade.as_ref().and_then(failed_trial), lapsed, protocol, roster]
         .into_iter()
         .flatten()
         .chain(status.motions.iter().map(motion))
+}
+
+/// It shows also where this node's report can no longer stop the upgrade.
+fn failed_trial(pending: &PendingUpgrade) -> Option<Finding> {
+    let first = pending.trial.as_ref()?.findings.first()?;
+    let detail = format!("{} failed this node's trial on {first}", code(&pending.terms.code_hash));
+    Some(Kind::TrialFailed.because(detail).then(match pending.stage {
+        Stage::LockedIn => {
+            "It is locked in, so prepare a return or a repair. `stepwise upgrade status` lists the findings."
+        }
+        _ => "`stepwise upgrade status` lists the findings. Unless they are meant, cancel the upgrade.",
+    }))
 }
 
 fn code(hash: &Hash) -> String {

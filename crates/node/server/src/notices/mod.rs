@@ -48,6 +48,7 @@ kinds! {
     BlocksLate, "blocks-late", Warning, "Blocks late";
     CallsFail, "calls-fail", Warning, "Calls fail";
     UpgradeFailing, "upgrade-failing", Warning, "Upgrade failing";
+    TrialFailed, "trial-failed", Warning, "Trial failed";
     ProtocolFailing, "protocol-failing", Warning, "Protocol change failing";
     RosterFailing, "roster-failing", Warning, "Roster change failing";
     NoMargin, "no-margin", Warning, "No margin";

@@ -1,13 +1,16 @@
-//! The code changes exactly at the authorized height, to the authorized hash.
+//! The code changes exactly at the authorized height, to the authorized hash. No trial objects to sound code.
 //!
 //! The expected hash is worked out from the blocks' governance messages, without the engine.
 
-use crate::Record;
+use crate::{
+    Record,
+    modules::{V2, V3},
+};
 use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{
     Hash, PublicKey,
-    governance::{Action, Message, Mode, Upgrade},
+    governance::{Action, Message, Mode, Readiness, Upgrade},
     quorum,
 };
 
@@ -55,6 +58,17 @@ pub fn check(record: &Record) -> Result<()> {
                     if report.obstacle.is_none() && report.sequence == pending.number =>
                 {
                     pending.ready.insert(report.validator);
+                }
+                (Message::Readiness(report), Some(pending))
+                    if Readiness::is_objection(&report.obstacle) && report.sequence == pending.number =>
+                {
+                    let is_sound = [V2.sound, V3.sound].map(Hash::of).contains(&pending.upgrade.code_hash);
+                    ensure!(
+                        !is_sound,
+                        "a validator objects to sound code in block {height}: {:?}",
+                        report.obstacle
+                    );
+                    pending.ready.remove(&report.validator);
                 }
                 _ => {}
             }

@@ -1,4 +1,6 @@
-//! What validators make of changes of protocol and roster.
+//! What validators make of changes of code, protocol and roster.
+
+mod trials;
 
 use std::sync::Arc;
 use stepwise_consensus::hooks;

@@ -11,7 +11,7 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::{check_is_proposed, loss_of_way_back, running_module};
+use stepwise_admin::upgrade::{check_is_proposed, loss_of_way_back, running_module, short_notice};
 use stepwise_author::Report;
 use stepwise_client::{
     governance::{self, Plan, Proposal, Tally, Wish},
@@ -79,6 +79,7 @@ impl Draft {
                 return Ok(());
             }
         };
+        short_notice(&chain, &motion.action).into_iter().for_each(note);
         let proposal = Proposal { motion, branch: chain.branch };
         if let Some(path) = &self.out {
             write_json(path, &proposal)?;

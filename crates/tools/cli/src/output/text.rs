@@ -84,12 +84,16 @@ pub fn pending(pending: &PendingUpgrade) -> String {
         Stage::Ready => format!("ready; can be cancelled until it locks in at height {lock_height}"),
         Stage::LockedIn => "locked in".to_owned(),
     };
-    [
+    let mut rows = vec![
         row("upgrade", action(&Action::Upgrade(pending.terms))),
         row("stage", stage),
         row("ready", pending.readiness_in_words()),
-    ]
-    .join("\n")
+    ];
+    if let Some(trial) = &pending.trial {
+        rows.push(row("tried here", &trial.summary));
+        rows.extend(trial.findings.iter().flat_map(|it| [row("FOUND", it), row("  kind", &it.kind)]));
+    }
+    rows.join("\n")
 }
 
 /// The protocol in force, its change, and who holds that up.
@@ -124,7 +128,8 @@ fn readiness(validator: &ValidatorReadiness) -> String {
         ReadyState::Blocked => format!("NOT READY: {}", validator.obstacle.as_deref().unwrap_or_default()),
         ReadyState::Silent => "has not reported".to_owned(),
     };
-    plain(&format!("  {} ({}) {state}", validator.identity, validator.name))
+    let tried = validator.trial.map(|coverage| format!("; tried {coverage}")).unwrap_or_default();
+    plain(&format!("  {} ({}) {state}{tried}", validator.identity, validator.name))
 }
 
 pub fn validators(pending: &PendingUpgrade) -> String {

@@ -98,14 +98,18 @@ where
 /// What honest nodes of any release show alike, for as long as governance stands still.
 fn shared(view: &Governance) -> Governance {
     fn nameless(upgrade: &mut PendingUpgrade) {
-        upgrade.validators.iter_mut().for_each(|it| (it.name, it.state) = Default::default());
-        (upgrade.down, upgrade.approvals, upgrade.summary, upgrade.readiness) = Default::default();
+        upgrade
+            .validators
+            .iter_mut()
+            .for_each(|it| (it.name, it.state, it.trial, it.tried) = Default::default());
+        (upgrade.down, upgrade.approvals, upgrade.summary, upgrade.readiness, upgrade.trial) =
+            Default::default();
     }
     fn uncounted<T>(change: &mut Scheduled<T>) {
         (change.needed, change.down, change.not_ready) = Default::default();
     }
     let mut view = view.clone();
-    (view.height, view.names) = Default::default();
+    (view.height, view.names, view.trial_notice_blocks) = Default::default();
     (view.rules.newest_protocol, view.rules.lacking_newest_protocol) = Default::default();
     view.rules.protocol_change.iter_mut().for_each(uncounted);
     view.roster_change.iter_mut().for_each(uncounted);

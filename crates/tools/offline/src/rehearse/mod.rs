@@ -154,7 +154,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     pool.traps.merge(played.traps.clone());
     // An author's own list excuses no example that fails or is missing.
     review.problems.retain(|problem| {
-        let accepted = options.accepted.contains(&problem.kind);
+        let accepted = stepwise_inspect::accepts(&options.accepted, &problem.kind);
         comparison.changes.entry(problem.kind.clone()).or_insert(Change { count: 1, accepted }).accepted =
             accepted;
         !accepted

@@ -18,7 +18,7 @@ pub fn judge(state: &State, returned: bool, accepted: &[String], report: &mut Au
     let last = state.system().code_hash;
     for upgrade in &mut report.upgrades[first..] {
         let problems = &mut upgrade.review.problems;
-        problems.retain(|problem| !accepted.contains(&problem.kind));
+        problems.retain(|problem| !stepwise_inspect::accepts(accepted, &problem.kind));
         if returned {
             upgrade.mended = problems.drain(..).map(|problem| problem.kind).collect();
         } else if !problems.is_empty() && upgrade.code_hash != last {

@@ -1,4 +1,4 @@
-//! Where a module's description is kept. No node reads it, so it changes no result and no gas.
+//! Where a module's description is kept. No block reads it, so it changes no result and no gas.
 
 use crate::Description;
 use include_dir::{Dir, include_dir};

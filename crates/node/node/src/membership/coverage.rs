@@ -1,0 +1,55 @@
+//! How much each validator's trial has covered, by its own word. It is only shown, and decides nothing.
+
+use crate::{env::Env, life::Life};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use stepwise_consensus::Link;
+use stepwise_types::{PublicKey, api::TrialCoverage, encode};
+
+/// These messages share the governance link. As the length of a batch this is too large, so 0.6.0 drops them.
+const TAG: [u8; 4] = [0xfe, 0xff, 0xff, 0xff];
+
+/// The number of the decision that authorized an upgrade, and the coverage of its trial.
+type Said = (u64, TrialCoverage);
+
+pub struct Coverages {
+    env: Arc<Env>,
+    life: Arc<Life>,
+    own: Mutex<Option<Said>>,
+    heard: Mutex<BTreeMap<PublicKey, Said>>,
+}
+
+impl Coverages {
+    pub fn new(env: Arc<Env>, life: Arc<Life>) -> Self {
+        Self { env, life, own: Mutex::default(), heard: Mutex::default() }
+    }
+
+    pub fn set_own(&self, sequence: u64, coverage: TrialCoverage) {
+        *self.own.lock() = Some((sequence, coverage));
+    }
+
+    /// What a node has covered of the upgrade that decision `sequence` authorized. A follower has no identity.
+    pub fn of(&self, node: Option<PublicKey>, sequence: u64) -> Option<TrialCoverage> {
+        let said =
+            if node == self.env.identity { *self.own.lock() } else { self.heard.lock().get(&node?).copied() };
+        said.filter(|said| said.0 == sequence).map(|said| said.1)
+    }
+
+    /// Takes a message from the governance link if it is of this kind.
+    pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
+        let Some(said) = message.strip_prefix(&TAG) else { return false };
+        self.heard.lock().extend(borsh::from_slice(said).map(|said| (peer, said)));
+        true
+    }
+
+    /// Tells the peers while the upgrade is pending. A large network does that less often.
+    pub async fn tell(&self, link: &Link) -> Infallible {
+        loop {
+            self.env.host.sleep(self.env.block_time() * (1 + self.life.validators() as u32 / 20)).await;
+            let pending = self.life.state().and_then(|state| Some(state.system().pending.as_ref()?.sequence));
+            if let Some(said) = self.own.lock().filter(|said| Some(said.0) == pending) {
+                link.broadcast(encode(&(TAG, said)).into());
+            }
+        }
+    }
+}

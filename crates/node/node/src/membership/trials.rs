@@ -1,0 +1,188 @@
+//! Runs the full trial and the shadow run of a pending upgrade, between blocks.
+
+use super::coverage::Coverages;
+use crate::{
+    blocks::Jobs,
+    chain::Chain,
+    env::Env,
+    life::Life,
+    priority::{on_trial_threads, trial_threads},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    time::Duration,
+};
+use stepwise_engine::{Fault, Pending, State};
+use stepwise_trial::{Log, Trial, notice};
+use stepwise_types::{Block, Height, api};
+use tokio::sync::Notify;
+
+/// Holds the [`Log`], in the home. Without it, a trial starts again.
+const LOG_FILE: &str = "trial";
+
+/// The log is stored once in this many blocks, and whenever it has a new verdict.
+const STORING_BLOCKS: Height = 10;
+
+/// The shadow run skips blocks once it is further behind than this.
+const WAITING_BLOCKS: usize = 3;
+
+/// Lets other tasks in between two pieces of work, also where work takes no time.
+const PAUSE: Duration = Duration::from_millis(1);
+
+/// About how many blocks of notice this machine needs for a full trial.
+pub fn trial_notice_blocks(state: &State) -> u64 {
+    notice::blocks_for_trial(state, trial_threads())
+}
+
+pub struct Trials {
+    env: Arc<Env>,
+    chain: Arc<Chain>,
+    life: Arc<Life>,
+    jobs: Arc<Jobs>,
+    coverages: Arc<Coverages>,
+    /// The latest states, while a trial should run. The block after each but the last waits for the shadow run.
+    states: Mutex<VecDeque<State>>,
+    bell: Notify,
+    log: Mutex<Option<Log>>,
+}
+
+impl Trials {
+    pub fn new(
+        env: Arc<Env>,
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        jobs: Arc<Jobs>,
+        coverages: Arc<Coverages>,
+    ) -> Self {
+        let (states, bell, log) = Default::default();
+        Self { env, chain, life, jobs, coverages, states, bell, log }
+    }
+
+    /// Reads what an earlier process found.
+    pub async fn recall(&self) {
+        let stored = self.env.on_disk(|storage| storage.home.read(LOG_FILE)).await;
+        let log = Log::decode(&stored.unwrap_or_default());
+        *self.log.lock() = log.inspect(|log| self.coverages.set_own(log.sequence, log.coverage));
+    }
+
+    /// What this node's trial of an upgrade has come to.
+    pub fn log(&self, pending: &Pending) -> Option<Log> {
+        self.log.lock().clone().filter(|log| log.is_of(pending))
+    }
+
+    /// The same for the API.
+    pub fn view(&self, pending: &Pending) -> Option<api::Trial> {
+        let Log { coverage, findings, .. } = self.log(pending)?;
+        let coverage = self.coverages.of(self.env.identity, pending.sequence).unwrap_or(coverage);
+        Some(api::Trial { coverage, summary: coverage.to_string(), findings })
+    }
+
+    /// Has the trial go on from this state, or rest if there is none.
+    pub fn follow(&self, state: Option<&State>) {
+        let mut states = self.states.lock();
+        match state.filter(|state| notice::has_trial(state)) {
+            None => states.clear(),
+            Some(state) => {
+                let sequence = |state: &State| state.system().pending.as_ref().map(|it| it.sequence);
+                let recent = state.height().saturating_sub(WAITING_BLOCKS as Height)..state.height();
+                states.retain(|it| recent.contains(&it.height()) && sequence(it) == sequence(state));
+                states.push_back(state.clone());
+            }
+        }
+        self.bell.notify_one();
+    }
+
+    pub async fn run(&self) -> Infallible {
+        let (mut trial, mut stored_at) = (None, 0);
+        loop {
+            let Some(height) = self.work(&mut trial).await else {
+                self.bell.notified().await;
+                continue;
+            };
+            if let Some(trial) = &trial {
+                self.coverages.set_own(trial.log().sequence, trial.coverage());
+                let is_due = height >= stored_at + STORING_BLOCKS;
+                stored_at = if is_due { height } else { stored_at };
+                self.publish(trial.log().clone(), is_due).await;
+            }
+            self.env.host.sleep(PAUSE).await;
+        }
+    }
+
+    /// Does one piece of each run, so that neither starves the other. It gives the latest height, unless there was
+    /// nothing to do.
+    async fn work(&self, trial: &mut Option<Trial>) -> Option<Height> {
+        if self.states.lock().is_empty() {
+            // It holds states, and with them their files.
+            *trial = None;
+            return None;
+        }
+        self.jobs.between_blocks(self.env.block_time()).await;
+        let latest = self.states.lock().back().cloned()?;
+        let (height, pending) = (latest.height(), latest.system().pending.clone()?);
+        let log = self.log(&pending).unwrap_or_else(|| Log::new(&pending));
+        trial.take_if(|trial| !trial.log().is_of(&pending));
+        let is_shadowing = trial.as_ref().is_some_and(Trial::is_shadowing);
+        let block = if is_shadowing { None } else { self.next_block().await };
+        if log.has_broken_down() || log.coverage.complete && !is_shadowing && block.is_none() {
+            return None;
+        }
+        let (begun, earlier) = (trial.take(), log.clone());
+        let piece = move || on_trial_threads(|| piece(begun, earlier, &latest, block));
+        match self.env.host.blocking(|| catch_unwind(AssertUnwindSafe(piece))).await {
+            Ok(done) => *trial = Some(done.map_err(|fault| self.life.fault(fault)).ok()?),
+            // Every validator would meet the same panic, and no block depends on the trial.
+            Err(_) => self.publish(log.broken_down(height), true).await,
+        }
+        Some(height)
+    }
+
+    /// The next block for the shadow run, with its parent's state. One that cannot be read is skipped.
+    async fn next_block(&self) -> Option<(State, Block)> {
+        let parent = Some(self.states.lock()).filter(|states| states.len() > 1)?.pop_front()?;
+        let (history, height) = (self.chain.history().ok()?, parent.height() + 1);
+        Some((parent, self.env.blocking(&history, move |history| history.block(height)).await.ok()??))
+    }
+
+    async fn publish(&self, log: Log, must_store: bool) {
+        let verdict = |log: &Log| (log.sequence, log.coverage.complete, log.findings.len());
+        let earlier = self.log.lock().replace(log.clone());
+        let is_news = earlier.as_ref().map(verdict) != Some(verdict(&log));
+        if is_news {
+            let is_new = |it: &&_| earlier.as_ref().is_none_or(|earlier| !earlier.findings.contains(it));
+            for finding in log.findings.iter().filter(is_new) {
+                tracing::warn!(kind = finding.kind, %finding, "the pending upgrade failed its trial");
+            }
+            tracing::info!(covered = %log.coverage, "trying the pending upgrade");
+        }
+        if is_news || must_store {
+            let bytes = log.encode();
+            if let Err(error) = self.env.on_disk(move |storage| storage.home.replace(LOG_FILE, &bytes)).await
+            {
+                tracing::warn!(%error, "could not store the trial's progress");
+            }
+        }
+        if is_news {
+            self.life.wake();
+        }
+    }
+}
+
+fn piece(
+    begun: Option<Trial>,
+    log: Log,
+    latest: &State,
+    block: Option<(State, Block)>,
+) -> Result<Trial, Fault> {
+    let mut trial = begun.map_or_else(|| Trial::resume(latest, log), Ok)?;
+    if let Some((parent, block)) = block {
+        trial.shadow(&parent, block);
+    }
+    trial.shadow_some()?;
+    trial.convert_some(latest)?;
+    Ok(trial)
+}

@@ -1,0 +1,107 @@
+//! What a trial has covered and found. A node stores it, so that a restart neither repeats hours of work nor forgets
+//! a difference.
+
+use crate::scan::{Cursor, LANES, first_cursors};
+use borsh::{BorshDeserialize, BorshSerialize};
+use stepwise_engine::Pending;
+use stepwise_types::{
+    Hash, Height,
+    api::{TrialCoverage, TrialFinding},
+    encode,
+    governance::Readiness,
+};
+
+/// The kinds of finding that are kept. The trial goes on after the first, so one notice shows all that needs mending.
+const MAX_FINDINGS: usize = 16;
+
+/// The most bytes of a finding's kind and of its reason, which may quote whole records.
+const MAX_TEXT_BYTES: usize = 500;
+
+/// The kind of the finding that the trial itself has failed.
+const BROKE_DOWN: &str = "trial-failed";
+
+/// The progress of one trial.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Log {
+    /// The number of the decision that authorized the upgrade.
+    pub sequence: u64,
+    code_hash: Hash,
+    /// What it has covered.
+    pub coverage: TrialCoverage,
+    pub(crate) cursors: [Cursor; LANES],
+    /// The last block whose calls were all repeated.
+    shadowed: Option<Height>,
+    /// The first finding of each kind, with those that block the upgrade first.
+    pub findings: Vec<TrialFinding>,
+}
+
+impl Log {
+    /// The log of a trial that has yet to begin.
+    pub fn new(pending: &Pending) -> Self {
+        Self {
+            sequence: pending.sequence,
+            code_hash: pending.upgrade.code_hash,
+            coverage: TrialCoverage::default(),
+            cursors: first_cursors(),
+            shadowed: None,
+            findings: Vec::new(),
+        }
+    }
+
+    /// Whether it belongs to this upgrade.
+    pub fn is_of(&self, pending: &Pending) -> bool {
+        (self.sequence, self.code_hash) == (pending.sequence, pending.upgrade.code_hash)
+    }
+
+    /// What the validator reports, if it has found something that blocks the upgrade.
+    pub fn objection(&self) -> Option<String> {
+        self.findings.first().filter(|finding| finding.blocks).map(Readiness::objection)
+    }
+
+    /// The same after a panic, which ends the trial and blocks the upgrade.
+    pub fn broken_down(mut self, height: Height) -> Self {
+        let (place, reason) =
+            (format!("block {height}"), "the trial itself failed; see the node's log".into());
+        self.findings.insert(0, TrialFinding { kind: BROKE_DOWN.into(), place, reason, blocks: true });
+        self
+    }
+
+    /// Whether a panic has ended the trial.
+    pub fn has_broken_down(&self) -> bool {
+        self.findings.iter().any(|finding| finding.kind == BROKE_DOWN)
+    }
+
+    pub(crate) fn add(&mut self, mut finding: TrialFinding) {
+        self.coverage.findings += 1;
+        for text in [&mut finding.kind, &mut finding.reason] {
+            *text = text[..text.floor_char_boundary(MAX_TEXT_BYTES)].replace(char::is_control, " ");
+        }
+        if self.findings.iter().all(|earlier| earlier.kind != finding.kind) {
+            self.findings.push(finding);
+            self.findings.sort_by_key(|finding| !finding.blocks);
+            self.findings.truncate(MAX_FINDINGS);
+        }
+    }
+
+    pub(crate) fn add_block(&mut self, height: Height) {
+        let last = self.shadowed.replace(height);
+        self.coverage.blocks += 1;
+        self.coverage.skipped_blocks += last.map_or(0, |last| height.saturating_sub(last + 1));
+    }
+
+    /// Its stored form, which starts with a checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = encode(self);
+        [&checksum(&body).0[..], &body].concat()
+    }
+
+    /// Reads the stored form, unless it is damaged.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let (sum, body) = bytes.split_first_chunk()?;
+        borsh::from_slice(body).ok().filter(|_| checksum(body).0 == *sum)
+    }
+}
+
+fn checksum(body: &[u8]) -> Hash {
+    Hash::of_parts(&[b"stepwise-trial-v1", body])
+}

@@ -1,0 +1,194 @@
+//! The shadow run: each call of a finalized block, under the running code and under the candidate.
+//!
+//! The two must end alike, and the candidate must write the conversion of what the running code wrote. A call that the
+//! running code cannot read, or on which it breaks down, is left out. It has no meaning yet that an upgrade could
+//! change, and any member could send one to block every upgrade that adds a call or mends a bug.
+
+use crate::{
+    Log,
+    candidate::{Candidate, Code, FAILS, Worker, record_in_words},
+    fork::{Bodies, Fork, Stopped, SubKey, View},
+};
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_engine::{Fault, Inverse, Reverter, State};
+use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
+use stepwise_types::{Block, Hash, Transaction};
+use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
+
+/// About what one step weighs.
+const STEP_WEIGHT: u64 = 10_000_000;
+
+/// What a call weighs beside its gas and its conversions.
+const CALL_WEIGHT: u64 = 20_000;
+
+/// This only sizes the steps, so a rough figure will do.
+const GAS_PER_WEIGHT: u64 = 10;
+
+/// The calls of one block that are still to be repeated.
+pub struct Shadow {
+    fork: Fork,
+    calls: std::vec::IntoIter<Transaction>,
+    chain_id: Hash,
+    checks_totals: bool,
+}
+
+/// One module's instances.
+struct Runner {
+    instance: Instance,
+    reverter: Option<Reverter>,
+    checks_totals: bool,
+    gas: u64,
+}
+
+impl Shadow {
+    pub fn new(parent: &State, Block { header, body }: Block) -> Self {
+        let block = stepwise_vm::Block { height: header.height, time_ms: header.time_ms };
+        Self {
+            fork: Fork::new(parent.tree().clone(), parent.system().layout, block),
+            calls: body.transactions.into_iter(),
+            chain_id: *parent.chain_id(),
+            checks_totals: parent.rules().checks_totals,
+        }
+    }
+
+    /// Repeats some calls, and says whether the block is done.
+    pub fn step(&mut self, candidate: &Candidate, log: &mut Log) -> Result<bool, Fault> {
+        let runner = |Code { runtime, inverse }: &Code| {
+            let reverter = inverse.as_ref().map(Inverse::reverter).transpose()?;
+            Ok::<_, Fault>(Runner {
+                instance: runtime.instance()?,
+                reverter,
+                checks_totals: self.checks_totals,
+                gas: 0,
+            })
+        };
+        let (mut worker, mut runners) =
+            (candidate.worker()?, [runner(&candidate.old)?, runner(&candidate.new)?]);
+        while worker.weight + (runners[0].gas + runners[1].gas) / GAS_PER_WEIGHT < STEP_WEIGHT {
+            let Some(call) = self.calls.next() else {
+                log.add_block(self.fork.block.height);
+                return Ok(true);
+            };
+            worker.weight += CALL_WEIGHT;
+            let problems = match self.compare(&mut worker, &mut runners, &call) {
+                Ok(Some(problems)) => problems,
+                Err(Stopped::Failed(account, problem)) => vec![within(&account, problem)],
+                Ok(None) | Err(Stopped::Large) => {
+                    log.coverage.skipped_calls += 1;
+                    continue;
+                }
+                Err(Stopped::Fault(fault)) => return Err(fault),
+            };
+            log.coverage.calls += 1;
+            for problem in problems {
+                if problem.kind == FAILS || !accepts_in_call(candidate.accepted(), &call.call, &problem.kind)
+                {
+                    let place = format!(
+                        "transaction {} of block {}",
+                        call.id(&self.chain_id),
+                        self.fork.block.height
+                    );
+                    log.add(candidate.finding(place, problem));
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The differences in one call, unless it is left out.
+    fn compare(
+        &mut self,
+        worker: &mut Worker,
+        [old, new]: &mut [Runner; 2],
+        call: &Transaction,
+    ) -> Result<Option<Vec<Problem>>, Stopped> {
+        let was = old.run(call, &mut View::new(&self.fork, None))?;
+        if let Err(failure) = &was {
+            let broke_down = matches!(failure, Failure::Unbalanced(_)) || is_trap(&failure.to_string());
+            if broke_down || old.instance.prepare(&call.call)?.result.is_err() {
+                return Ok(None);
+            }
+        }
+        let tried = self.try_candidate(worker, new, call, &was);
+        was.iter().try_for_each(|writes| self.fork.write(writes))?;
+        let written = match tried? {
+            Ok(written) => written,
+            Err(outcome) => return Ok(Some(vec![outcome])),
+        };
+        let (candidate, mut found) = (worker.candidate, Vec::new());
+        for (account, (keys, written)) in written {
+            let mut after = View::new(&self.fork, Some(worker));
+            after.undeclared = Some(Vec::new());
+            let expected = after.bodies(&account, keys.iter())?;
+            let diverging = candidate.upgrade.iter().flat_map(|upgrade| {
+                upgrade.new_description().diverging(&account, &items(&expected), &items(&written))
+            });
+            found.extend(
+                after.undeclared.into_iter().flatten().chain(diverging).map(|it| within(&account, it)),
+            );
+        }
+        Ok(Some(found))
+    }
+
+    /// What the candidate leaves in the records that either module writes, or how its outcome differs.
+    fn try_candidate(
+        &self,
+        worker: &mut Worker,
+        new: &mut Runner,
+        call: &Transaction,
+        was: &Result<Writes, Failure>,
+    ) -> Result<Result<Written, Problem>, Stopped> {
+        let mut before = View::new(&self.fork, Some(worker));
+        let is = new.run(call, &mut before)?;
+        let errors = [was, &is].map(|it| it.as_ref().err().map(Failure::to_string));
+        if let Some(problem) = changed_outcome(errors[0].as_deref(), errors[1].as_deref()) {
+            return Ok(Err(problem));
+        }
+        let mut written = Written::new();
+        for (place, _) in was.iter().chain(&is).flatten() {
+            written.entry(place.account.clone()).or_default().0.insert(place.entry.clone());
+        }
+        for (account, (keys, bodies)) in &mut written {
+            *bodies = before.bodies(account, keys.iter())?;
+        }
+        for (place, body) in is.into_iter().flatten() {
+            let (_, bodies) = written.entry(place.account).or_default();
+            match body {
+                Some(body) => bodies.insert(place.entry, body.into()),
+                None => bodies.remove(&place.entry),
+            };
+        }
+        Ok(Ok(written))
+    }
+}
+
+/// By account, the keys that either module wrote, and the candidate's records after its call.
+type Written = BTreeMap<String, (BTreeSet<SubKey>, Bodies)>;
+
+impl Runner {
+    /// Runs a call with the host's checks, as a block would.
+    fn run(&mut self, call: &Transaction, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
+        let (signer, runtime) = (Signer::Member(call.signer), self.instance.runtime().clone());
+        let ran = match self.instance.execute_in_place(signer, &call.call, view, self.checks_totals) {
+            Ok(ran) => ran,
+            Err(Stop::Aborted) => return Err(view.stopped.take().expect("only the view stops a call")),
+            Err(Stop::Fault(fault)) => return Err(fault.into()),
+        };
+        self.gas += ran.gas;
+        if let (Some(reverter), Ok(writes)) = (&mut self.reverter, &ran.result)
+            && let Err(failure) = reverter.check_writes(&runtime, writes)?.result
+        {
+            return Ok(Err(failure));
+        }
+        Ok(ran.result.map(stepwise_vm::WriteSet::owned))
+    }
+}
+
+fn items(bodies: &Bodies) -> Vec<Item<'_>> {
+    bodies.iter().map(|(key, body)| Item { key: key.as_deref(), body }).collect()
+}
+
+fn within(account: &str, problem: Problem) -> Problem {
+    let reason = format!("in {}, {}", record_in_words(account, problem.key.as_deref()), problem.reason);
+    Problem { reason, ..problem }
+}

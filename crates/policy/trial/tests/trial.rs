@@ -1,0 +1,259 @@
+//! The full trial and the shadow run, on chains without a network.
+
+use serde_json::{Value, json};
+use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
+use stepwise_trial::{Log, Trial, notice};
+use stepwise_types::{
+    api::TrialCoverage,
+    governance::{Action, Message, Mode, Upgrade},
+};
+
+/// The amount on which the faulty modules fail.
+const MARK: u64 = 424_242;
+
+fn authorize(chain: &mut Chain, name: &str, terms: impl FnOnce(Upgrade) -> Upgrade) {
+    let terms = terms(Upgrade { height: chain.state.height() + 60, ..chain.terms(name) });
+    assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+    assert_eq!(chain.govern(vec![Message::Upload(code(name))]), 1);
+}
+
+fn new_trial(chain: &Chain) -> Trial {
+    Trial::resume(&chain.state, Log::new(chain.state.system().pending.as_ref().unwrap())).unwrap()
+}
+
+fn begin(chain: &mut Chain, name: &str) -> Trial {
+    authorize(chain, name, |terms| terms);
+    new_trial(chain)
+}
+
+fn convert_all(trial: &mut Trial, chain: &Chain) {
+    while !trial.coverage().complete {
+        trial.convert_some(&chain.state).unwrap();
+    }
+}
+
+fn shadow(trial: &mut Trial, chain: &mut Chain, calls: &[Value]) {
+    assert_eq!(chain.block(0, calls).len(), calls.len());
+    let (block, _, parent) = chain.history.last().unwrap();
+    trial.shadow(parent, block.clone());
+    while trial.is_shadowing() {
+        trial.shadow_some().unwrap();
+    }
+}
+
+fn kinds(trial: &Trial) -> Vec<&str> {
+    trial.log().findings.iter().map(|finding| finding.kind.as_str()).collect()
+}
+
+fn chain_before(name: &str, accounts: &[Account]) -> Chain {
+    if name.contains("v3") { Chain::on_v2(accounts) } else { Chain::new(accounts) }
+}
+
+#[test]
+fn a_sound_upgrade_passes_on_every_item_and_every_call() {
+    for (name, mode) in
+        [("marrow-v2", Mode::Final), ("marrow-v2", Mode::Provisional), ("marrow-v3", Mode::Final)]
+    {
+        let mut chain = chain_before(name, &accounts(500, 2500));
+        authorize(&mut chain, name, |terms| Upgrade { mode, ..terms });
+        let mut trial = new_trial(&chain);
+        convert_all(&mut trial, &chain);
+        // Each call depends on what the one before it wrote.
+        let mut calls =
+            vec![json!({"open": {"account": "new"}}), transfer("a1", "new", 1000), transfer("a1", "a2", 1)];
+        calls.extend([
+            place_hold("new", 1, 9),
+            place_hold("new", 2, 9),
+            release_hold("new", 1),
+            release_hold("new", 1),
+        ]);
+        calls
+            .extend((2..400).map(|at| transfer(&format!("a{at}"), &format!("a{}", at + 1), 1000 * (at - 1))));
+        calls.push(release_hold("a0", 7));
+        shadow(&mut trial, &mut chain, &calls);
+        let skipped_calls = u64::from(name == "marrow-v3");
+        let (items, calls) = (3000, calls.len() as u64 - skipped_calls);
+        let expected = TrialCoverage {
+            items,
+            total_items: items,
+            complete: true,
+            compares: true,
+            blocks: 1,
+            calls,
+            skipped_calls,
+            ..Default::default()
+        };
+        assert_eq!((trial.coverage(), trial.log().objection()), (expected, None), "{name}");
+    }
+}
+
+#[test]
+fn one_bad_item_that_the_sample_misses_is_named() {
+    for (name, holds, named) in [
+        (
+            "marrow-v2-trap-one",
+            3000,
+            r#"account "a0", entry 0x0000000000000bb7: convert: the runtime trapped"#,
+        ),
+        (
+            "marrow-v2-lose-cent",
+            900,
+            r#"account "a0", entry 0x0000000000000383: the conversion changes the item's"#,
+        ),
+        ("marrow-v3-trap-one", 900, r#"account "a0": step: the runtime trapped"#),
+        ("marrow-v3-trap-one", 3000, r#"account "a0": step: the runtime trapped"#),
+        ("marrow-v3-lose-cent", 3000, r#"account "a0": the conversion changes the account's holdings"#),
+        ("marrow-v3-key-zero", 3000, r#"account "a0": the conversion gives two entries the same key"#),
+    ] {
+        let mut accounts = accounts(50, holds);
+        accounts[0].2[holds - 1] = MARK;
+        let mut chain = chain_before(name, &accounts);
+        let mut trial = begin(&mut chain, &format!("faulty/{name}"));
+        assert_eq!(chain.state.trial().unwrap(), None, "{name}");
+        convert_all(&mut trial, &chain);
+        let objection = trial.log().objection().unwrap_or_default();
+        assert!(objection.contains(named), "{name}: {objection}");
+    }
+}
+
+#[test]
+fn a_wrong_field_that_keeps_the_money_is_found() {
+    for (name, kind) in
+        [("marrow-v2-swap-owner", "header.owner"), ("marrow-v3-half", "invariant.header.hold_counts")]
+    {
+        let mut chain = chain_before(name, &accounts(5, 3));
+        let mut trial = begin(&mut chain, &format!("faulty/{name}"));
+        convert_all(&mut trial, &chain);
+        assert!(kinds(&trial) == [kind] && trial.log().objection().is_some(), "{:?}", trial.log().findings);
+    }
+}
+
+#[test]
+fn a_bad_item_that_is_written_after_the_full_trial_is_found_with_its_call() {
+    let mut chain = Chain::new(&[("a0".to_owned(), MARK + 1, vec![]), ("a1".to_owned(), 0, vec![])]);
+    let mut trial = begin(&mut chain, "faulty/marrow-v2-trap-one");
+    convert_all(&mut trial, &chain);
+    assert_eq!(trial.log().objection(), None);
+    shadow(&mut trial, &mut chain, &[transfer("a0", "a1", 1)]);
+    assert_eq!(kinds(&trial), ["conversion-fails"]);
+}
+
+#[test]
+fn one_undeclared_difference_names_its_payment_and_spreads_to_no_other() {
+    for (name, kind) in [("mint", "fails: "), ("mint-declared", "header.original.available-diverges")] {
+        let mut chain = Chain::new(&[("a0".to_owned(), 5000, vec![]), ("a1".to_owned(), 0, vec![])]);
+        let mut trial = begin(&mut chain, &format!("faulty/marrow-v2-{name}"));
+        // The last two would end otherwise after the candidate's version of the second.
+        let calls = [("a0", "a1", 1), ("a0", "a1", 4242), ("a0", "a1", 1000), ("a1", "a0", 4000)];
+        shadow(&mut trial, &mut chain, &calls.map(|(from, to, amount)| transfer(from, to, amount)));
+        let id = chain.history.last().unwrap().1[1].id;
+        assert!(trial.log().objection().unwrap().contains(&format!("transaction {id} of block 3")));
+        assert!(
+            kinds(&trial)[0].starts_with(kind) && trial.coverage().findings == 1,
+            "{:?}",
+            trial.log().findings
+        );
+    }
+}
+
+#[test]
+fn a_member_provokes_no_difference_by_added_calls_or_by_a_mended_bug() {
+    let mut chain = Chain::new(&accounts(3, 1));
+    let mut trial = begin(&mut chain, "marrow-v2");
+    let early = [
+        json!({"nonsense": {}}),
+        json!({"issue": {"currency": "USD", "to": "a0", "amount": "1"}}),
+        json!({"transfer": {"from": "a0", "to": "a1", "amount": "1", "currency": "MRW"}}),
+        json!({"transfer": {"from": "a0", "to": "a1", "amount": "1", "currency": "USD"}}),
+    ];
+    shadow(&mut trial, &mut chain, &early);
+    assert_eq!((kinds(&trial), trial.coverage().skipped_calls), (vec![], 4));
+
+    for (running, amount) in [("trap-transfer", 1), ("mint", 4242)] {
+        let mut chain = Chain::new(&[("a0".to_owned(), 5000, vec![]), ("a1".to_owned(), 0, vec![])]);
+        chain.prepare(&format!("faulty/marrow-v2-{running}"));
+        chain.sweep();
+        let mut trial = begin(&mut chain, "marrow-v2.1");
+        convert_all(&mut trial, &chain);
+        shadow(&mut trial, &mut chain, &[transfer("a0", "a1", amount), place_hold("a0", 1, 1)]);
+        let TrialCoverage { items, calls, skipped_calls, findings, .. } = trial.coverage();
+        assert_eq!([items, calls, skipped_calls, findings], [2, 1, 1, 0], "{running}");
+    }
+}
+
+/// Shadows one call of a module whose error quotes the block, after an edit of its schema's text.
+fn with_varying_error(edit: impl FnOnce(&mut Value)) -> Trial {
+    let mut module = code("faulty/marrow-v2-clock");
+    let described = stepwise_inspect::describe(&module).unwrap().unwrap();
+    let (mut section, mut description) = (Vec::new(), json!(described));
+    stepwise_inspect::embed(&mut section, &described);
+    module.truncate(module.len() - section.len());
+    edit(&mut description);
+    if let Ok(description) = stepwise_inspect::Description::from_json(description.to_string().as_bytes()) {
+        stepwise_inspect::embed(&mut module, &description);
+    }
+    let mut chain = Chain::new(&accounts(1, 0));
+    chain.decide(Action::Upgrade(Upgrade::new(stepwise_types::Hash::of(&module), 60, 2)));
+    chain.govern(vec![Message::Upload(module)]);
+    let mut trial = new_trial(&chain);
+    shadow(&mut trial, &mut chain, &[json!({"open": {"account": "when"}})]);
+    trial
+}
+
+#[test]
+fn a_difference_blocks_unless_it_is_declared_or_cannot_be() {
+    let accepting = |kind: &str| {
+        with_varying_error(|it| {
+            it["expectations"]["changes"] = json!({"from": ["marrow-v1"], "accept": [kind]})
+        })
+    };
+    assert_eq!(kinds(&accepting("fails: block {} at {}")), [""; 0]);
+    for other in ["fails: block", "block {} at {}", "fails: block {} at"] {
+        assert!(accepting(other).log().objection().is_some(), "{other}");
+    }
+    let without_schema = with_varying_error(|it| *it = Value::Null);
+    assert_eq!(
+        (kinds(&without_schema), without_schema.log().objection()),
+        (vec!["fails: block 3 at 12000"], None)
+    );
+}
+
+#[test]
+fn a_trial_goes_on_from_its_stored_log_while_the_ledger_changes() {
+    let mut chain = Chain::on_v2(&accounts(6000, 4000));
+    let mut trial = begin(&mut chain, "marrow-v3");
+    trial.convert_some(&chain.state).unwrap();
+    let (stored, before) = (trial.log().encode(), trial.log().coverage);
+    assert!(before.items > 0 && before.percent() < 50, "{before}");
+    let mut trial = Trial::resume(&chain.state, Log::decode(&stored).unwrap()).unwrap();
+    for hold in 0.. {
+        if trial.coverage().complete {
+            break;
+        }
+        chain.block(0, &[release_hold("a0", hold), place_hold("a0", 9000 + hold, 1)]);
+        trial.convert_some(&chain.state).unwrap();
+    }
+    assert_eq!((trial.coverage().items, kinds(&trial)), (10_000, vec![]));
+    for at in 0..stored.len() {
+        let mut damaged = stored.clone();
+        damaged[at] ^= 1;
+        assert_eq!(Log::decode(&damaged), None);
+    }
+}
+
+#[test]
+fn a_report_waits_for_the_trial_only_while_the_notice_allows() {
+    let complete = TrialCoverage { complete: true, ..Default::default() };
+    let coverages = [TrialCoverage::default(), complete, TrialCoverage { blocks: 20, ..complete }];
+    for (protocol, skip_trial, early) in
+        [(4, false, [false, true, true]), (3, false, [false, false, true]), (4, true, [true; 3])]
+    {
+        let mut chain = Chain::on_protocol(protocol, &accounts(1, 0));
+        authorize(&mut chain, "marrow-v2", |terms| Upgrade { skip_trial, ..terms });
+        let last = chain.state.system().pending.as_ref().unwrap().deadline - notice::REPORTING_BLOCKS;
+        for (height, expected) in [(last - 1, early), (last, [true; 3])] {
+            chain.idle_until(height);
+            assert_eq!(coverages.map(|it| notice::is_time_to_report(&chain.state, it)), expected);
+        }
+    }
+}

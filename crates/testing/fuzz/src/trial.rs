@@ -1,0 +1,53 @@
+//! What a validator's trial reads: a module's schema, the records that it compares, and its own stored log.
+
+use std::sync::LazyLock;
+use stepwise_fixtures::ledger::{Chain, accounts, code};
+use stepwise_inspect::{Description, Item, Upgrade, describe};
+use stepwise_state::Range;
+use stepwise_trial::Log;
+use stepwise_types::{encode, governance::Action};
+
+/// One account's records.
+type Records = Vec<(Option<Vec<u8>>, Vec<u8>)>;
+
+/// An account before and after the fold, and a log.
+static SAMPLE: LazyLock<([Records; 2], Log)> = LazyLock::new(|| {
+    let records = |chain: &Chain| {
+        let read = |range| {
+            chain.state.tree().items(range, &[]).map(Result::unwrap).map(move |(key, value)| {
+                let item = stepwise_engine::item::Item::parse(range, &key, &value).unwrap();
+                (item.entry.map(<[u8]>::to_vec), item.body.to_vec())
+            })
+        };
+        read(Range::Headers).chain(read(Range::Entries)).collect()
+    };
+    let mut chain = Chain::on_v2(&accounts(1, 2));
+    let before = records(&chain);
+    chain.prepare("marrow-v3");
+    chain.sweep();
+    chain.decide(Action::Upgrade(chain.terms("marrow-v3-correction")));
+    ([before, records(&chain)], Log::new(chain.state.system().pending.as_ref().unwrap()))
+});
+
+static DESCRIBED: LazyLock<[Description; 2]> =
+    LazyLock::new(|| ["marrow-v2", "marrow-v3"].map(|name| describe(&code(name)).unwrap().unwrap()));
+
+pub fn inputs() -> Vec<Vec<u8>> {
+    let mut description = serde_json::json!(DESCRIBED[1]);
+    description["expectations"]["examples"] = serde_json::json!({});
+    vec![description.to_string().into_bytes(), encode(&SAMPLE.0), SAMPLE.1.encode()]
+}
+
+/// The input is a schema, two forms of an account, or a log. None makes the comparison panic.
+pub fn input(input: &[u8]) {
+    assert!(Log::decode(input).is_none_or(|log| log == SAMPLE.1));
+    let new = Description::from_json(input).unwrap_or_else(|_| DESCRIBED[1].clone());
+    let sides: [Records; 2] = borsh::from_slice(input).unwrap_or_else(|_| SAMPLE.0.clone());
+    let [was, is] = sides
+        .each_ref()
+        .map(|side| Vec::from_iter(side.iter().map(|(key, body)| Item { key: key.as_deref(), body })));
+    let upgrade = Upgrade::between(&DESCRIBED[0], &new);
+    upgrade.compare("a0", &was, &is, &mut drop);
+    upgrade.check_added_fields("a0", &is, &mut drop);
+    new.diverging("a0", &was, &is);
+}

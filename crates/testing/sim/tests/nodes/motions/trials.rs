@@ -1,0 +1,88 @@
+//! The full trial and the shadow run on whole nodes.
+
+use stepwise_engine::{Ending, Pending};
+use stepwise_sim::cluster::{ACCOUNTS, BLOCK_TIME, Cluster, simulate, simulate_on, transfer};
+use stepwise_types::{
+    Hash, Protocol,
+    governance::{Action, Message, Readiness, Upgrade},
+};
+
+/// It differs from sound code only in a transfer of 4242 cents.
+const MINTING: &[u8] = include_bytes!("../../../../../../runtimes/dist/faulty/marrow-v2-mint-declared.wasm");
+
+const ALL: &[usize] = &[0, 1, 2, 3];
+
+fn pending(cluster: &Cluster) -> Option<Pending> {
+    cluster.node(0).serving().ok()?.system().pending.clone()
+}
+
+async fn propose_until_all_are_ready(cluster: &Cluster, notice: u64) -> Pending {
+    cluster.decide(Action::Upgrade(Upgrade::new(Hash::of(MINTING), cluster.held(0) + notice, 2))).await;
+    cluster.node(0).govern(Message::Upload(MINTING.to_vec())).await.unwrap();
+    cluster.until("all were ready", || pending(cluster).is_some_and(|it| it.reports.ready() == 4)).await;
+    pending(cluster).unwrap()
+}
+
+/// Waits until every node has named the payment.
+async fn pay_4242(cluster: &mut Cluster, upgrade: &Pending) -> String {
+    let payment = cluster.sign(cluster.held(0) + 20, transfer("a2", "a3", 4242));
+    let id = cluster.node(0).submit(vec![payment]).await.remove(0).unwrap().to_string();
+    cluster.until("all named it", || all_name(cluster, upgrade, &id)).await;
+    id
+}
+
+fn all_name(cluster: &Cluster, upgrade: &Pending, id: &str) -> bool {
+    let findings = |index| cluster.node(index).trial(upgrade).into_iter().flat_map(|it| it.findings);
+    ALL.iter().all(|&index| findings(index).any(|it| it.place.contains(id)))
+}
+
+async fn ending(cluster: &Cluster, upgrade: &Pending) -> stepwise_engine::Ended {
+    cluster.reach(upgrade.upgrade.height, ALL).await;
+    cluster.node(0).serving().unwrap().system().ended.clone().unwrap()
+}
+
+#[test]
+fn a_difference_after_all_were_ready_makes_the_upgrade_lapse_despite_restarts_and_replays() {
+    simulate(410, async |cluster| {
+        let upgrade = propose_until_all_are_ready(cluster, 30).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        let heard = cluster.node(0).trial_coverage(cluster.sites[3].identity(), &upgrade).unwrap();
+        assert!(heard.complete && heard.items == ACCOUNTS && heard.blocks > 0, "{heard}");
+
+        let id = pay_4242(cluster, &upgrade).await;
+        assert_eq!(pending(cluster).unwrap().reports.ready(), 4, "only the nodes know of it so far");
+        cluster.pass(BLOCK_TIME / 10).await;
+        cluster.crash_all(ALL).await;
+        cluster.start_all(ALL).await;
+        cluster.until("all objected", || pending(cluster).is_some_and(|it| it.reports.ready() == 0)).await;
+        for site in &cluster.sites {
+            let replayed = Readiness::sign(&cluster.genesis.chain_id(), &site.keys.identity, upgrade.sequence, None);
+            assert!(cluster.node(0).govern(Message::Readiness(replayed)).await.is_err());
+        }
+        let ended = ending(cluster, &upgrade).await;
+        assert!(matches!(ended.ending, Ending::Lapsed(_)));
+        assert_eq!(ended.pending.reports.values().flatten().filter(|it| it.contains(&id)).count(), 4);
+    });
+}
+
+#[test]
+fn a_difference_after_the_lock_height_is_only_shown() {
+    simulate(411, async |cluster| {
+        let upgrade = propose_until_all_are_ready(cluster, 12).await;
+        cluster.reach(upgrade.deadline - 1, &[0]).await;
+        pay_4242(cluster, &upgrade).await;
+        let ended = ending(cluster, &upgrade).await;
+        assert_eq!((ended.ending, ended.pending.reports.ready()), (Ending::Enacted, 4));
+    });
+}
+
+#[test]
+fn under_protocol_3_a_report_waits_for_the_shadow_run_and_then_stands() {
+    simulate_on(Protocol::numbered(3).unwrap(), 4, 412, async |cluster| {
+        let upgrade = propose_until_all_are_ready(cluster, 1000).await;
+        assert!(cluster.node(0).trial(&upgrade).unwrap().coverage.blocks >= 20);
+        pay_4242(cluster, &upgrade).await;
+        cluster.reach(cluster.held(0) + 4, ALL).await;
+        assert_eq!(pending(cluster).unwrap().reports.ready(), 4);
+    });
+}
