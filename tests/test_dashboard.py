@@ -325,7 +325,9 @@ def test_the_validator_that_limits_the_pace_is_named(devnet, page):
 
 def test_a_correction_shows_until_its_last_call(devnet, page):
     devnet.run("snapshot", "save", "--out=before")
-    devnet.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm")
+    devnet.run(
+        "devnet", "upgrade", "--dir=net", "--skip-trial", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm"
+    )
     devnet.await_phase("finished")
     devnet.run("upgrade", "hold", OPERATORS)
     devnet.run("snapshot", "save", "--out=now")

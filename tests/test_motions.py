@@ -553,7 +553,7 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
             )
 
         for code in (f"--code={RUNTIMES}/faulty/marrow-v2-wrong.wasm", right):
-            net.reach(net.run("devnet", "upgrade", "--dir=net", code)["height"])
+            net.reach(net.run("devnet", "upgrade", "--dir=net", "--skip-trial", code)["height"])
             net.await_phase("finished")
         prepare("unheld")
         net.run("upgrade", "hold", ALL)

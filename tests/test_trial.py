@@ -32,7 +32,7 @@ def test_one_payment_that_differs_withdraws_every_report_and_is_named(devnet):
     assert ready.returncode == 3 and "header.original.available-diverges" in ready.stdout
     assert "Trial failed" in said(devnet, "status").stdout
     metrics = fetch(f"{devnet.apis[0]}/metrics")
-    assert "stepwise_trial_findings 1" in metrics and "stepwise_shadow_calls 1" in metrics
+    assert "stepwise_upgrade_trial_findings 1" in metrics and "stepwise_upgrade_shadow_calls 2" in metrics
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 200_000}], indirect=True)

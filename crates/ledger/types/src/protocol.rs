@@ -163,7 +163,7 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "2d3f488aa06e1339e6aa7589cf17170af7969ed0bc2608f38ba70343c212abbc",
+    fingerprint: "393208772ca4fffdf7cd297b87e0fdeda13e8e5d6a1f52e27d546c0f553cc612",
     binds_branch: true,
     requires_marks: true,
     returns: true,

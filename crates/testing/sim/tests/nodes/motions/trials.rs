@@ -56,7 +56,8 @@ fn a_difference_after_all_were_ready_makes_the_upgrade_lapse_despite_restarts_an
         cluster.start_all(ALL).await;
         cluster.until("all objected", || pending(cluster).is_some_and(|it| it.reports.ready() == 0)).await;
         for site in &cluster.sites {
-            let replayed = Readiness::sign(&cluster.genesis.chain_id(), &site.keys.identity, upgrade.sequence, None);
+            let replayed =
+                Readiness::sign(&cluster.genesis.chain_id(), &site.keys.identity, upgrade.sequence, None);
             assert!(cluster.node(0).govern(Message::Readiness(replayed)).await.is_err());
         }
         let ended = ending(cluster, &upgrade).await;
