@@ -11,6 +11,7 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from network import Network, get
+from uneven import PERIOD_MS, withhold
 
 # Everything that a node writes, apart from its log.
 DATA = ("state", "history", "consensus")
@@ -79,14 +80,19 @@ class Faults:
                     time.sleep(SEEN_SECONDS)
                     return
 
-    def keep_down(self, numbers: Iterable[int]) -> None:
-        """Kills these validators until `end`."""
+    def keep_down(self, numbers: Iterable[int], seconds: float | None = None) -> None:
+        """Kills these validators for so long, or until `end`."""
 
         def stay_down(number: int) -> None:
-            self.restart(number, None)
+            self.restart(number, seconds)
             self.await_return(number)
 
         self.running += [self.threads.submit(stay_down, number) for number in numbers]
+
+    def keep_slow(self, number: int) -> None:
+        """Halves a validator's speed until `end`. That is no fault, and excuses nothing."""
+        process = self.network.validators[number]
+        self.running.append(self.threads.submit(withhold, process, PERIOD_MS // 2, self.ended))
 
     def churn(self, at_once: int, seed: int) -> None:
         """Keeps so many validators away until `end`: when one is back, another goes. The first is spared."""

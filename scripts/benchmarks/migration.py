@@ -8,12 +8,14 @@ cases:
   none   no fault
   down   f validators are killed three blocks before each migration, and started again after it
   churn  f validators at a time restart, stall, flap or come back empty, as --seed draws
+  bad    the bad day: one of the f restarts after 30 s, the others are down, and one more runs at half speed
 """
 
 import argparse
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -68,6 +70,10 @@ class Migrations(Network):
         self.faults.end()
         return bool(block["migration"]["phase"] == "finished")
 
+    def staging_seconds(self) -> float:
+        log = (self.homes[0] / "node.log").read_text()
+        return sum(map(int, re.findall(r"staging_ms=(\d+)", log))) / 1000
+
     def keep_logs(self, out: Path) -> None:
         logs = {home / "node.log": f"{home.name}.log" for home in self.homes}
         logs |= {self.folder / name: name for name in ("stderr.log", "faults.jsonl", "status.jsonl")}
@@ -116,6 +122,11 @@ def run(options: argparse.Namespace, network: Migrations) -> bool:
             network.faults.keep_down(range(options.validators - tolerated, options.validators))
         elif (options.case, distance) == ("churn", -2):
             network.faults.churn(tolerated, next(seeds))
+        elif (options.case, distance) == ("bad", -3):
+            network.faults.keep_down(range(options.validators - tolerated + 1, options.validators))
+            network.faults.keep_slow(1)
+        elif (options.case, distance) == ("bad", 0):
+            network.faults.keep_down([2], 30)
 
     if options.genesis:
         (network.folder / "genesis").symlink_to(options.genesis.resolve())
@@ -123,6 +134,7 @@ def run(options: argparse.Namespace, network: Migrations) -> bool:
         network.call(f"genesis generate --profile standin --accounts {options.accounts} --out genesis")
     report, has_finished = network.measure(codes, options.rate, strike, options.cut)
     print(*figures(report), sep="\n", flush=True)
+    print(f"staging took the first validator {network.staging_seconds():.0f} core-s")
     if options.out:
         (options.out / "report.json").write_text(json.dumps(report))
     is_audited = options.verify and has_finished
@@ -135,7 +147,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("case", choices=["none", "down", "churn"])
+    parser.add_argument("case", choices=["none", "down", "churn", "bad"])
     parser.add_argument("--to", nargs="+", default=["v2", "v3"], help="the upgrades, in order (v2 v3)")
     parser.add_argument("--binary", type=Path, default=BUILT, help="the validators' program (this build)")
     parser.add_argument(

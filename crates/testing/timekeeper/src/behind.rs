@@ -4,19 +4,19 @@ use crate::{Absence, Breach, Chain, Log, Spent, Standing, log::Stretch};
 use std::time::Duration;
 use stepwise_types::lag::stale_after;
 
-/// A node has one budget to notice that it is behind, and at least this long.
-const LEAST_NOTICE: Duration = Duration::from_millis(300);
+/// A node is behind once it has waited one budget, and has this long to act on that.
+const REACTION: Duration = Duration::from_millis(100);
 
 /// Each wait for a final block's staging during which the node voted or answered.
 pub fn deeds<'a>(chain: &'a Chain, log: &'a Log) -> impl Iterator<Item = Breach> + 'a {
-    let notice = chain.budget.max(LEAST_NOTICE);
+    let notice = chain.budget + REACTION;
     log.blocks.iter().filter(move |it| it.wait > notice).filter_map(move |spent| {
         let Spent { height, told_at, work, wait } = *spent;
-        // The last look without the block and the first with it bound the moment at which it was stored.
+        // The last look without the block and the first with it bound the moment at which it was shown. Any part
+        // of its work may lie between its wait and that moment, so the node surely waited only from `began` to `ended`.
         let last = log.stretches.iter().rposition(|it| it.from <= told_at && it.standing.height < height)?;
         let (lacking, holding) = (log.stretches[last], log.stretches.get(last + 1)?);
-        let (began, ended) =
-            (holding.from.saturating_sub(work.saturating_add(wait)), lacking.until.saturating_sub(work));
+        let (began, ended) = (holding.from.saturating_sub(wait), lacking.until.saturating_sub(work));
         let faults = log.faults.iter().filter(|it| it.span.start <= ended).map(|it| it.span.end);
         let noticed = faults.chain([began, chain.final_at(height)?]).max()?.saturating_add(notice);
         let mut waiting = log.since(noticed).take_while(|it| it.from <= ended && noticed < ended);

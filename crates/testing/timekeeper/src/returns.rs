@@ -38,7 +38,7 @@ impl Absence {
 
     fn new(chain: &Chain, log: &Log, span: Range<Duration>, has_lost_data: bool, next: Duration) -> Self {
         let later = || log.since(span.end).take_while(|it| it.from <= next);
-        let caught_up = later().find_map(|it| caught_up_in(chain, log, it, span.end));
+        let caught_up = later().find_map(|it| caught_up_in(chain, log, it, span.end..next));
         let behind = later().take_while(|it| caught_up.is_none_or(|end| it.from.max(span.end) < end));
         let behind_for = behind.last().map_or(Duration::ZERO, |it| it.until.min(next) - span.end);
 
@@ -77,14 +77,16 @@ pub fn absences(chain: &Chain, log: &Log) -> Vec<Absence> {
     absences
 }
 
-/// The first moment of a stretch since the node was `back`, if it had caught up then.
-fn caught_up_in(chain: &Chain, log: &Log, stretch: &Stretch, back: Duration) -> Option<Duration> {
+/// The first moment of a stretch in the `calm` between two faults, if the node had caught up then.
+fn caught_up_in(chain: &Chain, log: &Log, stretch: &Stretch, calm: Range<Duration>) -> Option<Duration> {
     let Standing { height, serves, votes } = stretch.standing;
-    let time = stretch.from.max(back);
+    let time = stretch.from.max(calm.start);
     let tip = chain.tip_at(time);
     let waits = || {
         let coming = log.blocks.iter().filter(|it| it.height > height && it.height <= tip + SIZED_BLOCKS);
-        coming.filter(|it| it.told_at >= back).any(|it| it.work.saturating_add(it.wait) > chain.budget)
+        coming
+            .filter(|it| calm.contains(&it.told_at))
+            .any(|it| it.work.saturating_add(it.wait) > chain.budget)
     };
-    (serves && votes != Some(false) && height + 1 >= tip && !waits()).then_some(time)
+    (serves && votes != Some(false) && height >= tip && !waits()).then_some(time)
 }

@@ -121,6 +121,14 @@ fn a_second_fault_prolongs_an_absence_only_before_the_deadline() {
 }
 
 #[test]
+fn a_block_that_is_run_again_after_a_later_fault_does_not_undo_a_return() {
+    let mut log = Story::restart(110).log();
+    log.suffer(DataLoss, seconds(250)..seconds(251));
+    log.blocks.push(Spent { height: 19, told_at: seconds(255), work: seconds(1), wait: seconds(2) });
+    assert_eq!(judge(&chain(50), &log).breaches, []);
+}
+
+#[test]
 fn the_download_is_added_only_after_a_loss_of_data() {
     let after =
         |kind, back| Story { faults: vec![(kind, 62..92)], is_empty: 92..103, ..Story::restart(back) };

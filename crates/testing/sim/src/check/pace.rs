@@ -3,12 +3,16 @@
 use crate::{Final, Record, scenario::Character};
 use anyhow::{Result, ensure};
 use std::time::Duration;
+use stepwise_types::governance::Ceiling;
 
 /// A block's steps take the slowest machine at least this part of a slot to stage.
 const SLOT_PARTS: u32 = 4;
 
 /// Liars, and validators that catch up, may divide the steps by this. It is three, and twice that in a full block.
 const SLOWING: u32 = 6;
+
+/// They divide what a ceiling allows too, which may be little. An eightieth of the budget must be left.
+const SLOWING_UNDER_CEILING: u32 = 60;
 
 /// The blocks that are judged together. One may be short: its leader may lie or have just started.
 const WINDOW_BLOCKS: usize = 8;
@@ -25,6 +29,9 @@ pub fn check(record: &Record) -> Result<()> {
         let (lag, failed) = record.handicaps.get(&header.hash()).copied().unwrap_or_default();
         let time = scenario.costs.longest_sweep(header.sweep_steps + 1, entry.weight_with_next_step?);
         let slowing = if may_be_slowed || entry.is_disturbed { SLOWING } else { 1 };
+        let is_bounded =
+            entry.state.system().migration.as_ref().is_some_and(|it| it.ceiling != Ceiling::default());
+        let slowing = if slowing > 1 && is_bounded { SLOWING_UNDER_CEILING } else { slowing };
         // Each block that waits, and each proposal that has failed, halves the steps.
         let parts = (SLOT_PARTS * slowing) << (lag.saturating_sub(1) + failed).min(16);
         (lag < EMPTY_AT_LAG).then(|| (time, scenario.params.block_time() / parts, failed))

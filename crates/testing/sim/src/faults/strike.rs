@@ -41,7 +41,8 @@ impl Run {
         }
         let fault = world.pick(&faults);
         let site = world.pick(&victims(fault));
-        let time = world.up_to(world.block_time() * world.pick(&[1, 1, 5, 5, 25]));
+        let time = world
+            .up_to((world.block_time() * world.pick(&[1, 1, 5, 5, 25])).min(world.scenario.longest_fault));
         tracing::info!(?fault, site, ?time, "FAULT");
         world.count(fault.name());
         // A vote above view 1 follows the first certificate, with which the chain has begun.

@@ -26,6 +26,9 @@ impl Run {
             serves: health.unavailable.is_none(),
             votes: world.seated().contains(&number).then_some(health.voting || has_backed),
         };
+        if watch.standing.replace(standing) != Some(standing) {
+            tracing::debug!(n = number, ?standing, why = ?health.unavailable);
+        }
         world.record.lock().logs[number].see(now..now, standing);
         for height in watch.accounted + 1..=watch.height {
             let Some(work) = node.work(height) else { continue };
@@ -36,6 +39,7 @@ impl Run {
                     false => "sweeps timed on spared validators",
                 });
             }
+            tracing::debug!(n = number, height, work = ?work.total(), wait = ?work.recovery, "spent");
             let spent = Spent { height, told_at: now, work: work.total(), wait: work.recovery };
             world.record.lock().logs[number].blocks.push(spent);
         }

@@ -10,7 +10,7 @@ use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, Health, Node, Unavailable};
 use stepwise_signer::{Mark, Past, Place};
 use stepwise_state::Disk;
-use stepwise_timekeeper::FaultKind;
+use stepwise_timekeeper::{FaultKind, Standing};
 use stepwise_types::Height;
 
 /// A node with more panics in a row would discard a sound vote record, and so be one more than f.
@@ -67,6 +67,7 @@ pub struct Watch {
     catching_up_to: Option<Height>,
     /// The last block whose time this process has reported.
     pub(super) accounted: Height,
+    pub(super) standing: Option<Standing>,
     /// How many of its key's votes were for a block.
     pub(super) backings: usize,
     halt: Option<Halt>,
@@ -226,6 +227,7 @@ impl Watch {
             has_voted: false,
             catching_up_to: None,
             backings: 0,
+            standing: None,
             accounted: 0,
             halt: None,
             panics: 0,

@@ -56,6 +56,7 @@ impl Scenario {
             stays_within_f: false,
             has_idle_liars: false,
             longest_calm: block_time * pick(random, &[3, 8, 20]),
+            longest_fault: Duration::MAX,
             longest_storm: 300 * block_time,
             restored_for: Duration::from_secs(20),
             checkers: check::ALL.to_vec(),

@@ -59,6 +59,8 @@ pub struct Scenario {
     pub has_idle_liars: bool,
     /// The longest time between two faults, while the chain moves.
     pub longest_calm: Duration,
+    /// The longest that a fault is drawn to last.
+    pub longest_fault: Duration,
     /// Faults stop after this time, even if they have kept a workload from ending.
     pub longest_storm: Duration,
     /// How long [`Fault::Restoration`] leaves a quorum on its old disks.

@@ -177,7 +177,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let peak_disk_bytes = peaks.disk_bytes + running_bytes(&snapshot, &peaks);
     let lengths = costs.iter().map(|cost| cost.total_ms.max(params.block_time_ms as f64));
     let migration_seconds = lengths.sum::<f64>() / 1000.0;
-    let Outlook { headroom, planning_seconds, planning_traffic_percent, warnings } =
+    let Outlook { headroom, planning_seconds, bad_day_seconds, planning_traffic_percent, warnings } =
         Outlook::of(&slots, &params);
     let untried = (pool.writes.submitted == 0)
         .then(|| "there was no traffic, so the blocks' times are those of the migration alone".to_owned());
@@ -204,6 +204,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         blocks: costs.len() as u64,
         migration_seconds,
         planning_seconds: planning_seconds.max(migration_seconds),
+        bad_day_seconds: bad_day_seconds.max(migration_seconds),
         planning_traffic_percent,
         headroom,
         work_seconds: costs.iter().map(|cost| cost.total_ms + cost.staging_ms).sum::<f64>().round() / 1000.0,

@@ -4,7 +4,7 @@
 //! more than twice the time. This scales what the node's own pace reported for each block.
 
 use indicatif::HumanCount;
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 use stepwise_producer::pace::Capacity;
 use stepwise_types::Params;
 
@@ -14,6 +14,13 @@ const SLOWDOWN: f64 = 2.0;
 
 /// Less is thin. The slowest of those machines needed up to this many times as long as a quiet one.
 const SOUND_HEADROOM: f64 = 4.0;
+
+/// The blocks after H in which the sweep eases on a bad day, for validators that crash at H and restart five blocks
+/// later. They ask for that after six blocks, and have caught up within their absence and ten more.
+const EASED_BLOCKS: Range<f64> = 6.0..20.0;
+
+/// How many times as long the sweep then takes as on a good day.
+const EASING: f64 = 3.0;
 
 /// The most headroom that is reported.
 const MOST_HEADROOM: f64 = 20.0;
@@ -37,6 +44,7 @@ pub struct Slot {
 pub struct Outlook {
     pub headroom: Option<f64>,
     pub planning_seconds: f64,
+    pub bad_day_seconds: f64,
     pub planning_traffic_percent: u32,
     pub warnings: Vec<String>,
 }
@@ -55,9 +63,11 @@ impl Outlook {
         });
         let slower = || queue(slots, SLOWDOWN, "half as fast").filter(|_| thin.is_none());
         let queue = queue(slots, 1.0, "like this machine").or_else(slower);
+        let seconds = |eased| (planning_blocks(slots, params, eased) * params.block_time_ms) as f64 / 1000.0;
         Self {
             headroom,
-            planning_seconds: (planning_blocks(slots, params) * params.block_time_ms) as f64 / 1000.0,
+            planning_seconds: seconds(0.0..0.0),
+            bad_day_seconds: seconds(EASED_BLOCKS),
             planning_traffic_percent: percent,
             warnings: lasting.into_iter().chain(queue).collect(),
         }
@@ -72,16 +82,23 @@ fn headroom(slots: &[Slot]) -> Option<f64> {
     ratios.get(ratios.len() / 4).map(|ratio| (ratio.min(MOST_HEADROOM) * 10.0).floor() / 10.0)
 }
 
-/// The blocks that the migration takes with a slow validator. Traffic is first cut to what leaves enough
+/// The blocks that the migration takes with a slow validator, if the sweep is `eased` in some. Absent validators
+/// cost nothing. Traffic is first cut to what leaves enough
 /// headroom: with more, the time left for the sweep would be a small difference of two large, noisy times.
-fn planning_blocks(slots: &[Slot], params: &Params) -> u64 {
+fn planning_blocks(slots: &[Slot], params: &Params, eased: Range<f64>) -> u64 {
     let stretched = |slot: &Slot| {
         let calls = slot.room(SOUND_HEADROOM).min(slot.arriving.into());
         let busy = slot.calls.min(params.budget().div_f64(SOUND_HEADROOM)).mul_f64(SLOWDOWN);
         let staging = SLOWDOWN * slot.converting.div_duration_f64(params.block_time().saturating_sub(busy));
         slot.stretch(SLOWDOWN, calls).max(staging)
     };
-    slots.iter().map(stretched).sum::<f64>().ceil() as u64
+    let add = |blocks: f64, slot: &Slot| {
+        // A ceiling or the last steps may leave a slot half idle, and easing takes nothing from that.
+        let filled =
+            slot.converting.div_duration_f64(params.block_time().saturating_sub(slot.calls)).min(1.0);
+        blocks + stretched(slot).max(if eased.contains(&blocks) { EASING * filled } else { 0.0 })
+    };
+    slots.iter().fold(0.0, add).ceil() as u64
 }
 
 /// Says so if calls would queue. One short block is no news: the next one makes up for it.
@@ -170,6 +187,15 @@ mod tests {
     fn a_migration_that_fills_the_idle_time_follows_the_speed_of_staging() {
         let seconds = |converting| staged_outlook(Duration::from_millis(converting), |_| 15).planning_seconds;
         assert!(seconds(11_400) > 1000.0 && seconds(1000) == seconds(0), "{}", seconds(11_400));
+    }
+
+    #[test]
+    fn a_bad_day_costs_a_few_blocks_more_unless_the_sweep_is_slow_anyway() {
+        let more = |converting| {
+            let outlook = staged_outlook(Duration::from_millis(converting), |_| 5);
+            outlook.bad_day_seconds - outlook.planning_seconds
+        };
+        assert!((18.0..=36.0).contains(&more(5800)) && more(1000) == 0.0, "{}", more(5800));
     }
 
     /// Half as fast, a validator still carries these calls.

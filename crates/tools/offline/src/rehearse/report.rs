@@ -43,7 +43,9 @@ pub struct Rehearsal {
     pub migration_seconds: f64,
     /// The same if one needs twice as long for everything. This is the figure to plan with.
     pub planning_seconds: f64,
-    /// The percent of the rehearsed traffic for which that holds. It is 100 unless the headroom is thin.
+    /// The same on a bad day: a quarter of the validators are away too, and others crash at H and restart 30 s later.
+    pub bad_day_seconds: f64,
+    /// The percent of the rehearsed traffic for which those hold. It is 100 unless the headroom is thin.
     pub planning_traffic_percent: u32,
     /// How many times as long as this machine a validator may need, and still carry the traffic, if there was any.
     pub headroom: Option<f64>,
@@ -270,7 +272,12 @@ impl fmt::Display for Rehearsal {
         }
         writeln!(
             f,
-            "               {best:.0} s at best, with none slower; both projected at {block_time_ms} ms a block"
+            "               {:.0} s on a bad day, when others are away or restart too",
+            self.bad_day_seconds
+        )?;
+        writeln!(
+            f,
+            "               {best:.0} s at best, with none slower; all projected at {block_time_ms} ms a block"
         )?;
         writeln!(f, "  items        {}", counters(&self.items))?;
         writeln!(
