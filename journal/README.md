@@ -440,6 +440,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
 | [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
 | [damaged-handovers-look-like-a-loss.md](bugs/recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
+| [word-forgets-floor.md](bugs/recovery/word-forgets-floor.md) | A truthful word dropped a joined validator's floor |
 
 ### Restarts
 

@@ -240,3 +240,18 @@ fn after_a_testimony_earlier_answers_allow_no_vote_to_finalize() {
     signer.hears([5], Informed, 0);
     assert!(signer.allows(Finalize, 23));
 }
+
+#[test]
+fn a_word_for_a_restored_home_that_has_joined_and_voted_keeps_its_floor() {
+    let image = Recorded { complete_from: Some(3), voted: 7, finalized: 6, ..Recorded::default() };
+    let mut signer = Signer::started(None, &founders(), image);
+    signer.hears(1..6, Informed, 0);
+    signer.hears(1..6, Informed, 1);
+    assert!(signer.pass(Nullify, 23));
+
+    let word = Mark { is_vouched: true, ..Mark::new(Past::Unknown, 0) };
+    let mut rebooted = Signer::started(Some(word), &founders(), signer.sitting().recorded.clone());
+    rebooted.hears(1..6, Informed, 1);
+    assert_eq!(rebooted.first_views(), [Some(23), Some(24)]);
+    assert!(!rebooted.is_intact(&founders(), 6, 6));
+}

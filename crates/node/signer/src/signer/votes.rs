@@ -47,6 +47,10 @@ impl Signer {
         sitting.finalized = sitting.finalized.max(finalized);
         sitting.recorded.voted = sitting.recorded.voted.max(view);
         sitting.recorded.finalized = sitting.recorded.finalized.max(finalized);
+        // This vote makes the home the latest, so an operator may vouch for it. Its record must then keep the floor.
+        if view > place.floor {
+            sitting.recorded.complete_from = sitting.recorded.complete_from.max(Some(place.floor + 1));
+        }
     }
 
     /// Whether the library should be made to nullify `view` now: it was refused that, or the view can bring no block.
