@@ -151,6 +151,7 @@ impl Sweep<'_> {
     }
 
     fn advance(&self, stage: &mut Stage, limit: Limit) -> Result<(), Fault> {
+        let limit = Limit { weight: limit.weight - self.skip_new_items(stage, limit.weight / 2)?, ..limit };
         let cursor = stage.migration().cursor.clone();
         let (range, from) = cursor.position().ok_or_else(|| broken("old items lie behind the cursor"))?;
         let pass = self.staged.pass(self.units, &stage.tree, (range, from), limit, &mut stage.adopted)?;
@@ -181,6 +182,28 @@ impl Sweep<'_> {
             }
         }
         self.park(stage, range, failed)
+    }
+
+    /// Moves an overdue cursor past the new items in front of it, whatever the ceiling. Gives the weight, which is
+    /// `most` at most.
+    fn skip_new_items(&self, stage: &mut Stage, most: u64) -> Result<u64, Fault> {
+        if !(stage.system.rules().skips_new_items && stage.migration().is_overdue(self.height)) {
+            return Ok(0);
+        }
+        let (tree, migration, mut spent) = (stage.tree.clone(), stage.migration(), 0);
+        let cursor = migration.cursor.clone();
+        let Some((range, from)) = cursor.position() else { return Ok(0) };
+        for item in tree.items(range, from) {
+            let (key, value) = item?;
+            migration.cursor = self.units.unit().cursor_after(range, Some(key.to_vec()));
+            let weight = weight::of_scan(&key, &value);
+            if spent + weight > most || Item::parse(range, &key, &value)?.layout == migration.from {
+                break;
+            }
+            spent += weight;
+        }
+        stage.weight += spent;
+        Ok(spent)
     }
 
     /// Gives parked items to the converters again, one by one: they are few and scattered.

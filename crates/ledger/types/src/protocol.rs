@@ -73,6 +73,8 @@ pub struct Rules {
     pub returns: bool,
     /// Until an upgrade locks in, a validator's objection replaces its report, and nothing replaces the objection.
     pub objections_count: bool,
+    /// An overdue cursor skips the new items in front of it, so that no two ceilings keep a migration from ending.
+    pub skips_new_items: bool,
 }
 
 impl Rules {
@@ -119,6 +121,7 @@ const PROTOCOL_1: Rules = Rules {
     requires_marks: false,
     returns: false,
     objections_count: false,
+    skips_new_items: false,
 };
 
 /// Released with 0.5.0.
@@ -163,13 +166,14 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "393208772ca4fffdf7cd297b87e0fdeda13e8e5d6a1f52e27d546c0f553cc612",
+    fingerprint: "87a1d604e17bb6d4f4a24938c163126e4bc1e5d2ba7d7e786dd984a5c5037322",
     binds_branch: true,
     requires_marks: true,
     returns: true,
     objections_count: true,
     allowance_quarters: 28,
     fold_allowance_quarters: 28,
+    skips_new_items: true,
     ..PROTOCOL_3
 };
 

@@ -44,6 +44,12 @@ impl Forks {
         self.forks.get(hash).map(|fork| &fork.state)
     }
 
+    /// The steps of all the blocks that are not committed yet.
+    pub fn uncommitted_steps(&self) -> u32 {
+        let uncommitted = self.forks.iter().filter(|(hash, _)| **hash != self.committed);
+        uncommitted.map(|(_, fork)| fork.state.header().sweep_steps).sum()
+    }
+
     pub fn get_mut(&mut self, hash: &Hash) -> Option<&mut Fork> {
         self.forks.get_mut(hash)
     }

@@ -5,13 +5,16 @@ use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked};
 use stepwise_types::Height;
 
+/// After failing for so many block times, the stager leaves the work to the blocks. Damage to the state shows there.
+const FAILING_SLOTS: u32 = 2;
+
 /// The background work of one open store.
 pub struct Staging {
     pub stager: Stager,
     activity: Activity,
     was_migrating: bool,
-    /// Whether it has failed since the last commit.
-    has_failed: bool,
+    /// When it first failed, since the last commit.
+    failed_at: Option<Duration>,
     rate: Rate,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
@@ -23,7 +26,9 @@ enum Activity {
     Working,
     /// It is as far ahead as it should be.
     Resting,
-    /// It cannot stage what is needed, as on a full or failing disk.
+    /// It has failed again, and tries once more after a pause if a block waits.
+    Failing,
+    /// It cannot stage what is needed.
     Stuck,
 }
 
@@ -54,14 +59,20 @@ impl Staging {
             stager,
             activity: if is_migrating(state) { Activity::Working } else { Activity::Resting },
             was_migrating: is_migrating(state),
-            has_failed: false,
+            failed_at: None,
             rate: Rate::default(),
             spent: Duration::ZERO,
         }
     }
 
     pub fn has_work(&self, is_awaited: bool) -> bool {
-        self.activity == Activity::Working || is_awaited && !self.is_stuck()
+        self.activity == Activity::Working || is_awaited && self.activity == Activity::Resting
+    }
+
+    pub fn retry(&mut self) {
+        if self.activity == Activity::Failing {
+            self.activity = Activity::Working;
+        }
     }
 
     /// Whether waiting for it is of no use before the next commit.
@@ -82,19 +93,22 @@ impl Staging {
         piece: Piece,
         was_interrupted: bool,
         committed: Height,
-        slot: Duration,
+        (now, slot): (Duration, Duration),
     ) -> Option<Fault> {
         self.spent += piece.processor;
         let Ok(Worked::Piece { weight, .. }) = piece.worked else {
-            // The next block may be sized for the work that was lost. A second failure shows a lasting fault.
-            let tries_again = piece.worked.is_err() && !mem::replace(&mut self.has_failed, true);
-            self.activity = if piece.height != committed || tries_again {
-                Activity::Working
-            } else if piece.was_awaited || piece.staged_weight == 0 {
-                Activity::Stuck
-            } else {
-                Activity::Resting
-            };
+            // The next block may be sized for the work that was lost, so it tries again at once.
+            let is_first_failure = piece.worked.is_err() && self.failed_at.is_none();
+            self.activity =
+                if piece.worked.is_err() && now < *self.failed_at.get_or_insert(now) + slot * FAILING_SLOTS {
+                    if is_first_failure { Activity::Working } else { Activity::Failing }
+                } else if piece.height != committed {
+                    Activity::Working
+                } else if piece.was_awaited || piece.staged_weight == 0 {
+                    Activity::Stuck
+                } else {
+                    Activity::Resting
+                };
             return piece.worked.err();
         };
         self.activity = Activity::Working;
@@ -109,7 +123,7 @@ impl Staging {
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
         self.activity =
             if was_migrating || self.was_migrating { Activity::Working } else { Activity::Resting };
-        self.has_failed = false;
+        self.failed_at = None;
         if !self.was_migrating {
             self.rate = Rate::default();
         }

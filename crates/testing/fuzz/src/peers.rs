@@ -33,7 +33,7 @@ pub fn message(input: &[u8]) {
         peers.set_own(
             Report { height: 7, time_ms: 0, capacity: own },
             Staged { steps: 3, rate: 9 },
-            Chunk { is_last: true, leaves_slack: true },
+            Chunk { is_all: true, leaves_slack: true },
         );
         for (key, report) in keys.skip(1).zip(reports) {
             peers.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });

@@ -145,7 +145,7 @@ impl Stager {
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
-    /// Only the disk's free space bounds them.
+    /// No lookahead bounds those that are owed.
     pub fn set_awaited(&self, is_awaited: bool) {
         self.0.is_awaited.store(is_awaited, Relaxed);
     }

@@ -234,7 +234,10 @@ impl Piece<'_> {
                 && ahead.bytes < most_bytes
                 // An account in demand goes before work that is staged already.
                 && self.work.table.bytes() < 2 * most_bytes;
-        Ok((is_short || self.work.block_waits) && self.work.spool.free_bytes()? > RESERVE_BYTES)
+        // The count of steps is an estimate. A block that waits needs the disk for its commit anyway.
+        let is_needed =
+            self.work.block_waits && u64::from(ahead.steps) < u64::from(self.work.owed) * 9 / 8 + PIECE_STEPS;
+        Ok(is_needed || is_short && self.work.spool.free_bytes()? > RESERVE_BYTES)
     }
 
     fn stretch(&mut self, range: Range, from: &[u8], most_weight: u64) -> Result<(), Fault> {
@@ -272,7 +275,8 @@ impl Piece<'_> {
     ) -> Result<(), Fault> {
         (self.units.give_way)();
         let mut turn = StagedTurn::take(self.units, &shadow, &key, from)?;
-        (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight)?;
+        // A block counts a turn as one step at most, and the rate of staging must agree.
+        (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight.min(self.units.step_weight))?;
         if turn.next().is_some() {
             self.work.shadows.insert(key.clone(), shadow.overlaid(&turn.excerpt)?);
         }

@@ -164,11 +164,12 @@ fn blocks_under_ceiling(protocol: u32, steps: Option<u32>, added: u64, add: fn(u
 }
 
 #[test]
-#[should_panic(expected = "known issue: new-holds-starve-the-sweep")]
-fn known_issue_a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass() {
-    let blocks = |added| blocks_under_ceiling(3, Some(1), added, |number| place_hold("a5", number, 1));
-    assert!(blocks(2).is_some());
-    assert!(blocks(60).is_some(), "known issue: new-holds-starve-the-sweep");
+fn a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass() {
+    let blocks = |protocol, added| {
+        blocks_under_ceiling(protocol, Some(1), added, |number| place_hold("a5", number, 1))
+    };
+    assert_eq!([2, 60].map(|added| blocks(3, added).is_some()), [true, false]);
+    assert_eq!([2, 60].map(|added| blocks(4, added).is_some()), [true, true]);
 }
 
 #[test]

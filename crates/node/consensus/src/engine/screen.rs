@@ -19,8 +19,18 @@ use stepwise_host::Host;
 use stepwise_types::Height;
 use tokio::sync::{oneshot, watch};
 
-/// The proposals that are remembered. An older one is let through.
+/// The proposals that are remembered. An older one may run.
 const REMEMBERED: usize = 64;
+
+/// How far a proposal has been let through.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Pass {
+    #[default]
+    Held,
+    /// It needs no vote from this validator any more.
+    MayRun,
+    GetsVote,
+}
 
 pub struct Screen {
     app: Arc<dyn App>,
@@ -28,7 +38,7 @@ pub struct Screen {
     /// How many validators may be faulty.
     faults: usize,
     /// Whether each proposal has been let through, by its view and its envelope.
-    passes: Mutex<BTreeMap<(u64, Digest), watch::Sender<bool>>>,
+    passes: Mutex<BTreeMap<(u64, Digest), watch::Sender<Pass>>>,
     /// The leaders whose blocks of one height were too heavy.
     too_heavy: Mutex<(Height, BTreeSet<Peer>)>,
 }
@@ -51,15 +61,15 @@ impl Screen {
         let Some(pass) = self.passes.lock().get(&key).cloned() else { return };
         let header = &envelope.block.header;
         if is_kept || self.app.can_take(header).await || self.gives_in(header.height, &origin.leader) {
-            pass.send_replace(true);
+            pass.send_replace(Pass::GetsVote);
         } else {
             let (height, steps) = (header.height, header.sweep_steps);
             tracing::warn!(
                 height,
                 steps,
-                "withheld a vote from a block with a wrong timestamp, or that would pass the budget"
+                "withheld a vote from a block with a wrong timestamp, or whose steps are not staged"
             );
-            drop(pass.subscribe().wait_for(|has_passed| *has_passed).await);
+            drop(pass.subscribe().wait_for(|pass| *pass >= Pass::MayRun).await);
         }
     }
 
@@ -73,12 +83,12 @@ impl Screen {
         leaders.len() > self.faults
     }
 
-    fn open(&self, round: Round, commitment: Commitment) -> watch::Receiver<bool> {
+    fn open(&self, round: Round, commitment: Commitment) -> watch::Receiver<Pass> {
         let mut passes = self.passes.lock();
         if passes.len() >= REMEMBERED
             && let Some((_, oldest)) = passes.pop_first()
         {
-            oldest.send_replace(true);
+            oldest.send_replace(Pass::MayRun);
         }
         passes.entry((round.view().get(), commitment.block())).or_default().subscribe()
     }
@@ -101,7 +111,7 @@ impl<Inner: Automaton<Context = Origin, Digest = Commitment>> Automaton for Scre
         let has_shard = self.inner.verify(origin, commitment).await;
         let vote = async move {
             let has_shard = has_shard.await.ok()?;
-            pass.wait_for(|has_passed| *has_passed || !has_shard).await.ok().map(|_| has_shard)
+            pass.wait_for(|pass| *pass == Pass::GetsVote || !has_shard).await.ok().map(|_| has_shard)
         };
         let (mut sender, receiver) = oneshot::channel();
         self.screen.host.spawn("screen", async move {
@@ -125,7 +135,7 @@ impl<Inner: CertifiableAutomaton<Context = Origin, Digest = Commitment>> Certifi
 
     async fn certify(&mut self, round: Round, commitment: Commitment) -> oneshot::Receiver<bool> {
         if let Some(pass) = self.screen.passes.lock().get(&(round.view().get(), commitment.block())) {
-            pass.send_replace(true);
+            pass.send_modify(|pass| *pass = Pass::MayRun.max(*pass));
         }
         self.inner.certify(round, commitment).await
     }

@@ -153,10 +153,10 @@ impl Limits<'_> {
         }
     }
 
-    /// The steps that all but the slowest f can take in block after block. Whoever offers all of the last steps counts
+    /// The steps that all but the slowest f can take in block after block. Whoever offers all that is allowed counts
     /// at its rate, or a liar could have them divided again and again.
     fn pace(&self, calls: u32) -> u32 {
-        let left = Some(self.offers[0].steps(0)).filter(|_| self.chunk.is_last);
+        let left = Some(self.offers[0].steps(0)).filter(|_| self.chunk.is_all);
         self.trusted(|it| {
             if left.is_some_and(|left| it.steps(calls) >= left) { it.staged.rate } else { it.pace(calls) }
         })

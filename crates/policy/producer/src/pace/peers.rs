@@ -49,8 +49,8 @@ struct Peer {
 /// What a node knows of the steps that it offers, which is the same for every validator.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Chunk {
-    /// Whether they reach the end of the sweep.
-    pub is_last: bool,
+    /// Whether they reach the end of the sweep or the ceiling on steps, after a whole slot of staging.
+    pub is_all: bool,
     /// Whether a block takes no more of them than a quorum stages for one, however many have piled up.
     pub leaves_slack: bool,
 }

@@ -7,7 +7,7 @@ use crate::{
     pace::{Chunk, FULL_SPEED_BLOCKS, Measured, Report, Staged, Update, staging_time},
     staging::{Piece, Staging},
 };
-use stepwise_engine::{Fault, State};
+use stepwise_engine::{Fault, Migration, State};
 use stepwise_types::Height;
 
 impl Producer {
@@ -89,7 +89,8 @@ impl Producer {
         let was_interrupted = self.background.take().expect("a staging job was out");
         self.try_held();
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
-            let fault = staging.finish(piece, was_interrupted, state.height(), self.params.block_time());
+            let fault =
+                staging.finish(piece, was_interrupted, state.height(), (self.now, self.params.block_time()));
             if let Some(fault) = fault {
                 self.standing.fault(state.height());
                 self.outputs.push(Output::StagingFailed(fault));
@@ -151,8 +152,11 @@ impl Producer {
         let parent = ahead.draft.parent();
         let report =
             Report { height: parent.height() + 1, time_ms: 0, capacity: self.pace.capacity(&ahead.steps) };
+        let steps = report.capacity.steps(0);
+        let is_all =
+            |it: &Migration| staged.is_all && steps >= staged.steps || it.ceiling.steps == Some(steps);
         let chunk = Chunk {
-            is_last: staged.is_all && report.capacity.steps(0) >= staged.steps,
+            is_all: parent.system().open_migration().is_some_and(is_all),
             leaves_slack: age(parent, report.height) >= FULL_SPEED_BLOCKS
                 && !ahead.steps.first().is_some_and(|step| step.is_awaited),
         };

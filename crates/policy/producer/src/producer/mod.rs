@@ -217,7 +217,8 @@ impl Producer {
         if may_sweep && self.standing.asks_to_ease(tip, self.now, &self.params) {
             self.outputs.push(Output::Say(Update::Staged(Staged::BEHIND)));
         }
-        if self.background.is_none() {
+        if self.background.is_none() && !self.waits.is_empty() {
+            self.staging.iter_mut().for_each(Staging::retry);
             self.try_held();
         }
     }

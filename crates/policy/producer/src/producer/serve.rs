@@ -52,8 +52,13 @@ impl Producer {
             && is_free
             && staging.has_work(!self.waits.is_empty())
         {
-            let owed = self.peers.limits().owed().max(self.waits.steps());
-            let lookahead = self.steps_in(self.params.block_time()).max(owed).saturating_mul(LOOKAHEAD_SLOTS);
+            let owed = self
+                .peers
+                .limits()
+                .owed()
+                .max(self.waits.steps())
+                .saturating_add(self.forks.uncommitted_steps());
+            let lookahead = self.steps_in(self.params.block_time()).saturating_mul(LOOKAHEAD_SLOTS).max(owed);
             let aim = Aim { is_awaited: !self.waits.is_empty(), owed, lookahead };
             self.background = Some(false);
             self.outputs.push(Output::Job(Job(Box::new(Task::Stage(

@@ -119,6 +119,7 @@ fn measure(block: &Block, name: &str) -> u32 {
     match name {
         "steps" => block.plan.steps,
         "calls" => block.plan.transactions,
+        "replay_percent" => (block.slowest_replay.as_millis() * 120 / BUDGET.as_millis()) as u32,
         "behind" => block.behind as u32,
         "named" => block.held_by.is_some().into(),
         "percent" => (block.slowest.as_millis() * 100 / BUDGET.as_millis()) as u32,
@@ -258,6 +259,25 @@ fn an_absent_validator_costs_no_payments_however_slow_it_was() {
             warm 200 90000 \n expect calls=55000.. percent=..80"
         ));
     }
+}
+
+#[test]
+fn full_blocks_fit_a_validator_that_replays_them_if_one_as_slow_was_present() {
+    for machines in ["4x100", "100 100 200 200"] {
+        check(&format!(
+            "machines {machines} \n set all adopt_us=1500 \n warm 16 90000 \n set 3 away \n warm 200 90000
+            expect replay_percent=60..100"
+        ));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow-replay")]
+fn known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
+    let played = play(
+        "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n warm 200 90000 \n expect replay_percent=..100",
+    );
+    assert!(!played.contains("BROKEN"), "known issue: slow-replay: {played}");
 }
 
 #[test]

@@ -100,6 +100,8 @@ pub struct Block {
     pub held_by: Option<usize>,
     /// The validators that have blocks to catch up on.
     pub behind: usize,
+    /// What it takes the slowest of those, apart from staging.
+    pub slowest_replay: Duration,
     /// Whether it left calls waiting.
     pub is_full: bool,
 }
@@ -320,7 +322,7 @@ impl Network {
             let report = |capacity| Report { height, time_ms: 0, capacity };
             let (capacity, staged) = match machine.role {
                 _ if index == self.leader => {
-                    let chunk = Chunk { is_last: false, leaves_slack: age >= FULL_SPEED_BLOCKS };
+                    let chunk = Chunk { is_all: false, leaves_slack: age >= FULL_SPEED_BLOCKS };
                     self.peers.set_own(report(capacity), staged, chunk);
                     continue;
                 }
@@ -375,6 +377,13 @@ impl Network {
             is_full: plan.transactions < waiting,
             slowest: honest.map(|(_, time)| time).max().unwrap(),
             held_by,
+            slowest_replay: self
+                .machines
+                .iter()
+                .filter(|it| it.is_absent())
+                .map(|it| it.work.total())
+                .max()
+                .unwrap_or_default(),
             behind: self.machines.iter().filter(|it| it.is_absent()).count(),
         }
     }

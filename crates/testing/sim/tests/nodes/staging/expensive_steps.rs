@@ -1,6 +1,6 @@
 //! Slow validators in migrations whose steps cost far more than their weight says.
 
-use super::{ALL, assert_within_budget, catches_up, steps_of};
+use super::{ALL, assert_within_budget, catches_up, steps_of, works};
 use crate::fold::{STEP_WEIGHT, authorize_fold, before_a_fold};
 use std::time::Duration;
 use stepwise_node::{Work, recorded_halt};
@@ -130,13 +130,24 @@ fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_
         cluster.node(3).stored().await;
         cluster.pass(BLOCK_TIME * 5 / 6).await;
         assert!(segments(cluster).iter().rev().any(|newest| damage(cluster, newest)));
-        catches_up(cluster, 0, enactment).await;
+        assert!(works(cluster, 3, enactment..enactment + 7).all(|work| work.total() <= BUDGET));
+        catches_up(cluster, 0, enactment + 7).await;
     });
 }
 
 /// It is slow, and replays in a slow moment.
 #[test]
 fn replayed_blocks_of_dear_steps_fit_the_budget() {
+    replay_dear_steps(0);
+}
+
+#[test]
+fn a_returning_validator_whose_stager_is_held_up_abstains_until_it_is_free() {
+    replay_dear_steps(5);
+}
+
+/// Node 3's stager is held up for so many block times after its return.
+fn replay_dear_steps(held_up: u32) {
     simulate(async |cluster| {
         model(cluster, OTHERS, NOISY, 6);
         model(cluster, &[3], HALF_SPEED, 6);
@@ -147,6 +158,11 @@ fn replayed_blocks_of_dear_steps_fit_the_budget() {
         model(cluster, OTHERS, USUAL, 6);
         cluster.reach(enactment + 12, OTHERS).await;
         cluster.start(3).await;
+        hold_up_stager(cluster, HALF_SPEED_AND_NOISY, 6);
+        for _ in 0..held_up {
+            cluster.pass(BLOCK_TIME).await;
+            assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
+        }
         model(cluster, &[3], HALF_SPEED_AND_NOISY, 6);
         catches_up(cluster, 15, enactment).await;
     });

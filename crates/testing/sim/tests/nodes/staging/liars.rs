@@ -122,6 +122,11 @@ fn a_block_that_ignores_the_reports_costs_no_validator_its_budget() {
 }
 
 #[test]
+fn the_heaviest_block_gets_no_quorum_even_beside_a_slow_validator() {
+    lie([100, 100, 100, 200], (u32::MAX, 0), no_honest_validator_passes_its_budget);
+}
+
+#[test]
 fn a_block_that_claims_too_many_steps_costs_no_validator_its_budget() {
     lie([150; 4], (u32::MAX, 1), no_honest_validator_passes_its_budget);
 }

@@ -25,10 +25,11 @@ fn a_validator_that_was_paused_for_under_three_blocks_keeps_its_budget_and_catch
         assert!(longest_block(cluster, enactment).await <= budget);
         // The pause falls between two blocks, so it is in no block's time.
         cluster.node(3).stored().await;
+        let next = cluster.held(3) + 1;
         cluster.sites[3].machine.set_paused(true);
         cluster.pass(BLOCK_TIME * 8 / 3).await;
         cluster.sites[3].machine.set_paused(false);
-        catches_up(cluster, 3, enactment).await;
+        catches_up(cluster, 3, next).await;
     });
 }
 
@@ -100,10 +101,11 @@ fn a_validator_that_restarts_after_its_report_keeps_its_budget_and_catches_up() 
         assert!(longest_block(cluster, enactment).await <= budget);
         // By now it has adopted and reported the next block's steps.
         cluster.pass(BLOCK_TIME * 5 / 6).await;
+        let next = cluster.held(3) + 1;
         cluster.crash(3).await;
         cluster.start(3).await;
         model(cluster, 3, 100);
-        catches_up(cluster, 0, enactment).await;
+        catches_up(cluster, 0, next).await;
     });
 }
 
@@ -122,6 +124,26 @@ fn a_restarted_validator_stages_a_small_block_within_its_budget() {
         cluster.reach(next + 2, ALL).await;
         assert_within_budget(cluster, 3, next..next + 1);
         assert!(cluster.node(3).work(next).unwrap().sweep < budget / 10);
+        cluster.decide(Action::Pace(Ceiling::default())).await;
+    });
+}
+
+/// Its stager gets a twentieth of its time, for three block times.
+#[test]
+fn a_restarted_validator_with_a_starved_stager_abstains_and_sweeps_nothing() {
+    migrate([100; 4], async |cluster, _| {
+        cluster.decide(Action::Pace(Ceiling { steps: Some(12), items: None })).await;
+        cluster.reach(cluster.held(0) + 2, ALL).await;
+        let next = cluster.held(3) + 1;
+        cluster.pass(BLOCK_TIME * 5 / 6).await;
+        cluster.crash(3).await;
+        cluster.start(3).await;
+        let percent = |effort| if matches!(effort, Effort::Staging { .. }) { 2000 } else { 100 };
+        cluster.node(3).model_costs(move |effort| cost(effort, percent(effort)));
+        cluster.pass(3 * BLOCK_TIME).await;
+        assert!(cluster.held(3) < next && cluster.height(3).is_none() && !cluster.node(3).health().voting);
+        model(cluster, 3, 100);
+        catches_up(cluster, 3, next).await;
         cluster.decide(Action::Pace(Ceiling::default())).await;
     });
 }
