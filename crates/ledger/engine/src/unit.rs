@@ -195,6 +195,7 @@ impl Worker<'_> {
     }
 
     /// What a unit weighs, given its conversion's weight.
+    #[inline]
     fn weigh(&mut self, conversion: u64, scan: u64) -> u64 {
         self.last_weight = conversion;
         self.weight_since_giving_way += conversion + scan;
@@ -242,7 +243,7 @@ impl Worker<'_> {
                 None => (0, Verdict::Keep),
             };
             let weight = self.weigh_unit(weight, scan, &verdict);
-            decided.items.push_back((weight, verdict, start..decided.values.len()));
+            decided.push(weight, verdict, start..decided.values.len());
         }
     }
 
@@ -303,7 +304,7 @@ impl Rewriter for Worker<'_> {
                 break;
             };
             let verdict = if is_old { Verdict::Replace } else { Verdict::Keep };
-            decided.items.push_back((self.weigh(weight, scan), verdict, value));
+            decided.push(self.weigh(weight, scan), verdict, value);
         }
     }
 }

@@ -27,6 +27,47 @@ pub fn decode_holdings(mut bytes: &[u8]) -> Vec<Holding> {
 
 /// Appends the canonical form of a module's output, or nothing if it is malformed.
 pub fn append_canonical(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
+    if is_surely_canonical(output) {
+        out.extend_from_slice(output);
+        return Ok(());
+    }
+    append_checked(output, out)
+}
+
+/// Whether an output is well formed and canonical, and has only names of up to 16 bytes. Nearly all are so.
+#[inline]
+pub(crate) fn is_surely_canonical(mut output: &[u8]) -> bool {
+    let mut previous = (0, 0);
+    for _ in 0..MAX_HOLDINGS {
+        if output.is_empty() {
+            return true;
+        }
+        let names = take_short_name(&mut output).zip(take_short_name(&mut output));
+        match names.zip(output.split_first_chunk::<16>()) {
+            Some((names, (amount, rest))) if previous < names && *amount != [0; 16] => {
+                (previous, output) = (names, rest);
+            }
+            _ => return false,
+        }
+    }
+    false
+}
+
+/// Takes a valid name of up to 16 bytes, as a number that sorts as it does. An amount follows, so 16 can be read.
+#[inline(always)]
+fn take_short_name(output: &mut &[u8]) -> Option<u128> {
+    const ONES: u128 = u128::MAX / 0xff;
+    let [length @ 1..=16, ref rest @ ..] = **output else { return None };
+    let used = u128::MAX << (8 * (16 - length));
+    let name = u128::from_be_bytes(*rest.first_chunk()?) & used;
+    // In each byte, the top bit is set if it is from 0x21 to 0x7e. No sum carries into the next.
+    let low = name & (0x7f * ONES);
+    let graphic = low.wrapping_add(0x5f * ONES) & !low.wrapping_add(ONES) & !name;
+    *output = &rest[length.into()..];
+    (!graphic & used & (0x80 * ONES) == 0).then_some(name)
+}
+
+fn append_checked(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
     let mut rest = output;
     let mut canonical = true;
     let mut previous = None;
@@ -64,4 +105,25 @@ fn read<'a>(output: &mut &'a [u8]) -> Result<Option<abi::Holding<'a>>, Failure> 
         return Ok(None);
     }
     abi::Holding::read(output).map(Some).ok_or_else(|| Failure::trapped(Reason::MalformedHoldings))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_quick_check_agrees_with_the_full_one_after_any_change_of_a_byte() {
+        let mut valid = Vec::new();
+        for (asset, bucket) in [("A", "held"), ("A", "held!"), ("B", "sixteen-letters~"), ("B", "t")] {
+            abi::Holding { asset: asset.as_bytes(), bucket: bucket.as_bytes(), amount: 1 }.write(&mut valid);
+        }
+        let changed = (0..valid.len())
+            .flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)))
+            .map(|(at, byte)| [&valid[..at], &[byte], &valid[at + 1..]].concat());
+        for output in changed.chain((0..valid.len()).map(|end| valid[..end].to_vec())) {
+            let mut canonical = Vec::new();
+            let is_canonical = append_checked(&output, &mut canonical).is_ok() && canonical == output;
+            assert_eq!(is_surely_canonical(&output), is_canonical, "{output:?}");
+        }
+    }
 }

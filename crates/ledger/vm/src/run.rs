@@ -45,6 +45,9 @@ impl Instance {
 /// Whether two outputs of a run are both well formed, and are the same money.
 #[inline]
 pub fn same_holdings(before: &[u8], after: &[u8], scratch: &mut Vec<u8>) -> bool {
+    if before == after && holdings::is_surely_canonical(before) {
+        return true;
+    }
     scratch.clear();
     if holdings::append_canonical(before, scratch).is_err() {
         return false;

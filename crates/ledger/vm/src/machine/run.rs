@@ -38,12 +38,18 @@ impl Machine {
         for (head, rest) in inputs {
             let length = HEAD + rest.iter().map(|part| part.len()).sum::<usize>();
             let Some(input) = room.split_off_mut(..4 + length) else { break };
-            input[..4].copy_from_slice(&(length as u32).to_le_bytes());
-            input[4..][..HEAD].copy_from_slice(&head);
-            rest.iter().fold(4 + HEAD, |at, part| {
-                input[at..][..part.len()].copy_from_slice(part);
-                at + part.len()
-            });
+            let (start, mut input) = input.split_at_mut(4 + HEAD);
+            start[..4].copy_from_slice(&(length as u32).to_le_bytes());
+            start[4..].copy_from_slice(&head);
+            for part in rest {
+                let place = input.split_off_mut(..part.len()).expect("it was counted");
+                // A header has no sub-key, and most entries have a number. Neither needs a call to copy it.
+                match part.len() {
+                    0 => {}
+                    8 => place[..8].copy_from_slice(&part[..8]),
+                    _ => place.copy_from_slice(part),
+                }
+            }
             longest = longest.max(length);
         }
         let end = places.inputs + INPUT_BYTES - room.len();
@@ -69,7 +75,7 @@ pub(crate) struct Outputs<'a> {
 impl<'a> Iterator for Outputs<'a> {
     type Item = (u64, &'a [u8]);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let (left, length) = (u64::from_le_bytes(*self.outputs.first_chunk()?), number(self.inputs)?);
         let output = self.outputs.split_off(..12 + number(&self.outputs[8..])?)?;

@@ -8,7 +8,7 @@
 
 mod worker;
 
-use std::{collections::VecDeque, ops::Range as Span};
+use std::ops::Range as Span;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -58,8 +58,22 @@ pub trait Rewriter {
 pub struct Decided<N> {
     /// The new values, end to end, after those of earlier items.
     pub values: Vec<u8>,
-    /// Each item's weight and verdict, and where its new value is.
-    pub items: VecDeque<(u64, Verdict<N>, Span<usize>)>,
+    /// Each item's weight, and where its new value is if it has one.
+    items: Vec<(u64, Option<Span<usize>>)>,
+    /// The notes of the flagged ones, each with its place in `items`.
+    notes: Vec<(usize, N)>,
+}
+
+impl<N> Decided<N> {
+    /// Adds the next item. `value` says where its new value is, if the verdict gives it one.
+    #[inline(always)]
+    pub fn push(&mut self, weight: u64, verdict: Verdict<N>, value: Span<usize>) {
+        let is_replaced = matches!(verdict, Verdict::Replace | Verdict::ReplaceAndFlag(_));
+        if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
+            self.notes.push((self.items.len(), note));
+        }
+        self.items.push((weight, is_replaced.then_some(value)));
+    }
 }
 
 /// What becomes of one item.

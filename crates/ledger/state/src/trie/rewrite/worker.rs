@@ -1,8 +1,8 @@
 //! One thread's part of a rewrite: a subtree's pages are read, decided on and made anew in long runs.
 
-use std::{collections::VecDeque, ops::Range as Span};
+use std::ops::Range as Span;
 
-use super::{Decided, Extent, Limit, Mark, Rewriter, Verdict};
+use super::{Decided, Extent, Limit, Mark, Rewriter};
 use crate::{
     Range, Result,
     format::{
@@ -49,8 +49,6 @@ struct Visitor<'a, R: Rewriter> {
     extent: Extent<'a>,
     rewriter: R,
     decided: Decided<R::Note>,
-    /// The index of each item that gets a new value, and where in `decided` that is.
-    replaced: Vec<(usize, Span<usize>)>,
     /// Room for the value of an item that is decided alone.
     value: Vec<u8>,
 }
@@ -76,8 +74,8 @@ struct Made {
 
 impl<'a, R: Rewriter> Worker<'a, R> {
     pub fn new(extent: Extent<'a>, uncaches: bool, rewriter: R) -> Self {
-        let decided = Decided { values: Vec::new(), items: VecDeque::new() };
-        let visitor = Visitor { extent, rewriter, decided, replaced: Vec::new(), value: Vec::new() };
+        let decided = Decided { values: Vec::new(), items: Vec::new(), notes: Vec::new() };
+        let visitor = Visitor { extent, rewriter, decided, value: Vec::new() };
         Self { trie: Trie::cold(extent.range), uncaches, visitor, records: Vec::new(), keys: Vec::new() }
     }
 
@@ -109,27 +107,26 @@ impl<'a, R: Rewriter> Worker<'a, R> {
     ) -> Result<(), R::Error> {
         let (trie, read) = (self.trie, self.trie.read_pages(run, &mut self.records)?);
         let mut items = run::items(read.iter().map(|page| &*page.content), totals(run), &mut self.keys);
-        let stop = self.visitor.visit(&items, limit, part)?;
-        let mut replaced = &self.visitor.replaced[..];
-        for (index, value) in replaced {
-            items[*index].1 = &self.visitor.decided.values[value.clone()];
+        let (visited, decided) = (self.visitor.visit(&items, limit, part)?, &self.visitor.decided);
+        for ((_, value), (_, new)) in items[visited.clone()].iter_mut().zip(&decided.items) {
+            *value = new.clone().map_or(value, |new| &decided.values[new]);
         }
+        let is_replaced =
+            |index| visited.contains(&index) && decided.items[index - visited.start].1.is_some();
         let (items, mut page) = (Run::new(items), 0..0);
         // For each new page, the record that it can be a patch of.
         let (mut spans, mut bases) = (Vec::with_capacity(2 * run.len()), Vec::with_capacity(2 * run.len()));
         for (link, read) in run.iter().zip(&read) {
             page = page.end..page.end + link.summary.totals.items as usize;
-            if page.start > stop {
+            if page.start > visited.end {
                 break;
             }
             let stored = on_disk(link).filter(|_| trie.range == Range::Entries);
             if let Some(stored) = stored.filter(|_| self.uncaches) {
                 stored.files.sweep_past(stored.address.location)?;
             }
-            let changes = replaced.iter().take_while(|(index, _)| *index < page.end).count();
-            replaced = &replaced[changes..];
             // One patched page would keep a whole file of the old layout on the disk.
-            if changes > 0 || link.stored().is_some_and(|stored| !stored.patch.is_empty()) {
+            if page.clone().any(is_replaced) || link.stored().is_some_and(|stored| !stored.patch.is_empty()) {
                 trie.split(&items, page.clone(), &mut spans);
             }
             made.counts.push(spans.len() - bases.len());
@@ -145,19 +142,20 @@ impl<'a, R: Rewriter> Worker<'a, R> {
 }
 
 impl<R: Rewriter> Visitor<'_, R> {
-    /// Visits those of a run's items that are due. Gives the index at which it stopped.
+    /// Visits those of a run's items that are due, and says which those were.
     fn visit(
         &mut self,
         items: &[(&[u8], &[u8])],
         limit: Limit,
         part: &mut Part<R::Note>,
-    ) -> Result<usize, R::Error> {
+    ) -> Result<Span<usize>, R::Error> {
         let Extent { from, until, mark_every, .. } = self.extent;
         self.decided.values.clear();
         self.decided.items.clear();
-        self.replaced.clear();
+        self.decided.notes.clear();
         let place = |edge: &[u8]| items.partition_point(|(key, _)| *key < edge);
-        let (mut index, end) = (place(from), until.map_or(items.len(), place));
+        let (start, end) = (place(from), until.map_or(items.len(), place));
+        let mut index = start;
         while index < end && part.weight < limit.weight && part.visited < limit.items {
             let key = items[index].0;
             if let Some(every) = mark_every
@@ -166,36 +164,35 @@ impl<R: Rewriter> Visitor<'_, R> {
                 let Part { weight, visited, replaced, .. } = *part;
                 part.marks.push(Mark { key: key.to_vec(), weight, visited, replaced });
             }
-            if self.decided.items.is_empty() {
+            if self.decided.items.len() == index - start {
                 self.decide(&items[index..end])?;
             }
-            let (weight, verdict, new) = self.decided.items.pop_front().expect("one at least is decided");
-            part.weight = part.weight.saturating_add(weight);
+            let (weight, new) = &self.decided.items[index - start];
+            part.weight = part.weight.saturating_add(*weight);
             part.visited += 1;
-            if let Verdict::Replace | Verdict::ReplaceAndFlag(_) = verdict {
+            if let Some(new) = new {
                 check_item(&[], key, &self.decided.values[new.clone()])?;
                 part.replaced += 1;
                 part.bytes += (key.len() + new.len()) as u64;
-                self.replaced.push((index, new));
-            }
-            if let Verdict::Flag(note) | Verdict::ReplaceAndFlag(note) = verdict {
-                part.flagged.push((key.to_vec(), note));
             }
             index += 1;
         }
+        let notes = self.decided.notes.drain(..).take_while(|(at, _)| start + at < index);
+        part.flagged.extend(notes.map(|(at, note)| (items[start + at].0.to_vec(), note)));
         part.next = items.get(index).map(|(key, _)| key.to_vec());
-        Ok(index)
+        Ok(start..index)
     }
 
     /// Decides on one or more of the coming items.
     fn decide(&mut self, coming: &[(&[u8], &[u8])]) -> Result<(), R::Error> {
-        self.rewriter.ahead(coming.iter().copied(), &mut self.decided);
-        if self.decided.items.is_empty() {
-            let (Decided { values, items }, (key, value)) = (&mut self.decided, coming[0]);
-            self.value.clear();
-            let (weight, verdict) = self.rewriter.item(key, value, &mut self.value)?;
-            items.push_back((weight, verdict, values.len()..values.len() + self.value.len()));
-            values.extend_from_slice(&self.value);
+        let (Self { rewriter, decided, value: new, .. }, (key, value)) = (self, coming[0]);
+        let before = decided.items.len();
+        rewriter.ahead(coming.iter().copied(), decided);
+        if decided.items.len() == before {
+            new.clear();
+            let ((weight, verdict), start) = (rewriter.item(key, value, new)?, decided.values.len());
+            decided.values.extend_from_slice(new);
+            decided.push(weight, verdict, start..start + new.len());
         }
         Ok(())
     }
