@@ -17,12 +17,12 @@ from queue import Queue
 from typing import NamedTuple
 
 ROOT = Path(__file__).resolve().parents[2]
-RELEASE = "7f6c234"
+RELEASE, PROTOCOL = "7f6c234", "3"
 RELEASED, SHIPPED = ROOT / "runtimes/released/0.6.0", ROOT / "runtimes/dist"
 MODULES = {"v2": "marrow-v2.wasm", "fold": "marrow-v3.wasm"}
 THREADS = 2
 
-# Every protocol allows this many steps, so all builds make the same blocks.
+# Every build stages this many steps ahead, so all make the same blocks.
 STEPS = 128
 
 # An account of `marrow` has about fifty times the bytes.
@@ -77,7 +77,7 @@ def measure(built: Path, case: Case, cores: list[int], scratch: Path) -> tuple[f
     pinned = ["taskset", "-c", ",".join(map(str, cores)), built / "examples/upgrade_blocks"]
     paths = [scratch / f"{case.profile}-{case.upgrade}", case.modules / MODULES[case.upgrade], scratch]
     settings = ["--threads", THREADS, "--steps", STEPS, "--slot-ms", 600_000]
-    environment = os.environ | {"MIMALLOC_PURGE_DELAY": "-1"}
+    environment = os.environ | {"MIMALLOC_PURGE_DELAY": "-1", "PROTOCOL": PROTOCOL}
     output = subprocess.check_output(list(map(str, [*pinned, *paths, *settings])), text=True, env=environment)
     found = re.search(r"(\w+)\n\d+ blocks from H. Core-ns an item: stager (\d+)", output)
     assert found, output

@@ -16,7 +16,7 @@ use stepwise_engine::{Runtimes, Stager, State, Worked};
 use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{
-    Nonce, Params, Signature, Transaction,
+    Nonce, Params, Protocol, Signature, Transaction,
     governance::{self, Ceiling},
 };
 
@@ -55,6 +55,9 @@ struct Options {
     /// Start with none of the state in the kernel's page cache.
     #[arg(long)]
     cold: bool,
+    /// The protocol from H on. With an older one, headers can be compared with those of its release.
+    #[arg(long, env = "PROTOCOL", default_value_t = Protocol::newest().version)]
+    protocol: u32,
     /// Make the upgrade provisional.
     #[arg(long)]
     provisional: bool,
@@ -110,7 +113,8 @@ fn main() -> Result<()> {
         let Options { code, threads, steps, cold, calls, .. } = &bench.options;
         let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
         if block == BLOCKS_BEFORE {
-            let params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
+            let mut params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
+            params.protocol = Protocol::numbered(bench.options.protocol).ok_or("no such protocol")?;
             let mode = governance::Mode::forward(bench.options.provisional);
             state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
             state.compile_ahead()?;
