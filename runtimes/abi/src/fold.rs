@@ -1,6 +1,6 @@
 //! The inputs and outputs of `fold_begin`, `fold_step` and `fold_finish`.
 
-use crate::{MAX_BODY_BYTES, MAX_KEY_BYTES, read_optional, read_short, write_optional, write_short};
+use crate::{MAX_BODY_BYTES, MAX_KEY_BYTES, read_optional, read_short, wire::short_length};
 use alloc::vec::Vec;
 
 /// The new entries that one call of a fold may give.
@@ -20,8 +20,16 @@ impl<'a> NewEntry<'a> {
     /// Appends the sub-key as a short and the body as an optional.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_short(self.key, out);
-        write_optional(Some(self.body), out);
+        self.write_with(out, Vec::extend_from_slice);
+    }
+
+    /// The same by another way of appending bytes.
+    #[inline(always)]
+    pub fn write_with(&self, out: &mut Vec<u8>, append: impl Fn(&mut Vec<u8>, &[u8])) {
+        append(out, &[short_length(self.key)]);
+        append(out, self.key);
+        append(out, &(self.body.len() as u32).to_le_bytes());
+        append(out, self.body);
     }
 
     /// Reads an entry and checks its sizes.

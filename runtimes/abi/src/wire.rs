@@ -154,9 +154,17 @@ impl<'a> Holding<'a> {
     /// Appends both names and 16 bytes of amount.
     #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_short(self.asset, out);
-        write_short(self.bucket, out);
-        out.extend_from_slice(&self.amount.to_le_bytes());
+        self.write_with(out, Vec::extend_from_slice);
+    }
+
+    /// The same by another way of appending bytes.
+    #[inline(always)]
+    pub fn write_with(&self, out: &mut Vec<u8>, append: impl Fn(&mut Vec<u8>, &[u8])) {
+        append(out, &[short_length(self.asset)]);
+        append(out, self.asset);
+        append(out, &[short_length(self.bucket)]);
+        append(out, self.bucket);
+        append(out, &self.amount.to_le_bytes());
     }
 
     /// Reads a holding and checks its names.
@@ -201,9 +209,14 @@ impl<'a> Imported<'a> {
 /// If there are more.
 #[inline(always)]
 pub fn write_short(bytes: &[u8], out: &mut Vec<u8>) {
-    assert!(bytes.len() <= 255, "an id, sub-key or name is longer than 255 bytes");
-    out.push(bytes.len() as u8);
+    out.push(short_length(bytes));
     out.extend_from_slice(bytes);
+}
+
+#[inline(always)]
+pub(crate) fn short_length(bytes: &[u8]) -> u8 {
+    assert!(bytes.len() <= 255, "an id, sub-key or name is longer than 255 bytes");
+    bytes.len() as u8
 }
 
 /// Reads what [`write_short`] wrote.

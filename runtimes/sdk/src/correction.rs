@@ -4,7 +4,7 @@
 //! both results of each record that differs into calls, as `{"correct": ...}`. It also reads the blocks since,
 //! and marks each record that calls have written and left with its wrong bytes.
 
-use crate::ledger::{decode, encode};
+use crate::codec::{decode, encode};
 use crate::{Entry, Header, Ledger, Result, Runtime, Setting, Signer, require};
 use alloc::{string::String, vec::Vec};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,7 +1,8 @@
 //! The entry points, from text and stored bytes to an author's types and back. A module and a native
 //! test both go through here.
 
-use crate::ledger::{Storage, decode, encode};
+use crate::codec::{CONVERT, HOLDINGS, decode, decode_at, encode, encode_at};
+use crate::ledger::Storage;
 use crate::{Holdings, Layout, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json};
 use alloc::{string::String, vec::Vec};
 use stepwise_abi::{self as abi, Item};
@@ -51,22 +52,22 @@ pub(crate) fn export<R: Runtime>(account: &str, item: Item, body: &[u8]) -> Resu
     })
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn convert<U: Upgrade>(item: Item, old: &[u8]) -> Result<Vec<u8>> {
     match (item.settings, item.entry) {
-        (false, None) => encode(&U::convert_header(decode(old)?)?),
-        (false, Some(key)) => encode(&U::convert_entry(key, decode(old)?)?),
+        (false, None) => encode_at::<CONVERT>(&U::convert_header(decode_at::<CONVERT, _>(old)?)?),
+        (false, Some(key)) => encode_at::<CONVERT>(&U::convert_entry(key, decode_at::<CONVERT, _>(old)?)?),
         (true, None) => Ok(Vec::new()),
-        (true, Some(key)) => encode(&U::convert_setting(key, decode(old)?)?),
+        (true, Some(key)) => encode_at::<CONVERT>(&U::convert_setting(key, decode_at::<CONVERT, _>(old)?)?),
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn holdings<L: Layout>(item: Item, body: &[u8]) -> Result<Vec<u8>> {
     let mut holdings = Holdings(Vec::with_capacity(128));
     match (item.settings, item.entry) {
-        (false, None) => L::header_holdings(&decode(body)?, &mut holdings),
-        (false, Some(key)) => L::entry_holdings(key, &decode(body)?, &mut holdings),
+        (false, None) => L::header_holdings(&decode_at::<HOLDINGS, _>(body)?, &mut holdings),
+        (false, Some(key)) => L::entry_holdings(key, &decode_at::<HOLDINGS, _>(body)?, &mut holdings),
         (true, None) => {}
         // A setting holds no money, but one that cannot be read must not pass as converted.
         (true, Some(_)) => drop(decode::<L::Setting>(body)?),

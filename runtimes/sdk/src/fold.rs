@@ -1,6 +1,6 @@
 //! Conversions that restructure an account.
 
-use crate::ledger::decode;
+use crate::codec::{FOLD_BEGIN, FOLD_FINISH, FOLD_STEP, append, append_at, decode_at};
 use crate::{Header, Layout, Result, Runtime, Setting, require};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -46,7 +46,7 @@ pub struct Entries<L> {
 
 impl<L: Layout> Entries<L> {
     /// Adds an entry.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, key: &[u8], entry: &L::Entry) -> Result<()> {
         self.add_record(key, entry)
     }
@@ -57,26 +57,21 @@ impl<L: Layout> Entries<L> {
     }
 
     /// Writes an [`abi::NewEntry`] without a second buffer for its body.
-    #[inline]
+    #[inline(always)]
     fn add_record(&mut self, key: &[u8], record: &impl BorshSerialize) -> Result<()> {
         require(!key.is_empty(), "a key cannot be empty")?;
-        abi::NewEntry { key, body: &[] }.write(&mut self.output);
+        abi::NewEntry { key, body: &[] }.write_with(&mut self.output, append);
         let start = self.output.len();
-        self.append(record)?;
+        append_at::<FOLD_STEP>(record, &mut self.output)?;
         let length = (self.output.len() - start) as u32;
         self.output[start - 4..start].copy_from_slice(&length.to_le_bytes());
         Ok(())
     }
 
-    #[inline]
-    fn end(mut self, state: &impl BorshSerialize) -> Result<Vec<u8>> {
-        self.output.push(0);
-        self.append(state).map(|()| self.output)
-    }
-
-    #[inline]
-    fn append(&mut self, record: &impl BorshSerialize) -> Result<()> {
-        Ok(record.serialize(&mut self.output).map_err(|_| "a record cannot be stored")?)
+    #[inline(always)]
+    fn end<const SITE: u8>(mut self, state: &impl BorshSerialize) -> Result<Vec<u8>> {
+        append(&mut self.output, &[0]);
+        append_at::<SITE>(state, &mut self.output).map(|()| self.output)
     }
 }
 
@@ -84,26 +79,28 @@ impl<L: Layout> Entries<L> {
 type Carried<F> = Option<<F as Fold>::Accumulator>;
 
 pub(crate) fn begin<F: Fold>(settings: bool, old: &[u8]) -> Result<Vec<u8>> {
-    let carried: Carried<F> = if settings { None } else { Some(F::begin(decode(old)?)?) };
-    Entries::<F::Layout>::new().end(&carried)
+    let carried: Carried<F> = if settings { None } else { Some(F::begin(decode_at::<FOLD_BEGIN, _>(old)?)?) };
+    Entries::<F::Layout>::new().end::<FOLD_BEGIN>(&carried)
 }
 
 #[inline]
 pub(crate) fn step<F: Fold>(carried: &[u8], key: &[u8], old: &[u8]) -> Result<Vec<u8>> {
-    let mut carried: Carried<F> = decode(carried)?;
+    let mut carried: Carried<F> = decode_at::<FOLD_STEP, _>(carried)?;
     let mut entries = Entries::new();
     match &mut carried {
-        Some(accumulator) => F::step(accumulator, key, decode(old)?, &mut entries)?,
-        None => entries.add_record(key, &F::convert_setting(key, decode(old)?)?)?,
+        Some(accumulator) => F::step(accumulator, key, decode_at::<FOLD_STEP, _>(old)?, &mut entries)?,
+        None => entries.add_record(key, &F::convert_setting(key, decode_at::<FOLD_STEP, _>(old)?)?)?,
     }
-    entries.end(&carried)
+    entries.end::<FOLD_STEP>(&carried)
 }
 
 pub(crate) fn finish<F: Fold>(carried: &[u8]) -> Result<Vec<u8>> {
     let mut entries = Entries::new();
-    let Some(accumulator) = decode::<Carried<F>>(carried)? else { return entries.end(&()) };
+    let Some(accumulator) = decode_at::<FOLD_FINISH, Carried<F>>(carried)? else {
+        return entries.end::<FOLD_FINISH>(&());
+    };
     let header = F::finish(accumulator, &mut entries)?;
-    entries.end(&header)
+    entries.end::<FOLD_FINISH>(&header)
 }
 
 /// The module's side, for `export_runtime!`.

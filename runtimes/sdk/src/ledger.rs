@@ -1,5 +1,6 @@
 //! Typed access to stored records.
 
+use crate::codec::{decode, encode};
 use crate::{Layout, Result, require};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -124,16 +125,4 @@ fn named(account: &str) -> Result<&str> {
 
 fn entry_at<'a>(account: &'a str, key: &'a [u8]) -> Result<Place<'a>> {
     require(!key.is_empty(), "a key cannot be empty").map(|()| Place { account, entry: Some(key) })
-}
-
-#[inline]
-pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T> {
-    borsh::from_slice(body).map_err(|_| "a stored record does not match its layout".into())
-}
-
-#[inline]
-pub(crate) fn encode(record: &impl BorshSerialize) -> Result<Vec<u8>> {
-    let mut body = Vec::with_capacity(128);
-    record.serialize(&mut body).map_err(|_| "a record cannot be stored")?;
-    Ok(body)
 }

@@ -8,6 +8,7 @@
 
 extern crate alloc;
 
+mod codec;
 mod correction;
 #[doc(hidden)]
 pub mod describe;
@@ -153,7 +154,8 @@ impl Holdings {
     #[inline(always)]
     pub fn add(&mut self, asset: impl AsRef<[u8]>, bucket: &str, amount: u128) {
         if amount != 0 {
-            abi::Holding { asset: asset.as_ref(), bucket: bucket.as_bytes(), amount }.write(&mut self.0);
+            abi::Holding { asset: asset.as_ref(), bucket: bucket.as_bytes(), amount }
+                .write_with(&mut self.0, codec::append);
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The way back from an upgrade.
 
-use crate::ledger::{decode, encode};
+use crate::codec::{REVERT, decode, decode_at, encode, encode_at};
 use crate::{Entry, Header, Layout, Result, Setting, Upgrade, require};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -22,13 +22,13 @@ pub trait Revert: Upgrade {
     fn revert_setting(key: &[u8], new: Setting<Self>) -> Result<<Self::Previous as Layout>::Setting>;
 }
 
-#[inline]
+#[inline(always)]
 pub(crate) fn revert<R: Revert>(item: Item, new: &[u8]) -> Result<Vec<u8>> {
     match (item.settings, item.entry) {
-        (false, None) => encode(&R::revert_header(decode(new)?)?),
-        (false, Some(key)) => encode(&R::revert_entry(key, decode(new)?)?),
+        (false, None) => encode_at::<REVERT>(&R::revert_header(decode_at::<REVERT, _>(new)?)?),
+        (false, Some(key)) => encode_at::<REVERT>(&R::revert_entry(key, decode_at::<REVERT, _>(new)?)?),
         (true, None) => Ok(Vec::new()),
-        (true, Some(key)) => encode(&R::revert_setting(key, decode(new)?)?),
+        (true, Some(key)) => encode_at::<REVERT>(&R::revert_setting(key, decode_at::<REVERT, _>(new)?)?),
     }
 }
 

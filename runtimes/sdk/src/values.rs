@@ -60,9 +60,15 @@ impl<'de> Deserialize<'de> for Integer {
 }
 
 impl BorshSerialize for Integer {
-    #[inline]
+    #[inline(always)]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut rest = self.0;
+        while rest > u64::MAX.into() {
+            writer.write_all(&[rest as u8 | 0x80])?;
+            rest >>= 7;
+        }
+        // Wasm has no wide shifts.
+        let mut rest = rest as u64;
         while rest >= 0x80 {
             writer.write_all(&[rest as u8 | 0x80])?;
             rest >>= 7;
@@ -76,7 +82,7 @@ impl BorshDeserialize for Integer {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut narrow = 0;
         for shift in (0..63).step_by(7) {
-            let byte = u8::deserialize_reader(reader)?;
+            let [byte] = read_array(reader)?;
             narrow |= u64::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 return Ok(Self(narrow.into()));
@@ -86,11 +92,18 @@ impl BorshDeserialize for Integer {
     }
 }
 
+/// Borsh's own functions pass each error through one that cannot be inlined.
+#[inline(always)]
+fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    reader.read_exact(&mut bytes).map(|()| bytes)
+}
+
 /// Continues a number after its first 63 bits.
-#[cold]
+#[inline(always)]
 fn read_wide(mut value: u128, reader: &mut impl Read) -> io::Result<Integer> {
     for shift in (63..128).step_by(7) {
-        let byte = u8::deserialize_reader(reader)?;
+        let [byte] = read_array(reader)?;
         let bits = u128::from(byte & 0x7f);
         if bits.leading_zeros() < shift {
             break;
@@ -104,8 +117,15 @@ fn read_wide(mut value: u128, reader: &mut impl Read) -> io::Result<Integer> {
 }
 
 /// An Ed25519 public key. JSON gives it as 64 hex digits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct PublicKey(pub [u8; 32]);
+
+impl BorshDeserialize for PublicKey {
+    #[inline(always)]
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        read_array(reader).map(Self)
+    }
+}
 
 impl Serialize for PublicKey {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -140,9 +160,9 @@ pub struct Text(Vec<u8>);
 
 /// The same form as `Vec<u8>`. A record's size is bounded, so it can be read in one step.
 impl BorshDeserialize for Text {
-    #[inline]
+    #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let length = u32::deserialize_reader(reader)? as usize;
+        let length = u32::from_le_bytes(read_array(reader)?) as usize;
         if length > stepwise_abi::MAX_BODY_BYTES {
             return Err(ErrorKind::InvalidData.into());
         }
