@@ -55,6 +55,10 @@ pub struct Record {
     pub early_votes: Vec<(usize, Height)>,
     /// Each vote that was above its validator's mark, with that mark.
     pub unmarked_votes: Vec<(SignedVote, Place)>,
+    /// Every write to a witness, in order.
+    pub mark_writes: Vec<crate::cluster::MarkWrite>,
+    /// The validators that went on running, and left a witness empty that they could reach.
+    pub empty_witnesses: Vec<usize>,
     /// Pairs of conflicting votes.
     pub double_votes: Vec<(SignedVote, SignedVote)>,
     /// The Byzantine validators, which alone may vote twice.
@@ -176,6 +180,8 @@ impl Record {
             stops: Vec::new(),
             early_votes: Vec::new(),
             unmarked_votes: Vec::new(),
+            mark_writes: Vec::new(),
+            empty_witnesses: Vec::new(),
             double_votes: Vec::new(),
             excused: Vec::new(),
             stall: None,

@@ -6,6 +6,7 @@ mod catching_up;
 mod code;
 mod counters;
 mod halts;
+mod joins;
 mod marks;
 mod offline;
 mod once;
@@ -39,6 +40,7 @@ pub const ALL: [Checker; 15] = [
     Checker { name: "pace", check: pace::check },
     Checker { name: "votes", check: votes::check },
     Checker { name: "marks", check: marks::check },
+    Checker { name: "joins", check: joins::check },
     Checker { name: "catching up", check: catching_up::check },
     Checker { name: "counters", check: counters::check },
     Checker { name: "halts", check: halts::check },

@@ -6,6 +6,7 @@
 mod faults;
 mod founding;
 mod governance;
+mod mark_writes;
 mod payments;
 mod process;
 mod recovery;
@@ -15,6 +16,7 @@ mod waiting;
 mod witness;
 
 pub use founding::*;
+pub use mark_writes::MarkWrite;
 pub use payments::transfer;
 pub use process::Endpoint;
 pub use site::{Backup, Folders, Settings, Site};
@@ -47,6 +49,8 @@ pub struct Cluster {
     pub lost: Arc<Mutex<Option<Transaction>>>,
     /// Whether old homes have been started with their old marks, and so may vote again in old views.
     pub has_twins: bool,
+    /// Every write to a witness, in order.
+    pub mark_writes: Arc<Mutex<Vec<MarkWrite>>>,
     nonce: u128,
 }
 
@@ -60,6 +64,7 @@ impl Cluster {
             sites,
             accepted,
             fetch_time,
+            mark_writes: Arc::default(),
             is_silent,
             is_unready,
             lost,

@@ -125,6 +125,6 @@ impl Cluster {
         let started =
             Network::start_at(host, keys, &self.genesis, machine.address(), peers, address.as_deref());
         let (network, links) = started.await.expect("the keys and addresses are sound");
-        (network.with_witness(site.reach_witness(host)), links)
+        (network.with_witness(self.logged(site.identity(), site.reach_witness(host))), links)
     }
 }

@@ -4,7 +4,7 @@ use super::{Effect, NOW};
 use crate::{
     Character,
     cluster::Backup,
-    run::{LeftHome, Run},
+    run::{LeftHome, Run, TICK},
 };
 use std::time::Duration;
 use stepwise_types::faults;
@@ -77,7 +77,19 @@ impl Run {
             let mut rest = world.validators();
             rest.retain(|site| !movers.contains(site) && world.one_in(2));
             self.separate(NOW..8 * world.block_time(), &movers, &rest);
+        } else {
+            self.move_and_return(site).await;
         }
+    }
+
+    /// Moves a home, and goes back as soon as the new one has a mark. No vote then shows that the old mark is void.
+    async fn move_and_return(&mut self, site: usize) {
+        let (old, end) = (self.leave_home(site).await, self.world.now() + 4 * self.world.block_time());
+        self.watches[site].left_homes = vec![old];
+        while !self.cluster.sites[site].has_mark() && self.world.now() < end {
+            self.pass(TICK).await;
+        }
+        self.start_left_home(site).await;
     }
 
     pub(super) fn fail_witness(&mut self, site: usize, time: Duration, reboots: bool) {

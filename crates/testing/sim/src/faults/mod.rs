@@ -15,7 +15,7 @@ use crate::{
     Character,
     run::{Run, TICK},
 };
-use effects::Effect;
+pub(crate) use effects::Effect;
 use std::time::Duration;
 use stepwise_node::Unavailable;
 

@@ -69,6 +69,7 @@ pub async fn play(sim: Sim, scenario: Scenario) -> Record {
     let mut record = run.world.record.lock().clone();
     record.is_past_bound = stall.is_some() && run.is_past_bound();
     (record.stall, record.double_votes, record.fingerprint) = (stall, sim.double_votes(), sim.fingerprint());
+    record.mark_writes = std::mem::take(&mut run.cluster.mark_writes.lock());
     record.add_totals();
     record
 }
@@ -185,6 +186,9 @@ impl Run {
     }
 
     async fn start(&mut self, number: usize) {
+        // A quorum that has lost the last seal cannot wait for its few holders, and must vote to make it again.
+        let must_reach =
+            self.well_known - Height::from(self.in_every_quorum(|it| it.height) < self.well_known);
         let (world, watch) = (&self.world, &mut self.watches[number]);
         let least = match watch.character {
             Character::Follower => watch.height,
@@ -192,18 +196,23 @@ impl Run {
         };
         tracing::info!(n = number, least, "starts");
         world.least.lock()[number] = least;
-        watch.before_start(&mut self.cluster.sites[number], least);
+        watch.before_start(&mut self.cluster.sites[number], watch.height.max(must_reach));
         self.cluster.start(number).await;
         self.cluster.node(number).model_costs(world.scenario.costs.on(number, world.random().random()));
     }
 
     fn note_well_known(&mut self) {
+        self.well_known = self.well_known.max(self.in_every_quorum(|watch| watch.sealed));
+    }
+
+    /// The highest `height` that an honest member of every quorum has.
+    fn in_every_quorum(&self, height: fn(&Watch) -> Height) -> Height {
         let seated = self.world.seated();
         let honest =
             seated.iter().map(|&site| &self.watches[site]).filter(|it| it.character.is_honest_validator());
-        let mut sealed: Vec<Height> = honest.map(|watch| watch.sealed).collect();
-        sealed.sort_unstable_by(|one, other| other.cmp(one));
-        self.well_known = self.well_known.max(sealed[seated.len() - quorum(seated.len())]);
+        let mut heights = Vec::from_iter(honest.map(height));
+        heights.sort_unstable_by(|one, other| other.cmp(one));
+        heights[seated.len() - quorum(seated.len())]
     }
 
     /// Raises the least height that each validator may serve.

@@ -4,8 +4,9 @@ use super::{Run, World};
 use crate::{
     Character, Stop,
     cluster::{Backup, Site},
+    faults::Effect,
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, Health, Node, Unavailable};
 use stepwise_signer::{Mark, Past, Place};
@@ -18,6 +19,9 @@ const MOST_UNDAMAGED_PANICS: u32 = 3;
 
 /// A validator is whole again after voting for so many blocks.
 const BLOCKS_TO_MEND: Height = 2;
+
+/// An idle validator reads its witness once a second.
+const REFILL_TIME: Duration = Duration::from_secs(3);
 
 /// The file that marks a node's disks as holding no state.
 pub const INSTALLING: &str = "installing";
@@ -49,6 +53,8 @@ pub struct Watch {
     pub is_impaired: bool,
     /// The chain's height at this process's first vote since it started or was impaired.
     voting_from: Option<Height>,
+    /// When its witness must hold a mark again, if it is empty.
+    refill_by: Duration,
     /// How many votes its key has cast, and how many it had when this home last cast one. A restored home has cast none.
     votes: usize,
     home_votes: Option<usize>,
@@ -186,6 +192,22 @@ impl Run {
         watch.check_mark(&self.cluster.sites[number]);
         if has_voted {
             world.record.lock().unmarked_votes.extend(self.unmarked_vote(number));
+            let mut writes = self.cluster.mark_writes.lock();
+            if let Some(latest) = writes.iter_mut().rfind(|it| it.owner == world.identity(number)) {
+                latest.has_voted = true;
+            }
+        }
+        self.watch_refill(number);
+    }
+
+    fn watch_refill(&mut self, number: usize) {
+        let is_hindered = self.is_under(Effect::Paused(number)) || self.is_under(Effect::WitnessDown(number));
+        let (site, watch, now) = (&self.cluster.sites[number], &mut self.watches[number], self.world.now());
+        let knows_mark = watch.voting_from.is_some() && site.machine.is_running();
+        if is_hindered || !knows_mark || site.witness().get().is_some() {
+            watch.refill_by = now + REFILL_TIME;
+        } else if now > watch.refill_by {
+            self.world.record.lock().empty_witnesses.push(number);
         }
         if self.watches[number].character.is_honest_validator() {
             self.note_standing(number, has_voted);
@@ -215,6 +237,7 @@ impl Watch {
             left_homes: Vec::new(),
             is_impaired: false,
             voting_from: None,
+            refill_by: REFILL_TIME,
             votes: 0,
             home_votes: Some(0),
             has_failing_disk: false,

@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, TransactionStatus};
+use stepwise_signer::{Past, Place};
 use stepwise_sim::{
     Answer, Character, Costs, Draft, Final, Migration, Record, Said, Scenario, Stop, Workload, check::judge,
     simulate,
@@ -161,6 +162,17 @@ fn a_vote_above_its_mark() {
         let signer = record.first.genesis_document().validators[0].identity;
         let vote = SignedVote { signer, view: 9, term: Hash::default(), choice: Choice::Nullify };
         record.unmarked_votes.push((vote, Default::default()));
+    });
+    catches("marks", |record| record.empty_witnesses.push(1));
+}
+
+#[test]
+fn a_join_that_no_quorum_has_stored() {
+    catches("joins", |record| {
+        let mut write =
+            record.mark_writes.iter().find(|it| !record.excused.contains(&it.owner)).unwrap().clone();
+        (write.mark.past, write.mark.number) = (Past::In(Place { floor: 9, ..Place::default() }), u32::MAX);
+        record.mark_writes.push(write);
     });
 }
 

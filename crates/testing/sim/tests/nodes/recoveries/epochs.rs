@@ -1,0 +1,104 @@
+//! The chain stops near a change of roster, and the survivors must show whether the next epoch began.
+
+use super::*;
+
+/// The roster changes. `survivors` stop at the old epoch's last block: the last of them before it if `one_is_off`, and
+/// the others with a vote for it. The rest go on, and lose their homes. It gives that height.
+async fn lose_the_next_epoch(
+    cluster: &mut Cluster,
+    (joining, leaving): (usize, &[usize]),
+    survivors: &[usize],
+    one_is_off: bool,
+) -> Height {
+    let new = cluster.newcomers(joining, ALL).await;
+    let all = [ALL, &new].concat();
+    let last = cluster.schedule(0, &new, leaving).await;
+    cluster.lock_in(0, last).await;
+    let (voters, off) = survivors.split_at(survivors.len() - usize::from(one_is_off));
+    crash(cluster, off).await;
+    cluster.crash_after_voting(voters).await;
+    assert!(survivors.iter().all(|&index| cluster.open(index).history().last() < Some(last)));
+    let lost = Vec::from_iter(all.iter().copied().filter(|index| !survivors.contains(index)));
+    cluster.reach(last + 3, &lost).await;
+    crash(cluster, &lost).await;
+    lost.iter().for_each(|&index| cluster.remake(index, &all));
+    start(cluster, &all).await;
+    last
+}
+
+#[test]
+fn the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (3, &[]), &[0, 1], true).await;
+        let file = cluster.draft(&[0, 1, 2, 3, 4, 5, 6]).await;
+        assert_eq!(
+            (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+            (0, Some(last))
+        );
+    });
+}
+
+#[test]
+fn a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next() {
+    simulate(6, async |cluster| {
+        let last = lose_the_next_epoch(cluster, (2, &[0, 1]), &[0, 1, 2], false).await;
+        cluster.until("the old epoch ended", || (0..6).all(|index| cluster.held(index) == last)).await;
+        for _ in 0..2 {
+            let file = cluster.draft(&[0, 1, 2, 3, 4, 5]).await;
+            assert_eq!(
+                (file.signed.recovery.epoch, file.loss().map(|loss| loss.end + loss.kept)),
+                (1, Some(last))
+            );
+            cluster.crash(3).await;
+            cluster.start(3).await;
+        }
+    });
+}
+
+#[test]
+fn survivors_that_the_next_epoch_needs_show_that_it_has_no_block() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await;
+        let last = cluster.schedule(0, &new, &[3]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash(1).await;
+        cluster.crash_after_voting(&[0]).await;
+        cluster.until("it is final", || cluster.held(2) == last).await;
+        let (block, all) = (tip(cluster, 2), [0, 1, 2, 3, 4]);
+        crash(cluster, &[2, 3, 4]).await;
+        [2, 3, 4].into_iter().for_each(|index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        let file = cluster.draft(&all).await;
+        assert_eq!((&file.signed.recovery.kept[..], file.loss()), (&[block.hash()][..], None));
+        apply(cluster, &file, ALL).await;
+        goes_on_with(cluster, &block, &[0, 1, 2, 4]).await;
+    });
+}
+
+#[test]
+fn a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(3, ALL).await;
+        let all = [ALL, &new].concat();
+        crash(cluster, &new).await;
+        let last = cluster.schedule(0, &new, &[]).await;
+        cluster.pass(2 * BLOCK_TIME).await;
+        let copies =
+            Vec::from_iter(cluster.sites.iter().map(|it| (it.folders.copy(), it.machine.disk_image())));
+        start(cluster, &new).await;
+        cluster.reach(last + 2, &all).await;
+        crash(cluster, &all).await;
+        for (site, (folders, image)) in cluster.sites.iter_mut().zip(copies) {
+            site.machine.restore_disk(&image);
+            site.folders = folders;
+            site.witness().set(None);
+        }
+        new.iter().for_each(|&index| cluster.remake(index, &all));
+        start(cluster, &all).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        for index in new {
+            assert_eq!(cluster.held(index), cluster.held(0));
+            assert!(!cluster.sites[index].has_mark());
+        }
+    });
+}
