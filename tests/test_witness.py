@@ -103,6 +103,8 @@ def test_without_them_it_waits_until_a_quorum_has_vouched_one_by_one(devnet, mac
         for api in devnet.apis[index:]:
             waits(api, "stepwise node vouch")
         assert "stepwise node vouch" in machines.check(home, "node")["detail"]
+        waits(devnet.apis[index], "node3")
+        assert "Check this node's network" not in json.dumps(node(devnet.apis[index])["notices"])
         assert not any(fetch(f"{api}/readyz") for api in devnet.apis)
         assert machines.node("vouch", home).returncode == 0
     goes_on(devnet.apis, height)

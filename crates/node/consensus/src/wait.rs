@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fmt};
 use stepwise_signer::Trouble;
-use stepwise_types::PublicKey;
+use stepwise_types::{Names, PublicKey};
 
 /// Why a validator that has started can neither vote nor answer clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,8 +46,9 @@ impl From<&Trouble> for Wait {
 /// The most validators that a message names.
 const NAMED: usize = 20;
 
-fn names(validators: &BTreeSet<PublicKey>) -> String {
-    let names = Vec::from_iter(validators.iter().take(NAMED).map(PublicKey::to_string)).join(", ");
+fn list(validators: &BTreeSet<PublicKey>, known: &Names) -> String {
+    let name = |key: &PublicKey| known.0.get(key).map_or_else(|| key.to_string(), String::clone);
+    let names = Vec::from_iter(validators.iter().take(NAMED).map(name)).join(", ");
     match validators.len() {
         0 => String::new(),
         1..=NAMED => format!(": {names}"),
@@ -57,6 +58,18 @@ fn names(validators: &BTreeSet<PublicKey>) -> String {
 
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write(f, &Names::default())
+    }
+}
+
+impl Wait {
+    /// Its text, with the validators' names in place of their keys.
+    pub fn naming(&self, known: &Names) -> impl fmt::Display {
+        fmt::from_fn(move |f| self.write(f, known))
+    }
+
+    fn write(&self, f: &mut fmt::Formatter<'_>, known: &Names) -> fmt::Result {
+        let names = |validators| list(validators, known);
         match self {
             Self::Briefly(others) => {
                 write!(f, "it has just started, and waits a moment for the other validators{}", names(others))

@@ -1,9 +1,9 @@
 //! What a node is given at its start. None of it changes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use stepwise_chain::Storage;
 use stepwise_host::Host;
-use stepwise_types::{Genesis, Hash, PublicKey};
+use stepwise_types::{Genesis, Hash, Names, PublicKey};
 
 /// The free space without which a node does not start.
 pub const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -16,6 +16,7 @@ pub struct Env {
     /// A follower has none.
     pub identity: Option<PublicKey>,
     pub storage: Storage,
+    pub names: Arc<Names>,
 }
 
 impl Env {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
 use stepwise_lifecycle::Halt;
-use stepwise_types::{Epoch, Header, Height, PublicKey, Void};
+use stepwise_types::{Epoch, Header, Height, Names, PublicKey, Void};
 
 /// Why a node gives no answer now. Another node may.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -22,8 +22,8 @@ pub enum Unavailable {
     )]
     Disputed,
     /// It cannot know yet how far the chain got, or the chain cannot go on.
-    #[error("{0}")]
-    Waiting(Wait),
+    #[error("{}", .0.naming(.1))]
+    Waiting(Wait, Arc<Names>),
     /// It stopped voting and serving.
     #[error("the node has halted: {0}")]
     Halted(Halt),

@@ -50,7 +50,7 @@ impl Life {
         match status.phase(self.env.host.elapsed(), self.chain.recovered_through()) {
             Phase::Serving => Ok(state.expect("a node that serves has a state")),
             Phase::Opening | Phase::Syncing | Phase::Rejoining(None) => Err(Unavailable::Syncing),
-            Phase::Rejoining(Some(wait)) => Err(Unavailable::Waiting(wait)),
+            Phase::Rejoining(Some(wait)) => Err(Unavailable::Waiting(wait, self.env.names.clone())),
             Phase::Stale => Err(Unavailable::Stale),
             Phase::Disputed => Err(Unavailable::Disputed),
             Phase::Halted(halt) => Err(Unavailable::Halted(halt)),

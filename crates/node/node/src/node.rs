@@ -17,7 +17,7 @@ use stepwise_host::{Host, Traffic};
 use stepwise_lifecycle::Halt;
 use stepwise_producer::{Effort, Work};
 use stepwise_types::{
-    Block, Epoch, Genesis, Hash, Header, Height, Protocol, PublicKey, Seal, Transaction, Void, api,
+    Block, Epoch, Genesis, Hash, Header, Height, Names, Protocol, PublicKey, Seal, Transaction, Void, api,
     governance::Message,
 };
 use tokio::sync::watch;
@@ -29,7 +29,19 @@ pub struct Node(Arc<Parts>);
 impl Node {
     /// A node that has opened nothing yet, and refuses clients. A follower has no identity.
     pub fn new(host: Host, genesis: Genesis, identity: Option<PublicKey>, storage: Storage) -> Self {
-        Self(Arc::new(Parts::new(Env { chain_id: genesis.chain_id(), host, genesis, identity, storage })))
+        Self::with_names(host, genesis, identity, storage, Names::default())
+    }
+
+    /// The same, and it calls validators by these names when it says whom it waits for.
+    pub fn with_names(
+        host: Host,
+        genesis: Genesis,
+        identity: Option<PublicKey>,
+        storage: Storage,
+        names: Names,
+    ) -> Self {
+        let (chain_id, names) = (genesis.chain_id(), names.into());
+        Self(Arc::new(Parts::new(Env { chain_id, host, genesis, identity, storage, names })))
     }
 
     /// Runs the node. It returns only after a fault of this machine, when the time has come to make a

@@ -47,14 +47,14 @@ pub fn status(app: &App, state: &State) -> api::Status {
         void: app.node.void_after(header),
         node,
     };
-    status.node.notices = notices(&status.node, &app.names, Some((&status, &app.recent.blocks())));
+    status.node.notices = notices(&status.node, Some((&status, &app.recent.blocks())));
     status
 }
 
 /// The node alone, for when it does not serve.
 pub fn node(app: &App) -> api::NodeStatus {
     let (node, _) = without_notices(app, app.node.standing());
-    api::NodeStatus { notices: notices(&node, &app.names, None), ..node }
+    api::NodeStatus { notices: notices(&node, None), ..node }
 }
 
 /// The node alone, with the verdict on what its peers have just said.
@@ -79,8 +79,8 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         condition: match health.unavailable {
             None => Condition::Serving,
             Some(Unavailable::Stale) => Condition::Stale,
-            Some(Unavailable::Waiting(ref wait)) if wait.has_stopped() => Condition::Stale,
-            Some(Unavailable::Syncing | Unavailable::Waiting(_) | Unavailable::Disputed) => {
+            Some(Unavailable::Waiting(ref wait, _)) if wait.has_stopped() => Condition::Stale,
+            Some(Unavailable::Syncing | Unavailable::Waiting(..) | Unavailable::Disputed) => {
                 Condition::Syncing
             }
             Some(Unavailable::Halted(_)) => Condition::Halted,

@@ -41,9 +41,10 @@ impl From<Unavailable> for Refusal {
         Self(match unavailable {
             Unavailable::Syncing => Problem::new(Cause::Syncing, "it answers once it has the latest block"),
             Unavailable::Stale => Problem::new(Cause::Stale, "it is cut off, or the network has no quorum"),
-            Unavailable::Waiting(wait) if wait.has_stopped() => Problem::new(Cause::Stale, wait),
-            Unavailable::Waiting(wait) => Problem::new(Cause::Syncing, wait),
-            Unavailable::Disputed => Problem::new(Cause::Syncing, unavailable),
+            Unavailable::Waiting(ref wait, _) if wait.has_stopped() => {
+                Problem::new(Cause::Stale, unavailable)
+            }
+            Unavailable::Waiting(..) | Unavailable::Disputed => Problem::new(Cause::Syncing, unavailable),
             Unavailable::Halted(halt) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }
             }

@@ -50,7 +50,13 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
     // Dropping it would wait for requests under way, and the process is about to end anyway.
     let api_threads = ManuallyDrop::new(api_threads);
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
-        let node = Node::new(host.clone(), home.genesis().clone(), home.identity(), home.storage()?);
+        let node = Node::with_names(
+            host.clone(),
+            home.genesis().clone(),
+            home.identity(),
+            home.storage()?,
+            home.names()?,
+        );
         restart::adopt(&node);
         let api = home.config().api;
         let listener = api_threads

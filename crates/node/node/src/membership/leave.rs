@@ -294,7 +294,8 @@ impl Leave {
         let (voting, unavailable) = (self.voting.is_voting(), self.life.serving().err());
         let epoch =
             self.life.state().map_or_else(|| Epoch::first(&self.env.genesis).into(), |it| it.epoch().clone());
-        let stands_by = unavailable == Some(Unavailable::Waiting(Wait::NoSeat)) && self.life.keeps_up();
+        let stands_by =
+            matches!(unavailable, Some(Unavailable::Waiting(Wait::NoSeat, _))) && self.life.keeps_up();
         if !(voting || stands_by) || self.leaving().is_some() {
             return Vec::new();
         }

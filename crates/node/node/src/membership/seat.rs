@@ -86,7 +86,7 @@ impl Seating {
             // A wait that is over within a moment is part of any start.
             let wait = self.life.status().wait().cloned();
             if wait != logged.0 && self.env.host.elapsed() >= logged.1 + LOG_PAUSE {
-                wait.iter().for_each(|wait| tracing::warn!("{wait}"));
+                wait.iter().for_each(|wait| tracing::warn!("{}", wait.naming(&self.env.names)));
                 logged = (wait, self.env.host.elapsed());
             }
             self.env.host.timeout(self.env.tick(), heights.changed()).await;

@@ -7,10 +7,7 @@ mod node;
 mod words;
 
 use chain::Chain;
-use stepwise_types::{
-    Names,
-    api::{Level, NodeStatus, Notice, RecentBlock, Status},
-};
+use stepwise_types::api::{Level, NodeStatus, Notice, RecentBlock, Status};
 
 macro_rules! kinds {
     ($($variant:ident, $name:literal, $level:ident, $headline:literal;)*) => {
@@ -91,8 +88,8 @@ impl Finding {
 }
 
 /// The notices that apply, the gravest first. A node that serves also has a status and its latest blocks.
-pub fn notices(node: &NodeStatus, names: &Names, served: Option<(&Status, &[RecentBlock])>) -> Vec<Notice> {
-    let mut findings = Vec::from_iter(node::findings(node, names));
+pub fn notices(node: &NodeStatus, served: Option<(&Status, &[RecentBlock])>) -> Vec<Notice> {
+    let mut findings = Vec::from_iter(node::findings(node));
     if let Some((status, blocks)) = served {
         findings.extend(Chain { status, blocks }.findings());
         findings.extend(governance::findings(status));

@@ -1,12 +1,10 @@
 //! Notices that a node can give in every condition.
 
 use super::{Finding, Kind, words};
-use stepwise_types::{
-    Names, PublicKey,
-    api::{Condition, NodeStatus, Voters},
-};
+use stepwise_node::Unavailable;
+use stepwise_types::api::{Condition, NodeStatus, Voters};
 
-pub fn findings(node: &NodeStatus, names: &Names) -> impl Iterator<Item = Finding> {
+pub fn findings(node: &NodeStatus) -> impl Iterator<Item = Finding> {
     let is_idle = node.condition == Condition::Serving && !node.voting;
     let idle = node.voters.as_ref().filter(|it| is_idle && it.voting >= it.quorum).map(|_| {
         Kind::NotVoting
@@ -17,7 +15,7 @@ pub fn findings(node: &NodeStatus, names: &Names) -> impl Iterator<Item = Findin
         .clock_trouble
         .as_deref()
         .map(|it| Kind::Clocks.because(sentence(it)).then("See \"Clocks\" in docs/operate/operations.md."));
-    [condition(node, names), clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()
+    [condition(node), clocks, node.voters.as_ref().and_then(margin), idle].into_iter().flatten()
 }
 
 fn sentence(text: &str) -> String {
@@ -25,16 +23,18 @@ fn sentence(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
-fn condition(node: &NodeStatus, names: &Names) -> Option<Finding> {
-    // A node that waits for validators gives their identities.
-    let by_name = |text: String, (key, name): (&_, &String)| text.replace(&PublicKey::to_string(key), name);
-    let reason = names.0.iter().fold(sentence(node.reason.as_ref()?), by_name);
+fn condition(node: &NodeStatus) -> Option<Finding> {
+    let reason = sentence(node.reason.as_ref()?);
     Some(match node.condition {
         Condition::Serving => return None,
         Condition::Syncing => Kind::Syncing.because(format!(
             "{reason} It has block {}, and knows of {} more.",
             node.applied_height, node.lag_blocks
         )),
+        // Every other reason for a stop comes with its own remedy.
+        Condition::Stale if node.reason != Some(Unavailable::Stale.to_string()) => {
+            Kind::Stale.because(reason)
+        }
         Condition::Stale => Kind::Stale
             .because(reason)
             .then("Check this node's network, and ask the other operators whether theirs see blocks."),

@@ -19,10 +19,16 @@ pub fn check(record: &Record) -> Result<()> {
         if *follows_word {
             joined.remove(&(owner, place.term));
         } else if is_new && place.floor > 0 {
+            // A Byzantine validator may say so without having stored it.
             let has_stored =
                 |it: &&MarkWrite| it.owner != *owner && it.mark.joins.number(owner) >= mark.number;
-            let others =
-                BTreeSet::from_iter(record.mark_writes[..index].iter().filter(has_stored).map(|it| it.owner));
+            let others = BTreeSet::from_iter(
+                record.mark_writes[..index]
+                    .iter()
+                    .filter(has_stored)
+                    .map(|it| it.owner)
+                    .chain(record.excused.iter().copied()),
+            );
             ensure!(
                 others.len() >= needed,
                 "{owner} joined when {} others had stored its number",

@@ -30,7 +30,7 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 15] = [
+pub const ALL: [Checker; 16] = [
     Checker { name: "once", check: once::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },

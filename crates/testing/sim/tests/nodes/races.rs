@@ -293,7 +293,7 @@ fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
         let listener = Arc::new(Listener { node: node.clone(), was_woken: AtomicBool::new(false) });
         let waker = Waker::from(listener.clone());
         let mut run = node.run(role).boxed_local();
-        let has_no_seat = || matches!(node.serving(), Err(Unavailable::Waiting(Wait::NoSeat)));
+        let has_no_seat = || matches!(node.serving(), Err(Unavailable::Waiting(Wait::NoSeat, _)));
         std::future::poll_fn(|context| {
             let mut heights = node.heights();
             let mut changed = heights.changed().boxed();
