@@ -107,7 +107,8 @@ impl Data {
         // A node whose handovers were damaged learns them again, and holds blocks of the very terms that are news.
         let known = self.epochs();
         let is_of_known_term = |it: &Sealed| known.verify(&it.header, &it.seal);
-        let through = match self.sealed_from(recovery.end().saturating_add(1))? {
+        let next = self.sealed_from(recovery.end().saturating_add(1))?;
+        let through = match next.or(self.0.disks.discarded()?) {
             Some(next) if !is_of_known_term(&next) => recovery.end(),
             _ => self.0.history.last().unwrap_or(0),
         };

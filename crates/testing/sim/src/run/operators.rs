@@ -178,7 +178,10 @@ impl Run {
             return 3;
         }
         let validators = self.world.validators();
-        let best = validators.iter().copied().max_by_key(|&site| self.stored_height(site));
+        // No snapshot can be saved from data that does not open.
+        let is_open =
+            |site: &usize| self.watches[*site].health.as_ref().is_some_and(|it| it.header.is_some());
+        let best = validators.iter().copied().filter(is_open).max_by_key(|&site| self.stored_height(site));
         let (height, folders) = match best.and_then(|site| Some((self.stored_height(site)?, site))) {
             Some((height, site)) => (height, self.cluster.sites[site].folders.copy()),
             None => (0, self.world.founding.folders.copy()),

@@ -218,16 +218,28 @@ fn a_newcomer_that_knows_only_the_term_of_a_lost_change_joins_when_it_is_added_a
 
 #[test]
 fn a_node_whose_handovers_are_damaged_does_not_take_a_past_recovery_for_the_loss_of_its_blocks() {
-    simulate(10, async |cluster| {
-        cluster.reach(3, ALL).await;
-        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
-        recover_from(cluster, &backups).await;
-        cluster.reach(cluster.held(0) + 3, ALL).await;
-        cluster.kill(3).await;
-        assert!(cluster.sites[3].folders.history.flip("handovers", 20));
-        cluster.start(3).await;
-        cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
-        cluster.reach(cluster.held(0) + 5, ALL).await;
-        cluster.all_vote(ALL).await;
-    });
+    for has_damaged_header in [false, true] {
+        simulate(10, async |cluster| {
+            cluster.reach(3, ALL).await;
+            let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+            recover_from(cluster, &backups).await;
+            cluster.reach(cluster.held(0) + 3, ALL).await;
+            cluster.kill(3).await;
+            let history = &cluster.sites[3].folders.history;
+            assert!(history.flip("handovers", 20));
+            if has_damaged_header {
+                let name = history
+                    .list()
+                    .unwrap()
+                    .into_iter()
+                    .find(|name| name.starts_with("headers-") && name.ends_with(".log"))
+                    .unwrap();
+                assert!(history.flip(&name, 500));
+            }
+            cluster.start(3).await;
+            cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+            cluster.reach(cluster.held(0) + 5, ALL).await;
+            cluster.all_vote(ALL).await;
+        });
+    }
 }
