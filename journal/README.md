@@ -104,6 +104,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
 | [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
 | [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
+| [replaced-tests-disasters.md](decisions/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
 
 ## Bugs
 
@@ -473,6 +474,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
 | [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
 | [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
+| [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | An operator's word makes a mark forget its floor (open) |
 
 ### Storage
 

@@ -25,12 +25,21 @@ None forked, and no honest validator voted twice. Eight failed:
 |---|---|---|
 | 693 | [A stale read](../bugs/restarts/wait-ends-with-its-term.md) | Fixed |
 | 112, 948 | A recovery kept a Byzantine validator's block with a back-dated timestamp, which stopped the chain for good. Earlier seeds had shown the same for blocks that do not run | Fixed: validators refuse such a recovery |
-| 463 | [A follower keeps a lost term](../bugs/followers/follower-keeps-lost-term.md) | Open |
-| 1419 | Seven homes that had been left behind were started together, with their marks. One voted in the old epoch before it had that epoch's last block, which others had sealed. It served nothing old, and no vote conflicted | Open, and not traced further. A quorum that has lost a seal probably must vote to make it again, but the checker was left as it is |
+| 463 | [A follower keeps a lost term](../bugs/followers/follower-keeps-lost-term.md) | Fixed |
+| 1419 | Seven homes that had been left behind were started together, with their marks. One voted in the old epoch before it had that epoch's last block, which others had sealed. It served nothing old, and no vote conflicted | [No fault](replaced-tests-disasters.md) |
 | 982, 1142, 1776 | The simulator sent its last payment to a validator that had been retired after a loss | Fixed in the simulator |
 
 The 2,000 ran again on fdedb4c1, with no fork, stale read or honest double vote. Six failed. One is 1419 again.
-In 126, 649, 765, 1659 and 1939 a node halted because a recovery had given up a branch that it had met, and the checker found no cause for that. They were not traced.
+In 126, 649, 765, 1659 and 1939 a node halted because a recovery had given up a branch that it had met, and the checker found no cause for that. The first [knew only a lost term](../bugs/followers/follower-keeps-lost-term.md), and the others had [damaged handovers](../bugs/recovery/damaged-handovers-look-like-a-loss.md). Both are fixed. The fixes move the seeds, so each is kept as a scripted test.
+
+A third run, on cb2f5361 with the checker `joins`, had 48,868 blocks, and no stale read or honest double vote. Ten failed:
+
+| Seeds | Finding | State |
+|---|---|---|
+| 257, 461, 878, 1372, 1812 | The halt over damaged handovers. In 257, the one that was traced, the history had been set aside too | Fixed, and they pass |
+| 1639 | [A word makes a mark forget its floor](../bugs/restarts/word-forgets-the-floor.md) | Open |
+| 479, 1033 | The simulated operators missed a copy of a block that they gave up, or restored damaged data | Fixed in the simulator, and they pass |
+| 1248, 1794 | The new checks demanded honesty of a Byzantine validator, and of its twin | Fixed in the checks |
 
 ## Planted bugs
 
@@ -51,6 +60,9 @@ Each ran on the disasters from seed 0, until one failed or seven minutes had pas
 | `ignore-mark` | Signing starts above the record, and not the mark | **None** | |
 | `no-refill` | An idle node does not refill an empty witness | **None** | |
 
-So the disasters are weak evidence for the rules of joining. A further bug, which lifted the bound on views at a start, was not caught either, and is not in the patch.
+The checker `joins`, a check for empty witnesses, and moves that go back at once were added for those. `small-join` and `no-numbers` are now caught at seed 0, `keep-outdated` at 10 and `no-refill` at 27.
+`ignore-mark` was not run again. It leaves the bound of V + 2 in place, which the safety argument puts above every earlier vote, so it should change no run.
+
+A further bug, which lifted the bound on views at a start, was not caught either, and is not in the patch.
 
 **A wrong guess.** Forks alone were expected to expose a mark that is too low. No seed that was run forked on one, so the checker `marks` now compares each vote with the mark.

@@ -14,7 +14,7 @@ Found by a model that wrote none of the code, as a race. The tests force it.
   Now a home that is no original signs nothing once the term's last block may be notarized, and starts the next term as a copy.
 - A newcomer got its record from the tip that backups of the old roster showed. Now it must first see a new block.
 
-**Tests.** In `sim/tests/nodes/recoveries.rs`: `the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one`, `a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next` and
+**Tests.** In `sim/tests/nodes/recoveries/epochs.rs`: `the_old_epochs_records_do_not_rule_out_blocks_of_the_next_one`, `a_home_that_is_made_again_at_an_epochs_end_has_no_intact_record_of_the_next` and
 `a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch`. All three failed before. `survivors_that_the_next_epoch_needs_show_that_it_has_no_block` shows that no loss is claimed needlessly.
 
 **The seeded test.** `sim/tests/nodes/disasters.rs` runs whole nodes through lost and restored homes, changes of roster, and careless, repeated and stale recoveries. It posts files to nodes directly, so it leaves out the checks of `recover apply`.

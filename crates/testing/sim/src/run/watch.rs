@@ -197,7 +197,10 @@ impl Run {
                 latest.has_voted = true;
             }
         }
-        self.watch_refill(number);
+        if self.watches[number].character.is_honest_validator() {
+            self.note_standing(number, has_voted);
+            self.watch_refill(number);
+        }
     }
 
     fn watch_refill(&mut self, number: usize) {
@@ -208,9 +211,6 @@ impl Run {
             watch.refill_by = now + REFILL_TIME;
         } else if now > watch.refill_by {
             self.world.record.lock().empty_witnesses.push(number);
-        }
-        if self.watches[number].character.is_honest_validator() {
-            self.note_standing(number, has_voted);
         }
     }
 
