@@ -61,7 +61,8 @@ Each ran on the disasters from seed 0, until one failed or seven minutes had pas
 | `no-refill` | An idle node does not refill an empty witness | **None** | |
 
 The checker `joins`, a check for empty witnesses, and moves that go back at once were added for those. `small-join` and `no-numbers` are now caught at seed 0, `keep-outdated` at 10 and `no-refill` at 27.
-`ignore-mark` was not run again. It leaves the bound of V + 2 in place, which the safety argument puts above every earlier vote, so it should change no run.
+`ignore-mark` leaves the bound of V + 2 in place, which the safety argument puts above every earlier vote. In 41 seeds it would never have lowered the first view that is signed.
+Six of the other eight were caught again. `trust-disk` and `any-record` were not, in seeds 0 to 40 and three more minutes of one busy core each.
 
 A further bug, which lifted the bound on views at a start, was not caught either, and is not in the patch.
 
