@@ -8,7 +8,6 @@
 //! Layout and generation are 2 bytes each, big-endian. Only a runtime can read a body.
 
 use crate::Fault;
-use smallvec::SmallVec;
 use stepwise_state::Range;
 use stepwise_types::{Hash, Layout};
 
@@ -37,25 +36,9 @@ pub fn entry_key(account: &Hash, generation: Generation, sub_key: &[u8]) -> Vec<
 
 /// The stored value of a header. The id must be at most `MAX_ACCOUNT_ID_BYTES` long.
 pub fn header_value(layout: Layout, generation: Generation, account: &str, body: &[u8]) -> Vec<u8> {
-    short_header_value(layout, generation, account, body).to_vec()
-}
-
-/// A header's stored value, which is usually short.
-pub(crate) type HeaderValue = SmallVec<[u8; 112]>;
-
-/// The same as [`header_value`].
-pub(crate) fn short_header_value(
-    layout: Layout,
-    generation: Generation,
-    account: &str,
-    body: &[u8],
-) -> HeaderValue {
     let length = u8::try_from(account.len()).expect("the vm bounds account ids");
     let ([a, b], [c, d]) = (layout.to_be_bytes(), generation.to_be_bytes());
-    let mut value = HeaderValue::from_slice(&[a, b, c, d, length]);
-    value.extend_from_slice(account.as_bytes());
-    value.extend_from_slice(body);
-    value
+    [&[a, b, c, d, length], account.as_bytes(), body].concat()
 }
 
 /// The stored value of an entry.
@@ -104,6 +87,7 @@ impl<'a> Item<'a> {
     }
 
     /// A header's live generation.
+    #[inline]
     pub(crate) fn generation(&self) -> Result<Generation, Fault> {
         let generation = self.envelope.first_chunk().map(|bytes| Generation::from_be_bytes(*bytes));
         generation.ok_or_else(|| self.no_account())
@@ -125,6 +109,7 @@ impl<'a> Item<'a> {
     }
 
     /// The same with no allocation.
+    #[inline]
     pub(crate) fn entry_start(&self, later: Generation) -> Result<[u8; ENTRY_PREFIX_BYTES], Fault> {
         let mut prefix = [0; ENTRY_PREFIX_BYTES];
         let (account, generation) = prefix.split_at_mut(self.account_key.len());
@@ -134,8 +119,20 @@ impl<'a> Item<'a> {
     }
 
     /// Whether it belongs to the runtime's settings.
+    #[inline]
     pub fn is_settings(&self) -> bool {
         *self.account_key == SETTINGS_KEY
+    }
+
+    /// Appends the stored value that a fold makes of a header, in the next generation.
+    #[inline]
+    pub(crate) fn write_folded(&self, layout: Layout, body: &[u8], out: &mut Vec<u8>) -> Result<(), Fault> {
+        let ([a, b], [c, d]) = (layout.to_be_bytes(), self.generation()?.wrapping_add(1).to_be_bytes());
+        out.reserve(2 + self.envelope.len() + body.len());
+        out.extend_from_slice(&[a, b, c, d]);
+        out.extend_from_slice(&self.envelope[2..]);
+        out.extend_from_slice(body);
+        Ok(())
     }
 
     /// Appends all of its stored value but the body, under another layout.

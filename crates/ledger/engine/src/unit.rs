@@ -5,12 +5,15 @@
 
 use crate::{
     Conversion, Converter, Cursor, Fault, Unfolded,
-    fold::{InOrder, Packed},
+    fold::{FoldedRun, InOrder, Placed},
     item::Item,
     weight,
 };
-use std::ops::{Add, Sub};
-use stepwise_state::{Batch, Decided, Extent, Limit, Range, Replacement, Rewriter, Tree, Verdict};
+use std::{
+    ops::{Add, Range as Span, Sub},
+    sync::Arc,
+};
+use stepwise_state::{Decided, Extent, Limit, Range, Replacement, Rewriter, Slice, Tree, Verdict};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
@@ -73,7 +76,7 @@ pub(crate) struct Left {
 /// What became of a unit, apart from the item that stands for it.
 pub(crate) enum Note {
     /// It had this many entries, which these replace.
-    Entries(u64, Batch),
+    Entries(u64, Slice),
     Left(Unfolded),
 }
 
@@ -137,7 +140,7 @@ impl<'a> Units<'a> {
             marks.push((mark.key, Sums { weight: mark.weight, visited: mark.visited, converted }));
         }
         let converted = rewritten.replaced + old_entries_before(None);
-        let sizes = entries.iter().map(|new| new.items.totals(0..new.items.len()).bytes);
+        let sizes = entries.iter().map(|new| new.items.bytes());
         Ok(Pass {
             next: rewritten.next,
             sums: Sums { weight: rewritten.weight, visited: rewritten.visited, converted },
@@ -212,8 +215,8 @@ impl Worker<'_> {
             let flag = |reason| Verdict::Flag(Note::Left(Unfolded::Failed(reason)));
             return Ok((converted.weight, converted.failure.map_or(Verdict::Replace, flag)));
         };
-        let (weight, folded) = accounts.convert(&mut self.converter, item)?;
-        Ok((weight, verdict_of(folded, out)))
+        let run = accounts.convert(&mut self.converter, &[*item], &[], out)?;
+        Ok(verdicts(run).next().expect("the first account is always converted").0)
     }
 
     /// [`Rewriter::ahead`] in a fold. It leaves a fault to the unit that has it.
@@ -233,17 +236,15 @@ impl Worker<'_> {
             .map(|(key, _)| key)
             .or(old.last().map(|it| &it.account_key[..]))
             .unwrap_or_default();
-        let run = self.accounts.as_mut().and_then(|it| it.convert_run(&mut self.converter, &old, last).ok());
-        let mut outcomes = run.unwrap_or_default().into_iter();
+        let Some(accounts) = &mut self.accounts else { return };
+        let mut verdicts = verdicts(
+            accounts.convert(&mut self.converter, &old, last, &mut decided.values).unwrap_or_default(),
+        );
         for (scan, is_old) in scans {
-            let start = decided.values.len();
-            let (weight, verdict) = match is_old.then(|| outcomes.next()) {
-                Some(Some((weight, folded))) => (weight, verdict_of(folded, &mut decided.values)),
-                Some(None) => break,
-                None => (0, Verdict::Keep),
-            };
+            let next = if is_old { verdicts.next() } else { Some(((0, Verdict::Keep), 0..0)) };
+            let Some(((weight, verdict), value)) = next else { break };
             let weight = self.weigh_unit(weight, scan, &verdict);
-            decided.push(weight, verdict, start..decided.values.len());
+            decided.push(weight, verdict, value);
         }
     }
 
@@ -257,16 +258,21 @@ impl Worker<'_> {
     }
 }
 
-/// What becomes of a folded account. It appends the new header to `out`.
-#[inline]
-fn verdict_of(folded: Result<Packed, Unfolded>, out: &mut Vec<u8>) -> Verdict<Note> {
-    let Packed { header, entries, old_entries } = match folded {
-        Ok(folded) => folded,
-        Err(why) => return Verdict::Flag(Note::Left(why)),
-    };
-    out.extend_from_slice(&header);
-    let note = (old_entries > 0 || !entries.is_empty()).then_some(Note::Entries(old_entries, entries));
-    note.map_or(Verdict::Replace, Verdict::ReplaceAndFlag)
+/// Each folded account's weight and verdict, and where its new header is.
+fn verdicts(
+    FoldedRun { accounts, entries }: FoldedRun,
+) -> impl Iterator<Item = ((u64, Verdict<Note>), Span<usize>)> {
+    let batch = Arc::new(entries);
+    accounts.into_iter().map(move |(weight, folded)| match folded {
+        Ok(Placed { header, entries, old_entries: 0 }) if entries.is_empty() => {
+            ((weight, Verdict::Replace), header)
+        }
+        Ok(Placed { header, entries, old_entries }) => (
+            (weight, Verdict::ReplaceAndFlag(Note::Entries(old_entries, Slice(batch.clone(), entries)))),
+            header,
+        ),
+        Err(why) => ((weight, Verdict::Flag(Note::Left(why))), 0..0),
+    })
 }
 
 impl Rewriter for Worker<'_> {

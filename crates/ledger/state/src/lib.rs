@@ -52,5 +52,5 @@ pub use trie::{
     rewrite::{Decided, Extent, Limit, Mark, Rewriter, Rewritten, Verdict},
     scanner::Scanner,
     spans::Spans,
-    splice::Replacement,
+    splice::{Replacement, Slice},
 };

@@ -4,7 +4,7 @@ use super::{Accounts, OldEntry, Packed, Unfolded, Whole};
 use crate::{
     Converter, Fault, State,
     calls::for_each_call,
-    item::{HeaderValue, Item, account_key},
+    item::{Item, account_key},
     ledger::Stored,
     records, weight,
 };
@@ -20,7 +20,7 @@ pub(crate) struct Restructured {
 }
 
 /// The stored value of an account's new header, and its entries.
-type NewAccount = (HeaderValue, Restructured);
+type NewAccount = (Vec<u8>, Restructured);
 
 impl Restructured {
     pub fn is_empty(&self) -> bool {

@@ -1,6 +1,6 @@
 //! Converts small stored accounts at once, and tells them from large ones.
 
-use super::{OldEntry, Packed, Unfolded};
+use super::{FoldedRun, OldEntry, Packed, Unfolded};
 use crate::{Converter, Fault, item::Item, weight};
 use bytes::Bytes;
 use stepwise_state::{Batch, Range, Scanner, Totals, Tree};
@@ -10,9 +10,6 @@ const MANY_ENTRIES: usize = 64;
 
 /// A run takes no further account once their entries have this many bytes, so that it stays in the processor's cache.
 const RUN_BYTES: u64 = 48 << 10;
-
-/// What an account's conversion weighs, and its result.
-pub(crate) type Outcome = (u64, Result<Packed, Unfolded>);
 
 /// Reads old accounts' entries from one tree.
 pub(crate) struct Accounts<'a> {
@@ -110,22 +107,15 @@ impl<'a> InOrder<'a> {
         }
     }
 
-    /// The weight and the result of [`Accounts::convert`].
-    pub fn convert(&mut self, converter: &mut Converter, header: &Item<'_>) -> Result<Outcome, Fault> {
-        self.entries.clear();
-        if !self.read(header)? {
-            return Ok((self.limit, Err(Unfolded::Large)));
-        }
-        converter.fold_packed(header, self.entries.iter(), self.limit)
-    }
-
-    /// The same for any number of these accounts, from the first on. The accounts up to the key `last` will follow.
-    pub fn convert_run(
+    /// What [`Accounts::convert`] gives for one or more of these accounts, from the first on. The new headers go to
+    /// `values`. The accounts up to the key `last` will follow.
+    pub fn convert(
         &mut self,
         converter: &mut Converter,
         headers: &[Item<'_>],
         last: &[u8],
-    ) -> Result<Vec<Outcome>, Fault> {
+        values: &mut Vec<u8>,
+    ) -> Result<FoldedRun, Fault> {
         let mut accounts = Vec::with_capacity(headers.len());
         self.scanner.expect(last);
         self.entries.clear();
@@ -136,22 +126,14 @@ impl<'a> InOrder<'a> {
             }
             accounts.push((*header, start..self.entries.len()));
         }
-        let entries =
-            Vec::from_iter(self.entries.iter().take(accounts.last().map_or(0, |(_, span)| span.end)));
-        let (mut outcomes, mut alone) = (Vec::with_capacity(accounts.len()), 0);
-        for (folded, (header, span)) in
-            converter.fold_run(&accounts, &entries, self.limit)?.into_iter().zip(accounts)
-        {
-            outcomes.push(match folded {
-                Some((weight, packed)) => (weight, Ok(packed)),
-                // The pass may end at any account, so heavy ones are not converted ahead.
-                None if alone > self.limit => break,
-                None => converter
-                    .fold_packed(&header, entries[span].iter().copied(), self.limit)
-                    .inspect(|(weight, _)| alone += weight)?,
-            });
+        let (entries, mut run) =
+            (self.entries.iter().take(accounts.last().map_or(0, |it| it.1.end)), FoldedRun::default());
+        match &accounts[..] {
+            [] => run.accounts.extend(headers.first().map(|_| (self.limit, Err(Unfolded::Large)))),
+            [(header, _)] => run.push(converter.fold_packed(header, entries, self.limit)?, values),
+            _ => run = converter.fold_run(&accounts, &Vec::from_iter(entries), self.limit, values)?,
         }
-        Ok(outcomes)
+        Ok(run)
     }
 
     /// Adds an account's entries to those read so far, and says whether it may be small.

@@ -130,8 +130,7 @@ impl Converter {
             let entries = turn.store(output, bookmark.entries)?;
             turn.end = End::Unfinished(Bookmark { begun: Some((fold, next)), entries, ..bookmark });
         } else {
-            let new_header =
-                (header.account_key.to_vec(), Some(self.finish(fold, header, output)?.into_vec()));
+            let new_header = (header.account_key.to_vec(), Some(self.finish(fold, header, output)?));
             turn.store(output, bookmark.entries)?;
             turn.tree =
                 turn.tree.without(Range::Entries, &old_prefix)?.apply(Range::Headers, vec![new_header])?;
@@ -275,7 +274,7 @@ impl Turn {
         let mut entries = take(&mut output.entries);
         let made = earlier + entries.len() as u64;
         self.bytes += entries.totals(0..entries.len()).bytes;
-        if sort(&mut entries).is_none() {
+        if sort(&mut entries, 0).is_none() {
             self.tree = self.tree.insert_bulk(Range::Entries, &entries)?;
         }
         if self.tree.totals_under(Range::Entries, &output.prefix)?.items != made {

@@ -16,11 +16,11 @@ pub(crate) use accounts::{Accounts, InOrder, Whole};
 pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};
 pub use piecewise::PartialFold;
-pub(crate) use run::Scratch;
+pub(crate) use run::{FoldedRun, Placed, Scratch};
 
 use crate::{
     Converter, Fault,
-    item::{self, ENTRY_PREFIX_BYTES, Item},
+    item::{ENTRY_PREFIX_BYTES, Item},
     weight,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -72,7 +72,7 @@ pub struct Folded {
 
 /// The same with its entries in one buffer.
 pub(crate) struct Packed {
-    pub header: item::HeaderValue,
+    pub header: Vec<u8>,
     pub entries: Batch,
     /// How many entries it had before.
     pub old_entries: u64,
@@ -100,10 +100,8 @@ impl Converter {
         let room = 2 * entries.clone().map(|(key, value)| key.len() + value.len()).sum::<usize>();
         let output = Output { entries: Batch::with_capacity(room), ..Output::new(header)? };
         let (weight, packed) = self.fold_into(output, header, entries, limit)?;
-        let unpack = |Packed { header, entries, .. }| Folded {
-            header: header.into_vec(),
-            entries: entries.into_items().collect(),
-        };
+        let unpack =
+            |Packed { header, entries, .. }| Folded { header, entries: entries.into_items().collect() };
         Ok((weight, packed.map(unpack)))
     }
 
@@ -153,7 +151,12 @@ impl Converter {
             old_entries += 1;
         }
         let header = self.finish(fold, header, output)?;
-        output.pack(header, old_entries).map(Some)
+        let mut entries = take(&mut output.entries);
+        if let Some(index) = sort(&mut entries, 0) {
+            let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
+            return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
+        }
+        Ok(Some(Packed { header, entries, old_entries }))
     }
 
     fn converters(&self) -> u32 {
@@ -184,18 +187,14 @@ impl Converter {
     }
 
     /// Gives the new header's stored value.
-    fn finish(
-        &mut self,
-        mut fold: Fold,
-        header: &Item<'_>,
-        output: &mut Output,
-    ) -> Result<item::HeaderValue, Broken> {
+    fn finish(&mut self, mut fold: Fold, header: &Item<'_>, output: &mut Output) -> Result<Vec<u8>, Broken> {
         let (instance, mut body) =
             (&mut self.attempts[fold.converter as usize].instance, take(&mut self.spare[1]));
         self.made.clear();
         output.paid(Reason::InFinish, instance.fold_finish(&fold.accumulator, &mut body, &mut self.made)?)?;
         self.replace(&mut fold, header, Some(&body), output)?;
-        let value = output.header(self.to, &fold, header, &body)?;
+        let mut value = Vec::new();
+        output.add_header(self.to, &fold, header, &body, &mut value)?;
         self.spare = [fold.accumulator, body];
         Ok(value)
     }
@@ -221,12 +220,15 @@ impl Converter {
     }
 }
 
-/// Sorts new entries, and gives the first that repeats a key, if one does.
+/// Sorts an account's new entries, from the `first` on, and gives one that repeats a key, if any does.
 #[inline]
-fn sort(entries: &mut Batch) -> Option<usize> {
-    let disorder = |it: &Batch| (1..it.len()).find(|index| it.key(index - 1) >= it.key(*index));
+fn sort(entries: &mut Batch, first: usize) -> Option<usize> {
+    let disorder = |it: &Batch| {
+        (first + 1..it.len())
+            .find(|index| it.key(index - 1)[ENTRY_PREFIX_BYTES..] >= it.key(*index)[ENTRY_PREFIX_BYTES..])
+    };
     disorder(entries)?;
-    entries.sort_from(0);
+    entries.sort_from(first);
     disorder(entries)
 }
 
@@ -279,32 +281,21 @@ impl Output {
         }
     }
 
-    /// The stored value that replaces the `old` header, if all holdings are settled.
+    /// Appends to `out` the stored value that replaces the `old` header, if all holdings are settled.
     #[inline]
-    fn header(
+    fn add_header(
         &mut self,
         layout: Layout,
         fold: &Fold,
         old: &Item<'_>,
         body: &[u8],
-    ) -> Result<item::HeaderValue, Broken> {
-        if let Some((asset, bucket)) = fold.unsettled.keys().next() {
+        out: &mut Vec<u8>,
+    ) -> Result<(), Broken> {
+        if let Some(((asset, bucket), _)) = fold.unsettled.first_key_value() {
             return Err(Broken::Failed(Reason::AccountHoldings.with(&[asset, bucket])));
         }
-        let (account, generation) = old.account()?;
         self.weight += weight::of_bytes(body.len());
-        Ok(item::short_header_value(layout, generation.wrapping_add(1), account, body))
-    }
-
-    /// Takes out all entries of an account, if no two have one key.
-    #[inline]
-    fn pack(&mut self, header: item::HeaderValue, old_entries: u64) -> Result<Packed, Broken> {
-        let mut entries = take(&mut self.entries);
-        if let Some(index) = sort(&mut entries) {
-            let key = hex::encode(&entries.key(index)[ENTRY_PREFIX_BYTES..]);
-            return Err(Broken::Failed(Reason::SameKeyAt.with(&[&key])));
-        }
-        Ok(Packed { header, entries, old_entries })
+        Ok(old.write_folded(layout, body, out)?)
     }
 
     /// Forgets what a converter made before it failed.

@@ -2,11 +2,12 @@
 //!
 //! It calls `begin` on all of them, `step` on each one's first entry, then on each one's second, and so on. Every call
 //! runs as on a fresh instance, so an account gets the result and the weight that it would get alone. An account with
-//! a call that fails or is heavy gets none here, and is folded alone.
+//! a call that fails or is heavy is folded alone afterwards.
 
 use super::{
-    Fold, Output, Packed,
+    Fold, Output, Packed, Unfolded,
     audit::{Audits, Trade},
+    sort,
 };
 use crate::{
     Converter, Fault,
@@ -30,6 +31,34 @@ pub(crate) struct Scratch {
     pub(super) audits: Audits,
 }
 
+/// What became of some accounts in a row.
+#[derive(Default)]
+pub(crate) struct FoldedRun {
+    /// Each one's weight and result.
+    pub accounts: Vec<(u64, Result<Placed, Unfolded>)>,
+    /// The new entries of them all.
+    pub entries: Batch,
+}
+
+/// Where a new account is: its header's stored value in the caller's buffer, and its entries in the run's.
+pub(crate) struct Placed {
+    pub header: Span<usize>,
+    pub entries: Span<usize>,
+    pub old_entries: u64,
+}
+
+impl FoldedRun {
+    /// Adds an account that was folded alone.
+    pub fn push(&mut self, (weight, folded): (u64, Result<Packed, Unfolded>), headers: &mut Vec<u8>) {
+        let place = |Packed { header, entries, old_entries }| {
+            let start = self.entries.len();
+            entries.iter().for_each(|(key, value)| self.entries.push(key, value));
+            Placed { header: append(headers, &header), entries: start..self.entries.len(), old_entries }
+        };
+        self.accounts.push((weight, folded.map(place)));
+    }
+}
+
 /// How far one account has come.
 #[derive(Clone, Default)]
 struct Lane {
@@ -42,13 +71,14 @@ struct Lane {
 }
 
 impl Converter {
-    /// For each account, what [`Self::fold_packed`] gives if the first converter succeeds on it, or else nothing.
+    /// What [`Self::fold_packed`] gives for one or more of these accounts, from the first on. The new headers go to `headers`.
     pub(crate) fn fold_run(
         &mut self,
         accounts: &[OldAccount<'_>],
         entries: &[(&[u8], &[u8])],
         limit: u64,
-    ) -> Result<Vec<Option<(u64, Packed)>>, Fault> {
+        headers: &mut Vec<u8>,
+    ) -> Result<FoldedRun, Fault> {
         let mut old = Vec::with_capacity(entries.len());
         for (key, value) in entries {
             let entry = Item::parse(Range::Entries, key, value)?;
@@ -72,30 +102,45 @@ impl Converter {
         }
         self.audit_run(0, &trades, audits);
 
-        let (mut folded, mut own) = (Vec::with_capacity(accounts.len()), 0..0);
+        let mut run = FoldedRun {
+            accounts: Vec::with_capacity(accounts.len()),
+            entries: Batch::with_capacity(made.len() + ENTRY_PREFIX_BYTES * entries.len()),
+        };
+        let (mut own, mut alone) = (0..0, 0);
         for ((header, span), lane) in accounts.iter().zip(lanes) {
-            if lane.is_dropped {
-                folded.push(None);
-                continue;
+            let entries = &entries[span.clone()];
+            if !lane.is_dropped {
+                own = own.end..own.end + entries.len() + 1;
+                let (first, start, mut fold) = (run.entries.len(), headers.len(), Fold::default());
+                let scans: u64 = entries.iter().map(|(key, value)| weight::of_scan(key, value)).sum();
+                let (prefix, weight) = (header.entry_start(1)?, lane.weight + scans);
+                let mut output = Output { prefix, entries: take(&mut run.entries), weight };
+                let mut book = |at| audits.book(at, &trades[at], self.to, &mut fold, &mut output);
+                let is_folded = own.clone().all(|at| matches!(book(at), Some(Ok(()))))
+                    && output.add_header(self.to, &fold, header, &made[lane.state], headers).is_ok()
+                    && sort(&mut output.entries, first).is_none();
+                run.entries = output.entries;
+                if is_folded && output.weight <= limit {
+                    let old_entries = entries.len() as u64;
+                    let placed = Placed {
+                        header: start..headers.len(),
+                        entries: first..run.entries.len(),
+                        old_entries,
+                    };
+                    run.accounts.push((output.weight, Ok(placed)));
+                    continue;
+                }
             }
-            own = own.end..own.end + span.len() + 1;
-            let room = trades[own.clone()].iter().map(|trade| trade.made.len()).sum::<usize>();
-            let scans = entries[span.clone()].iter().map(|(key, value)| weight::of_scan(key, value));
-            let mut output = Output {
-                entries: Batch::with_capacity(room + ENTRY_PREFIX_BYTES * span.len()),
-                weight: lane.weight + scans.sum::<u64>(),
-                ..Output::new(header)?
-            };
-            let mut fold = Fold::default();
-            let mut book = |at| Some(audits.book(at, &trades[at], self.to, &mut fold, &mut output)?.is_ok());
-            let is_booked = own.clone().all(|at| book(at) == Some(true));
-            let new =
-                is_booked.then(|| output.header(self.to, &fold, header, &made[lane.state]).ok()).flatten();
-            let packed = new.and_then(|new| output.pack(new, span.len() as u64).ok());
-            folded.push(packed.filter(|_| output.weight <= limit).map(|packed| (output.weight, packed)));
+            // The caller may not need them all, so heavy ones are not converted ahead.
+            if alone > limit {
+                break;
+            }
+            let folded = self.fold_packed(header, entries.iter().copied(), limit)?;
+            alone += folded.0;
+            run.push(folded, headers);
         }
         self.scratch = scratch;
-        Ok(folded)
+        Ok(run)
     }
 
     /// Gives each account's lane, and for each old entry the new ones that were made of it.

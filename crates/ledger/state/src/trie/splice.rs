@@ -1,5 +1,7 @@
 //! Replacing all items under some prefixes.
 
+use std::{ops::Range as Span, sync::Arc};
+
 use rayon::prelude::*;
 
 use super::{Trie, link::Link, spans::Spans};
@@ -98,7 +100,23 @@ pub struct Replacement {
     /// How many are there now. A page that has no others is then dropped unread.
     pub old_items: u64,
     /// The new ones, in key order.
-    pub items: Batch,
+    pub items: Slice,
+}
+
+/// Some items in a row of a batch, which many replacements share to save allocations.
+pub struct Slice(pub Arc<Batch>, pub Span<usize>);
+
+impl Slice {
+    /// Each key and value.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.1.clone().map(|index| (self.0.key(index), self.0.value(index)))
+    }
+
+    /// Their bytes.
+    pub fn bytes(&self) -> u64 {
+        self.0.totals(self.1.clone()).bytes
+    }
 }
 
 /// What replacements do to a subtree.
@@ -176,12 +194,12 @@ impl Trie {
     fn fate(self, link: &Link, replacements: &[Replacement]) -> Fate {
         let keys = &link.summary.prefix;
         let coming = from_key(replacements, keys.lowest());
-        let inside = coming.iter().take_while(|it| keys.contains(&Prefix::of_bytes(&it.prefix)));
+        let inside = &coming[..coming.partition_point(|it| keys.contains(&Prefix::of_bytes(&it.prefix)))];
         match coming.first().map(|first| Prefix::of_bytes(&first.prefix)) {
             Some(first) if first.contains(keys) => Fate::Goes,
             Some(first) if keys.contains(&first) => {
                 let goes = self.is_page(link)
-                    && inside.map(|it| it.old_items).sum::<u64>() == link.summary.totals.items;
+                    && inside.iter().map(|it| it.old_items).sum::<u64>() == link.summary.totals.items;
                 if goes { Fate::Goes } else { Fate::Changes }
             }
             _ => Fate::Stays,
@@ -209,18 +227,27 @@ impl Trie {
                 }
             }
         }
-        let (mut items, mut kept) = (Vec::<(&[u8], &[u8])>::new(), kept.iter().peekable());
-        let new = replacements.iter().flat_map(|it| it.items.iter().map(|item| (&it.prefix, item)));
-        let new = new.skip_while(|(_, (key, _))| *key < from);
-        for (prefix, (key, value)) in new.take_while(|(_, (key, _))| until.is_none_or(|end| *key < end)) {
-            if !key.starts_with(prefix) {
+        let is_due = |key: &[u8]| until.is_none_or(|end| key < end);
+        let replacements = &replacements[..replacements.partition_point(|it| is_due(&it.prefix))];
+        let count = kept.len() + replacements.iter().map(|it| it.items.1.len()).sum::<usize>();
+        let (mut items, mut kept) = (Vec::<(&[u8], &[u8])>::with_capacity(count), kept.iter().peekable());
+        for Replacement { prefix, items: new, .. } in replacements {
+            items.extend(std::iter::from_fn(|| kept.next_if(|(old, _)| *old < &prefix[..])));
+            let (start, mut previous) = (items.len(), &[][..]);
+            for (key, value) in new.iter() {
+                check_item(std::mem::replace(&mut previous, key), key, value)?;
+                items.push((key, value));
+            }
+            if items
+                .get(start)
+                .is_some_and(|(first, _)| !(first.starts_with(prefix) && previous.starts_with(prefix)))
+            {
                 return Err(Fault::Misuse("a new item is not under its prefix".into()));
             }
-            items.extend(std::iter::from_fn(|| kept.next_if(|(old, _)| *old < key)));
-            check_item(items.last().map_or(&[], |last| last.0), key, value)?;
-            items.push((key, value));
         }
         items.extend(kept);
+        items.truncate(items.partition_point(|(key, _)| is_due(key)));
+        items.drain(..items.partition_point(|(key, _)| *key < from));
         let (mut pieces, run) = (with(Fate::Stays), 0..items.len());
         if !run.is_empty() {
             let staying = Spans::of(pieces.iter().map(|link| link.summary.prefix.clone()));

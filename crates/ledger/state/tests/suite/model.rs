@@ -110,7 +110,12 @@ impl Version {
                 batch.push(&key, &value);
                 items.insert(key, value);
             }
-            replacements.push(Replacement { prefix, old_items, items: batch });
+            let all = 0..batch.len();
+            replacements.push(Replacement {
+                prefix,
+                old_items,
+                items: stepwise_state::Slice(batch.into(), all),
+            });
         }
         Self { tree: self.tree.replace_under(range, &replacements).unwrap(), items }
     }
