@@ -2,14 +2,12 @@
 
 use crate::{
     Cursor, Fault, Migration, State, Unit,
+    fold::Giant,
     item::{Item, account_key},
     records,
 };
 use std::collections::BTreeSet;
 use stepwise_state::{Range, Totals, Tree};
-
-/// An account with this part of all entries is looked at by itself.
-const GIANT_SHARE: u64 = 16;
 
 /// What is left to convert. Unlike the counters, it falls with every turn of a large account's job.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,7 +37,7 @@ impl State {
         };
         if self.conversion_of(migration)?.unit() == Unit::Account {
             backlog.units = remaining.min(ahead.items);
-            backlog.add_folded_entries(tree, migration)?;
+            backlog.add_folded_entries(tree, migration, &self.giants()?)?;
         } else if let Cursor::Headers(_) = migration.cursor {
             backlog.unseen_bytes = tree.totals(Range::Entries).bytes;
             backlog.bytes += backlog.unseen_bytes;
@@ -50,15 +48,18 @@ impl State {
 
 impl Backlog {
     /// Counts the entries ahead of the cursor, except that a large account may be done or left wherever it lies.
-    fn add_folded_entries(&mut self, tree: &Tree, migration: &Migration) -> Result<(), Fault> {
+    fn add_folded_entries(
+        &mut self,
+        tree: &Tree,
+        migration: &Migration,
+        giants: &[Giant],
+    ) -> Result<(), Fault> {
         let cursor = migration.cursor.position().map(|(_, key)| key);
         self.bytes +=
             cursor.map_or(Ok(Totals::default()), |key| tree.totals_from(Range::Entries, key))?.bytes;
 
-        let giant = tree.totals(Range::Entries).items / GIANT_SHARE + 1;
-        let giants = tree.crowded(Range::Entries, size_of::<stepwise_types::Hash>(), giant)?;
         let jobs = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
-        for key in BTreeSet::from_iter(giants.into_iter().map(|(key, _)| key).chain(jobs)) {
+        for key in BTreeSet::from_iter(giants.iter().map(|(key, _)| key.clone()).chain(jobs)) {
             if cursor.is_some_and(|cursor| cursor <= &key[..]) {
                 self.bytes -= tree.totals_under(Range::Entries, &key)?.bytes;
             }

@@ -79,7 +79,7 @@ impl WriteLimit {
 
 impl Draft {
     pub(crate) fn new(parent: &State) -> Result<Self, Fault> {
-        let (system, mut tree) = (parent.next_system()?, parent.tree().tidy()?);
+        let (system, mut tree) = (parent.with_giants(parent.next_system()?)?, parent.tree().tidy()?);
         if system.layout < parent.system().layout {
             // A return begins, and parked items have its layout.
             tree = records::without_parked(&tree)?;
@@ -342,7 +342,7 @@ impl Draft {
     }
 
     fn census(&self) -> Option<Arc<Census>> {
-        self.stager.as_ref()?.census(&self.parent, &self.stages[0].system)
+        self.stager.as_ref()?.census(&self.parent)
     }
 
     fn execution<'a>(

@@ -5,7 +5,7 @@ use crate::{
     Rejection, Runtimes, System,
     calls::halted,
     error::clipped,
-    fold::Obstacle,
+    fold::{KnownGiants, Obstacle},
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
     recent::Recent,
@@ -36,6 +36,7 @@ pub struct State {
     /// Sorted.
     members: Arc<[PublicKey]>,
     recent: Arc<Recent>,
+    pub(crate) giants: Arc<KnownGiants>,
 }
 
 impl State {
@@ -117,6 +118,7 @@ impl State {
             tree,
             header: Arc::new(header),
             recent: Arc::new(recent),
+            giants: Arc::default(),
         })
     }
 
@@ -129,8 +131,8 @@ impl State {
         chain_id: Hash,
     ) -> Result<Self, Fault> {
         let (system, header) = (Arc::new(records::system_for_queries(&tree)?), Arc::new(header));
-        let (members, recent) = Default::default();
-        Ok(Self { runtimes, chain_id, genesis, tree, header, system, members, recent })
+        let (members, recent, giants) = Default::default();
+        Ok(Self { runtimes, chain_id, genesis, tree, header, system, members, recent, giants })
     }
 
     pub(crate) fn child(
@@ -145,7 +147,7 @@ impl State {
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
         let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
         let (header, system, recent) = (Arc::new(header), Arc::new(system), Arc::new(recent));
-        Ok(Self { tree, header, system, members, recent, ..self.clone() })
+        Ok(Self { tree, header, system, members, recent, giants: Arc::default(), ..self.clone() })
     }
 
     /// All stored items.

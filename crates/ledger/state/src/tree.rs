@@ -10,7 +10,7 @@ use stepwise_types::Hash;
 use crate::{
     Fault, MAX_KEY_BYTES, Range, Result, Roots, Totals,
     format::{self, Prefix, Summary, page::Reader},
-    store::{record::USUAL_CHILDREN, space::Cleaning, stored_top},
+    store::{space::Cleaning, stored_top},
     trie::{
         Trie,
         link::Link,
@@ -148,21 +148,32 @@ impl Tree {
         Ok(std::iter::from_fn(|| walk.skip()).fold(totals, |sum, link| sum + link.summary.totals))
     }
 
-    /// The starts of `length` bytes that at least `items` keys share, with the size of each one's items.
+    /// The starts of `length` bytes that at least `items` keys share, with the size of each one's items. It opens only
+    /// subtrees that have so many, and its result depends on the items alone.
     pub fn crowded(&self, range: Range, length: usize, items: u64) -> Result<Vec<(Vec<u8>, Totals)>> {
         let (mut walk, mut found) = (self.walk(range, &[]), Vec::<(Vec<u8>, Totals)>::new());
+        let mut add = |start: &[u8], totals| match found.last_mut().filter(|(last, _)| last == start) {
+            Some((_, sum)) => *sum = *sum + totals,
+            None => {
+                found.pop_if(|(_, sum)| sum.items < items);
+                found.push((start.to_vec(), totals));
+            }
+        };
         while let Some(Summary { prefix, totals, .. }) = walk.peek().map(|link| link.summary.clone()) {
             let start =
                 prefix.lowest().get(..length).filter(|start| Prefix::of_bytes(start).contains(&prefix));
-            // A branch record may list those keys as many smaller subtrees.
-            let is_large = totals.items >= items / USUAL_CHILDREN as u64;
-            if let Some(start) =
-                start.filter(|start| is_large && found.last().is_none_or(|last| last.0 != *start))
-            {
-                found.push((start.to_vec(), self.totals_under(range, start)?));
-            }
-            if !(is_large && start.is_none() && walk.descend()?) {
+            // A subtree with several starts has all the keys of each.
+            if start.is_some() || totals.items < items {
+                start.into_iter().for_each(|start| add(start, totals));
                 walk.skip();
+            } else if !walk.descend()?
+                && let Some(mut page) = walk.next_page()?.map(Reader::new)
+            {
+                while let Some((key, value)) = page.next_item() {
+                    key.get(..length).into_iter().for_each(|start| {
+                        add(start, Totals { items: 1, bytes: (key.len() + value.len()) as u64 })
+                    });
+                }
             }
         }
         found.retain(|(_, totals)| totals.items >= items);

@@ -75,6 +75,8 @@ pub struct Rules {
     pub objections_count: bool,
     /// An overdue cursor skips the new items in front of it, so that no two ceilings keep a migration from ending.
     pub skips_new_items: bool,
+    /// A fold begins with a job for each of its largest accounts.
+    pub giants_go_first: bool,
 }
 
 impl Rules {
@@ -122,6 +124,7 @@ const PROTOCOL_1: Rules = Rules {
     returns: false,
     objections_count: false,
     skips_new_items: false,
+    giants_go_first: false,
 };
 
 /// Released with 0.5.0.
@@ -166,7 +169,7 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "87a1d604e17bb6d4f4a24938c163126e4bc1e5d2ba7d7e786dd984a5c5037322",
+    fingerprint: "1f2a8ccebf51e1314045c797df034d11bf63a70070072a4aaa0ace5fe8d512a5",
     binds_branch: true,
     requires_marks: true,
     returns: true,
@@ -174,6 +177,7 @@ const PROTOCOL_4: Rules = Rules {
     allowance_quarters: 28,
     fold_allowance_quarters: 28,
     skips_new_items: true,
+    giants_go_first: true,
     ..PROTOCOL_3
 };
 

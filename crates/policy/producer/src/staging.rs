@@ -13,6 +13,8 @@ pub struct Staging {
     pub stager: Stager,
     activity: Activity,
     was_migrating: bool,
+    /// Whether the stager prepares for a fold. It holds a state for that, which it must let go if the fold is cancelled.
+    has_census: bool,
     /// When it first failed, since the last commit.
     failed_at: Option<Duration>,
     rate: Rate,
@@ -59,6 +61,7 @@ impl Staging {
             stager,
             activity: if is_migrating(state) { Activity::Working } else { Activity::Resting },
             was_migrating: is_migrating(state),
+            has_census: false,
             failed_at: None,
             rate: Rate::default(),
             spent: Duration::ZERO,
@@ -121,8 +124,12 @@ impl Staging {
     pub fn committed(&mut self, state: &State) -> Duration {
         // After the last block of a migration, the stager has its files to free.
         let was_migrating = mem::replace(&mut self.was_migrating, is_migrating(state));
-        self.activity =
-            if was_migrating || self.was_migrating { Activity::Working } else { Activity::Resting };
+        let had_census = mem::replace(&mut self.has_census, state.needs_census());
+        self.activity = if was_migrating || self.was_migrating || had_census || self.has_census {
+            Activity::Working
+        } else {
+            Activity::Resting
+        };
         self.failed_at = None;
         if !self.was_migrating {
             self.rate = Rate::default();

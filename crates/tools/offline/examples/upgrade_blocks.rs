@@ -122,7 +122,13 @@ fn main() -> Result<()> {
                 let file = disk.open_read_only(name)?;
                 file.uncache(0, file.size()?);
             }
-            let (start, before) = (Instant::now() - bench.tail, processor_seconds()?);
+            let before = processor_seconds()?;
+            // A node takes a fold's census in the slots before this one.
+            while bench.options.mode == Mode::Staged
+                && let Worked::Piece { bytes: 0, .. } = pool.install(|| bench.stager.work(&state, &|| ()))?
+            {
+            }
+            let start = Instant::now() - bench.tail;
             pool.install(|| bench.stage(&state, start))?;
             (blocks, bench.spent) = (0, [processor_seconds()? - before, 0.0, 0.0]);
         }

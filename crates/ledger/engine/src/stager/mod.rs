@@ -87,7 +87,7 @@ impl Stager {
     }
 
     /// Does one piece of work ahead of `state`, on the current rayon pool: up to four steps, or about 8 MB.
-    /// `state` should be the latest that the store has committed. It starts with the state before H,
+    /// `state` should be the latest that the store has committed. It converts from the state before H on,
     /// and after F it frees what it holds.
     ///
     /// `give_way` is called about every millisecond and before every write, and may block. After a fault
@@ -96,27 +96,18 @@ impl Stager {
         let (Shared { store, published, .. }, mut held) = (&*self.0, self.0.work.lock());
         // The node stops at a block whose protocol it lacks.
         let Ok(system) = state.next_system() else { return Ok(Worked::Idle) };
+        let system = state.with_giants(system)?;
         let terms = Terms::of(&system, state.params().step_weight);
         if held.take_if(|work| work.table.terms != terms).is_some() {
             published.store(Arc::default());
         }
-        let census = self.0.census.load_full().filter(|census| census.terms == terms);
-        self.0.census.store(census.clone());
-        let Some(migration) = system.open_migration() else { return Ok(Worked::Idle) };
+        self.follow_census(state, give_way)?;
+        let count = || self.count(state, give_way);
+        let Some(migration) = system.open_migration() else { return Ok(count()?.unwrap_or(Worked::Idle)) };
         let (conversion, step_weight) = (&state.conversion_of(migration)?, state.params().step_weight);
         let (units, owed) = (Units { conversion, step_weight, give_way }, self.0.owed.load(Relaxed));
         let is_short = || self.ahead_of(state.tree(), &system, units, owed).unwrap_or_default().steps < owed;
         let is_awaited = self.0.is_awaited.load(Relaxed) || owed > 0 && is_short();
-        let count = || -> Result<Option<Worked>, Fault> {
-            let cursor = migration.cursor.position().filter(|_| conversion.folds());
-            let new = || Census::new(state, terms.clone(), cursor?.1).map(Arc::new);
-            let Some(census) = cursor.and_then(|_| census.clone().or_else(new)) else { return Ok(None) };
-            Ok(census.further(state, give_way)?.map(|(census, bytes)| {
-                self.0.census.store(Some(Arc::new(census)));
-                self.0.has_just_counted.store(true, Relaxed);
-                Worked::Piece { weight: bytes, bytes: 0 }
-            }))
-        };
         // Blocks after H are sized as if this node staged, so the census then takes turns with that.
         let is_turn =
             !self.0.has_just_counted.swap(false, Relaxed) || state.system().open_migration().is_none();
@@ -142,6 +133,23 @@ impl Stager {
             Worked::Idle => Ok(count()?.unwrap_or(Worked::Idle)),
             piece => Ok(piece),
         }
+    }
+
+    /// Starts the census, keeps it up with `state`, or ends it.
+    fn follow_census(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<(), Fault> {
+        let followed = Census::following(self.0.census.load().as_deref(), state, give_way);
+        self.0.census.store(followed.as_ref().ok().cloned().flatten().map(Arc::new));
+        followed.map(drop)
+    }
+
+    /// Does a piece of the census, if one is left.
+    fn count(&self, state: &State, give_way: &(dyn Fn() + Sync)) -> Result<Option<Worked>, Fault> {
+        let Some(census) = self.0.census.load_full() else { return Ok(None) };
+        Ok(census.further(state, give_way)?.map(|(census, bytes)| {
+            self.0.census.store(Some(Arc::new(census)));
+            self.0.has_just_counted.store(true, Relaxed);
+            Worked::Piece { weight: bytes, bytes: 0 }
+        }))
     }
 
     /// Says whether a block waits for its steps to be staged. They then go before the census, and before giants that nobody waits for.
@@ -176,6 +184,7 @@ impl Stager {
             let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
             // With nothing staged, return before the conversion has to be compiled.
             self.table(&system, step_weight)?;
+            let system = state.with_giants(system).ok()?;
             let conversion = &state.conversion_of(system.open_migration()?).ok()?;
             self.ahead_of(
                 state.tree(),
@@ -203,13 +212,9 @@ impl Stager {
         Some(Staged { steps, bytes, is_all: gap.is_none() && migration.progress.phase == Phase::Migrating })
     }
 
-    /// What is known of the old accounts in the block after `parent`, which starts with `system`.
-    pub(crate) fn census(&self, parent: &State, system: &System) -> Option<Arc<Census>> {
-        let terms = Terms::of(system, parent.params().step_weight);
-        self.0
-            .census
-            .load_full()
-            .filter(|census| census.terms == terms && census.holds_after(parent.header()))
+    /// What is known of the old accounts in the block after `parent`.
+    pub(crate) fn census(&self, parent: &State) -> Option<Arc<Census>> {
+        self.0.census.load_full().filter(|census| census.holds_after(parent))
     }
 
     /// What is staged for the migration that is open in `system`.

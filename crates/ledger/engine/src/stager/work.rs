@@ -15,9 +15,9 @@ use crate::{
     unit::{Unit, Units, stored},
     weight,
 };
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Excerpt, Range, Seal, Spool, Store, Tree};
-use stepwise_types::{Hash, Height, Phase};
+use stepwise_types::{Height, Phase};
 
 /// A piece writes about this much. One piece is under way at a time, so a commit never queues behind more.
 const PIECE_BYTES: u64 = 8 << 20;
@@ -42,9 +42,7 @@ const RESERVE_BYTES: u64 = 512 << 20;
 const REDONE_PART: u64 = 16;
 const FEW_REDONE: u64 = 1024;
 
-/// In a fold, an account is a giant if its size alone makes it weigh this many steps. Giants are staged before anyone
-/// waits for them, largest first, in up to this part of the lookahead.
-const GIANT_STEPS: u64 = 4;
+/// Giants that have no job yet are staged before anyone waits for them, in up to this part of the lookahead.
 const GIANTS_PART: u64 = 3;
 
 pub(super) struct Work {
@@ -307,11 +305,8 @@ impl Piece<'_> {
 }
 
 fn giants(state: &State, base: &Tree, migration: &Migration) -> Result<Vec<Vec<u8>>, Fault> {
-    let least_items = GIANT_STEPS * state.params().step_weight / weight::TYPICAL_ENTRY;
-    let mut crowded = base.crowded(Range::Entries, size_of::<Hash>(), least_items.max(1))?;
-    crowded.sort_by_key(|(_, totals)| Reverse(totals.items));
     let (mut room, mut giants) = (lookahead_bytes(base) / GIANTS_PART, Vec::new());
-    for (key, totals) in crowded {
+    for (key, totals) in state.giants()? {
         let is_old =
             Item::parse(Range::Headers, &key, &stored(base, Range::Headers, &key)?)?.layout == migration.from;
         if is_old && totals.bytes <= room && !records::is_parked(state.tree(), &key)? {

@@ -229,10 +229,10 @@ fn the_brakes_hold_the_sweep_but_not_an_account_in_demand() {
     chain.decide(Action::Pace(Ceiling { steps: Some(4), items: Some(10) }));
     let made = |chain: &Chain| chain.state.tree().totals(Range::Entries).items - 1000;
     (0..2).for_each(|_| drop(chain.block(u32::MAX, &[])));
-    assert_eq!(made(&chain), 9 + 10);
+    assert_eq!(made(&chain), 10 + 10);
     chain.decide(Action::Pause);
     chain.block(u32::MAX, &[]);
-    assert_eq!((made(&chain), chain.state.header().sweep_steps), (19, 0));
+    assert_eq!((made(&chain), chain.state.header().sweep_steps), (20, 0));
 
     chain.govern(vec![demand("a0")]);
     chain.block(u32::MAX, &[]);

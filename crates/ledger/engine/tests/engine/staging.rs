@@ -334,13 +334,14 @@ fn a_chunk_has_its_allowance_and_what_calls_leave_of_the_block_weight() {
     };
     // In hundredths of the block weight: the chunk and the whole block, without calls and in a flood.
     assert_eq!(weights("marrow-v2", Protocol::FIRST), [[75, 75], [0, 100]]);
-    assert_eq!(weights("marrow-v2", Protocol::newest()), [[175, 175], [100, 200]]);
-    assert_eq!(weights("marrow-v3", Protocol::newest()), [[100, 100], [25, 125]]);
+    assert_eq!(weights("marrow-v2", Protocol::numbered(3).unwrap()), [[175, 175], [100, 200]]);
+    assert_eq!(weights("marrow-v3", Protocol::numbered(3).unwrap()), [[100, 100], [25, 125]]);
 }
 
 #[test]
 fn a_giant_is_staged_before_anyone_waits_for_it() {
-    let mut follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+    let mut follower =
+        Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::numbered(3).unwrap());
     follower.stage(&follower.chain.state, 15);
     assert!(!follower.stager.staged(&follower.chain.state).is_all);
     follower.block(0, &[transfer("a1", "a0", 1)], |_| ());
@@ -352,7 +353,8 @@ fn a_giant_is_staged_before_anyone_waits_for_it() {
 #[test]
 fn the_steps_that_a_block_waits_for_go_before_a_giant() {
     let pieces = |is_awaited| {
-        let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+        let follower =
+            Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::numbered(3).unwrap());
         follower.stager.set_awaited(is_awaited);
         (1..100).find(|_| {
             follower.stage(&follower.chain.state, 1);
@@ -366,7 +368,8 @@ fn the_steps_that_a_block_waits_for_go_before_a_giant() {
 #[test]
 fn owed_steps_go_before_a_giant_and_no_others() {
     let staged = |owed| {
-        let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::newest());
+        let follower =
+            Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::numbered(3).unwrap());
         follower.stager.set_owed(owed);
         follower.stage(&follower.chain.state, 4);
         follower.stager.staged(&follower.chain.state).steps
@@ -409,5 +412,50 @@ fn a_heavy_block_is_replayed_through_the_disk() {
         assert!(steps > 20 && swept < adopted / 10, "{runtime}: {steps} steps, {swept} beside {adopted}");
         chain.store.commit(draft.apply(&block).unwrap().state.tree(), &[]).unwrap();
         chain.store.audit().unwrap();
+    }
+}
+
+#[test]
+fn block_h_adopts_the_giants_largest_first_and_runs_their_payments() {
+    let ledger = [accounts(2000, 1500), vec![("second".to_owned(), 100, vec![1; 900])]].concat();
+    let mut follower = Follower::before("marrow-v3", &ledger, 4, Protocol::newest());
+    follower.stage_all();
+    let draft = follower.block(15, &[transfer("a1", "a0", 1), transfer("a1", "second", 1)], |_| ());
+    assert_eq!(
+        (follower.chain.balance("a0"), follower.chain.balance("a1"), draft.unstaged_weight()),
+        (1001, 999, 0)
+    );
+    drop(draft);
+    follower.sweep(u32::MAX);
+    follower.ends_as_offline();
+}
+
+#[test]
+fn a_census_from_before_h_knows_the_entries_that_later_blocks_add() {
+    let mut chain = Chain::on_v2(&accounts(ACCOUNTS, 40));
+    chain.prepare("marrow-v3");
+    // The same chain again, up to H - 3.
+    let (mut again, early) = (Chain::on_v2(&accounts(ACCOUNTS, 40)), chain.history.len() - 2);
+    for (block, ..) in &chain.history[again.history.len()..early] {
+        again.finalize(block.clone());
+    }
+    again.state.compile_ahead().unwrap();
+    assert!(again.state.needs_census());
+    let mut follower =
+        Follower { stager: Stager::new(again.store.clone()), before_h: again.state.clone(), chain: again };
+    for accounts in [1..20, 20..40] {
+        follower.stage_all();
+        follower.block(0, &Vec::from_iter(accounts.map(|it| place_hold(&format!("a{it}"), 0, 1))), |_| ());
+    }
+    let releases = Vec::from_iter((1..40).map(|it| follower.chain.sign(&release_hold(&format!("a{it}"), 0))));
+    let block = follower.chain.propose(0, Vec::new(), releases).block;
+    // Before the stager has seen the last of those blocks, and after.
+    for _ in 0..2 {
+        let mut draft = follower.chain.state.draft().unwrap().adopting(&follower.stager);
+        assert!(
+            draft.enacts()
+                && draft.apply(&block).unwrap().receipts.iter().all(|it| it.outcome == Outcome::Succeeded)
+        );
+        follower.stage_all();
     }
 }

@@ -309,3 +309,24 @@ fn bulk_inserts_agree_with_the_model_among_stored_keys_and_apart_from_them() {
         version.check();
     }
 }
+
+#[test]
+fn crowded_starts_agree_with_the_model() {
+    for seed in 0..40 {
+        let (random, (_, store)) = (&mut random(seed), new_store());
+        let version = Version::filled(&store, random, seed as usize * 20);
+        for (range, (length, least)) in
+            Range::ALL.into_iter().cycle().zip([(1, 1), (1, 9), (2, 3), (3, 2), (1, 60)])
+        {
+            let mut expected = std::collections::BTreeMap::<_, u64>::new();
+            let starts = version.items[range as usize].keys().filter_map(|key| key.get(..length));
+            starts.for_each(|start| *expected.entry(start.to_vec()).or_default() += 1);
+            expected.retain(|_, items| *items >= least);
+            let found = version.tree.crowded(range, length, least).unwrap();
+            assert_eq!(
+                Vec::from_iter(found.into_iter().map(|(start, totals)| (start, totals.items))),
+                Vec::from_iter(expected)
+            );
+        }
+    }
+}
