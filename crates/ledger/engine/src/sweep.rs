@@ -265,7 +265,7 @@ impl Sweep<'_> {
                 None => {
                     let value = stored(&stage.tree, Range::Headers, &key)?;
                     let header = Item::parse(Range::Headers, &key, &value)?;
-                    self.units.conversion.converter()?.turn(&stage.tree, &header, bookmark, limit)?
+                    self.units.conversion.turn(&stage.tree, &header, bookmark, limit, Default::default())?
                 }
             };
         stage.tree = turn.tree;

@@ -3,22 +3,18 @@
 //! The new entries are stored under the account's next generation, which nothing reads. The last turn
 //! writes the header that names that generation, and drops the old one.
 
-use super::{Broken, Fold, Output, audit::Trade, call_step, run::append, sort};
-use crate::{Converter, Fault, conversion::record, item::Item, weight};
+use super::{Broken, Chain, Fold, Output, Steps, sort};
+use crate::{Conversion, Converter, Fault, item::Item, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{
-    mem::{swap, take},
-    ops::Range as Span,
-};
+use std::{collections::VecDeque, mem::take, sync::Arc};
 use stepwise_state::{Limit, Range, Tree};
 use stepwise_types::reason::Reason;
-use stepwise_vm::{Instance, Metered, NewEntries};
 
 /// How many new entries are looked at together, to find the pages that they land in.
 const PLACED_ENTRIES: usize = 512;
 
-/// The gas of one batch of steps weighs this part of a turn, which bounds the work that is thrown away.
-const BATCHES: u64 = 64;
+/// A turn that finds no steps ready calls some whose gas weighs this part of it, which bounds the work thrown away.
+const ROUNDS: u64 = 32;
 
 /// A job between two turns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +28,11 @@ pub(crate) struct Bookmark {
 }
 
 impl Bookmark {
+    /// The steps that follow, once the job has begun.
+    pub fn chain(&self, conversion: &Conversion, tree: &Tree) -> Result<Option<Chain>, Fault> {
+        self.begun.as_ref().map(|(fold, from)| Chain::new(conversion, tree, fold, from)).transpose()
+    }
+
     /// The key of the next old entry, once the job has begun.
     pub fn next_key(&self) -> Option<&[u8]> {
         self.begun.as_ref().map(|(_, key)| &key[..])
@@ -62,16 +63,18 @@ pub(crate) enum End {
     Failed(String),
 }
 
-impl Converter {
-    /// Goes on with the account of an old header, up to `limit`.
+impl Conversion {
+    /// Goes on with the account of an old header, up to `limit`. The `ready` steps follow each other, and the first
+    /// batch has the bookmark's next entry.
     pub(crate) fn turn(
-        &mut self,
+        &self,
         tree: &Tree,
         header: &Item<'_>,
         bookmark: Bookmark,
         limit: Limit,
+        ready: VecDeque<Arc<Steps>>,
     ) -> Result<Turn, Fault> {
-        let (converter, mut output) = (bookmark.converter, Output::new(header)?);
+        let (converter, mut output, mut own) = (bookmark.converter, Output::new(header)?, self.converter()?);
         let mut turn = Turn {
             tree: tree.clone(),
             weight: 0,
@@ -81,23 +84,26 @@ impl Converter {
             placed: 0,
             gap: None,
         };
-        match self.try_turn(header, bookmark, limit, &mut output, &mut turn) {
+        match own.try_turn((self, ready), header, bookmark, limit, &mut output, &mut turn) {
             Ok(()) => {}
             Err(Broken::Fault(fault)) => return Err(fault),
             Err(Broken::Failed(reason)) => {
                 output.fail();
                 turn.tree = tree.without(Range::Entries, &output.prefix)?;
                 turn.end = match converter + 1 {
-                    converter if converter == self.converters() => End::Failed(reason),
+                    converter if converter == own.converters() => End::Failed(reason),
                     converter => End::Unfinished(Bookmark { converter, ..Bookmark::default() }),
                 };
             }
         }
         Ok(Turn { weight: output.weight + weight::TURN, ..turn })
     }
+}
 
+impl Converter {
     fn try_turn(
         &mut self,
+        (conversion, mut ready): (&Conversion, VecDeque<Arc<Steps>>),
         header: &Item<'_>,
         bookmark: Bookmark,
         limit: Limit,
@@ -109,22 +115,14 @@ impl Converter {
             Some(begun) => begun,
             None => (self.begin(bookmark.converter, header, output)?, old_prefix.clone()),
         };
-        let mut ahead = RunAhead {
-            instance: self.attempts[fold.converter as usize].instance.runtime().instance()?,
-            accumulator: fold.accumulator.clone(),
-            tree: turn.tree.clone(),
-            prefix: &old_prefix,
-            next: Some(from),
-        };
-        let (mut next, mut batch, mut later) = (None, Batch::default(), Batch::default());
-        ahead.fill(&mut batch, limit)?;
-        while next.is_none() && !batch.steps.is_empty() {
-            let (cut, filled) = rayon::join(
-                || self.take(&mut fold, &batch, limit, output, turn),
-                || ahead.fill(&mut later, limit),
-            );
-            (next, ()) = (cut?, filled?);
-            swap(&mut batch, &mut later);
+        let (mut next, round) =
+            (Some(from), Limit { weight: limit.weight / ROUNDS + 1, items: limit.items.max(1) });
+        while let Some(from) = next.take_if(|_| !turn.is_over(output, limit)) {
+            if ready.is_empty() {
+                ready.extend(Chain::new(conversion, &turn.tree, &fold, &from)?.advance(conversion, round)?);
+            }
+            let batch = ready.pop_front().expect("a chain gives a batch at least");
+            next = self.take(&mut fold, (&batch, &from), limit, output, turn)?;
         }
         if let Some(next) = next {
             let entries = turn.store(output, bookmark.entries)?;
@@ -138,99 +136,40 @@ impl Converter {
         Ok(())
     }
 
-    /// Checks and weighs steps in order. Gives the key of the first that is past the limit, if one is.
+    /// Checks and weighs a batch's steps from a key on. Gives the key of the next entry, if there is one.
     fn take(
         &mut self,
         fold: &mut Fold,
-        batch: &Batch,
+        (batch, from): (&Steps, &[u8]),
         limit: Limit,
         output: &mut Output,
         turn: &mut Turn,
     ) -> Result<Option<Vec<u8>>, Broken> {
-        let mut trades = Vec::with_capacity(batch.steps.len());
-        for Stepped { spans: [key, value, _], made, .. } in &batch.steps {
-            let entry = Item::parse(Range::Entries, &batch.bytes[key.clone()], &batch.bytes[value.clone()])?;
-            trades.push(Trade {
-                old: record(&entry, entry.body),
-                header: None,
-                made: &batch.made.bytes()[made.clone()],
-            });
-            self.check_layout(&entry)?;
-        }
-        let mut audits = take(&mut self.scratch.audits);
-        self.audit_run(fold.converter as usize, &trades, &mut audits);
-        for (index, Stepped { spans, made, call }) in batch.steps.iter().enumerate() {
-            let [key, value, accumulator] = spans.clone().map(|span| &batch.bytes[span]);
-            if turn.visited > 0 && (output.weight >= limit.weight || turn.visited >= limit.items) {
+        for (index, step) in batch.steps.iter().enumerate().skip(batch.steps.len() - batch.count_from(from)) {
+            let [key, value, accumulator] = step.spans.clone().map(|span| &batch.bytes[span]);
+            if turn.is_over(output, limit) {
                 return Ok(Some(key.to_vec()));
             }
             turn.visited += 1;
             accumulator.clone_into(&mut fold.accumulator);
+            let (entry, trade) = batch.trade(step)?;
+            self.check_layout(&entry)?;
             output.weight += weight::of_scan(key, value);
-            output.paid(Reason::InStep, call.clone())?;
-            audits.book(index, &trades[index], self.to, fold, output).unwrap_or_else(|| {
-                self.made.clear();
-                self.made.extend_from(&batch.made, made.clone());
-                self.replace(fold, &Item::parse(Range::Entries, key, value)?, None, output)
-            })?;
+            output.paid(Reason::InStep, step.call.clone())?;
+            batch
+                .audits
+                .get()
+                .and_then(|audits| audits.book(index, &trade, self.to, fold, output))
+                .unwrap_or_else(|| {
+                    self.made.clear();
+                    self.made.extend_from(&batch.made, step.made.clone());
+                    self.replace(fold, &entry, None, output)
+                })?;
             if output.entries.len() >= turn.placed + PLACED_ENTRIES {
                 turn.place(output)?;
             }
         }
-        self.scratch.audits = audits;
-        Ok(None)
-    }
-}
-
-/// Calls the fold's steps, which must follow each other, while another core checks the earlier ones. No
-/// result depends on how far it gets.
-struct RunAhead<'a> {
-    instance: Instance,
-    accumulator: Vec<u8>,
-    tree: Tree,
-    /// The start of the old entries' keys, and the next of them, if one may be left.
-    prefix: &'a [u8],
-    next: Option<Vec<u8>>,
-}
-
-/// The inputs and results of some steps. They lie end to end, since another core fetches scattered memory
-/// several times more slowly.
-#[derive(Default)]
-struct Batch {
-    steps: Vec<Stepped>,
-    bytes: Vec<u8>,
-    made: NewEntries,
-}
-
-struct Stepped {
-    /// In the batch's bytes: the old key, the old value, and the accumulator after the step.
-    spans: [Span<usize>; 3],
-    made: Span<usize>,
-    call: Metered<()>,
-}
-
-impl RunAhead<'_> {
-    /// Leaves the batch empty only after the last entry.
-    fn fill(&mut self, Batch { steps, bytes, made }: &mut Batch, limit: Limit) -> Result<(), Fault> {
-        steps.clear();
-        bytes.clear();
-        made.clear();
-        let (Some(from), mut gas) = (self.next.take(), 0) else { return Ok(()) };
-        self.tree.scan(Range::Entries, &from, |key, value| {
-            if !key.starts_with(self.prefix) {
-                return Ok(false);
-            }
-            if weight::of_gas(gas) > limit.weight / BATCHES {
-                self.next = Some(key.to_vec());
-                return Ok(false);
-            }
-            let start = made.end();
-            let call = call_step(&mut self.instance, &mut self.accumulator, (key, value), made)?;
-            let spans = [key, value, &self.accumulator].map(|part| append(bytes, part));
-            gas += call.gas;
-            steps.push(Stepped { spans, made: start..made.end(), call });
-            Ok(true)
-        })
+        Ok(batch.until.clone())
     }
 }
 
@@ -238,6 +177,10 @@ impl Turn {
     /// A turn whose pages are on disk already.
     pub fn adopted(tree: Tree, weight: u64, visited: u64, end: End) -> Self {
         Self { tree, weight, visited, bytes: 0, end, placed: 0, gap: None }
+    }
+
+    fn is_over(&self, output: &Output, limit: Limit) -> bool {
+        self.visited > 0 && (output.weight >= limit.weight || self.visited >= limit.items)
     }
 
     /// Charges for each place among the stored entries at which new ones land. Keys that keep their order

@@ -6,6 +6,7 @@
 mod access;
 mod accounts;
 mod audit;
+mod chain;
 mod giants;
 mod job;
 mod jobs;
@@ -14,6 +15,7 @@ mod run;
 
 pub(crate) use access::{Obstacle, Restructured};
 pub(crate) use accounts::{Accounts, InOrder, Whole};
+pub(crate) use chain::{Chain, MOST_BATCHES, Steps};
 pub(crate) use giants::{Giant, KnownGiants};
 pub(crate) use job::{Bookmark, End, Turn};
 pub use jobs::{Job, Jobs, MAX_DEMANDED};

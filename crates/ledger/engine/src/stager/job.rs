@@ -4,11 +4,11 @@
 
 use crate::{
     Fault,
-    fold::{Bookmark, End, Turn},
+    fold::{Bookmark, Chain, End, MOST_BATCHES, Steps, Turn},
     item::Item,
     unit::{Units, stored},
 };
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 use stepwise_state::{Excerpt, Limit, Range, Seal, Spans, Tree};
 
 /// Turns that follow each other.
@@ -28,6 +28,57 @@ pub(super) struct StagedTurn {
     pub bytes: u64,
 }
 
+type Ready = VecDeque<Arc<Steps>>;
+
+/// The steps of one job that were called ahead of its turns, so that the one core which can call them never waits
+/// while a turn is stored.
+#[derive(Default)]
+pub(super) struct Lead {
+    /// The account and the last turn that was staged.
+    last: Option<(Vec<u8>, Arc<StagedTurn>)>,
+    chain: Option<Chain>,
+    ready: Ready,
+}
+
+impl Lead {
+    /// Has `stage` take the turn from a bookmark. If that follows the last one, it calls the next one's steps meanwhile.
+    pub fn beside(
+        &mut self,
+        units: Units<'_>,
+        base: &Tree,
+        (key, from): (&[u8], &Bookmark),
+        stage: impl FnOnce(Ready) -> Result<StagedTurn, Fault> + Send,
+    ) -> Result<Arc<StagedTurn>, Fault> {
+        let Self { last, mut chain, mut ready } = std::mem::take(self);
+        let last = last.filter(|(account, turn)| account == key && turn.next() == Some(from));
+        let visited = last.zip(from.next_key()).map(|((_, turn), _)| turn.visited);
+        let count = |batch: &Arc<Steps>| from.next_key().map_or(0, |next| batch.count_from(next) as u64);
+        ready.retain(|batch| visited.is_some() && count(batch) > 0);
+        if ready.is_empty() {
+            chain = if visited.is_some() { from.chain(units.conversion, base)? } else { None };
+        }
+        // Each turn takes about as many steps as the last.
+        let mut fill = |ready: &mut Ready, turns: u64| {
+            let wanted = visited.unwrap_or(0) * (16 * turns + 1) / 16 + 1;
+            let limit = Limit {
+                weight: units.step_weight,
+                items: wanted.saturating_sub(ready.iter().map(count).sum()),
+            };
+            let chain = chain.as_mut().filter(|_| ready.len() < MOST_BATCHES);
+            chain
+                .map_or(Ok(()), |chain| chain.advance(units.conversion, limit).map(|more| ready.extend(more)))
+        };
+        fill(&mut ready, 1)?;
+        let own = ready.clone();
+        let (filled, turn) = rayon::join(|| fill(&mut ready, 2), || stage(own));
+        let turn = Arc::new(filled.and(turn)?);
+        if turn.next().is_some() {
+            *self = Self { last: Some((key.to_vec(), turn.clone())), chain, ready };
+        }
+        Ok(turn)
+    }
+}
+
 impl Turns {
     /// Those from a bookmark on.
     pub fn from(&self, bookmark: &Bookmark) -> &[Arc<StagedTurn>] {
@@ -37,12 +88,18 @@ impl Turns {
 
 impl StagedTurn {
     /// Takes a turn on the account with this key, in memory. `tree` has the turns before it, on disk.
-    pub fn take(units: Units<'_>, tree: &Tree, key: &[u8], from: Bookmark) -> Result<Self, Fault> {
+    pub fn take(
+        units: Units<'_>,
+        tree: &Tree,
+        key: &[u8],
+        from: Bookmark,
+        ready: Ready,
+    ) -> Result<Self, Fault> {
         let value = stored(tree, Range::Headers, key)?;
         let (header, limit) =
             (Item::parse(Range::Headers, key, &value)?, Limit { weight: units.step_weight, items: u64::MAX });
         let Turn { tree, weight, visited, end, .. } =
-            units.conversion.converter()?.turn(tree, &header, from.clone(), limit)?;
+            units.conversion.turn(tree, &header, from.clone(), limit, ready)?;
         let header = matches!(end, End::Converted).then_some(key);
         let excerpt = tree.excerpt([Spans::under(header), Spans::under([key]), Spans::default()])?;
         Ok(Self { from, weight, visited, end, excerpt, seal: Seal::default(), bytes: 0 })

@@ -2,7 +2,7 @@
 
 use super::{
     Worked,
-    job::{StagedTurn, Turns},
+    job::{Lead, StagedTurn, Turns},
     outlook::{Gap, Outlook},
     stretch::{Converted, Stretch},
     table::{Table, Terms},
@@ -70,6 +70,7 @@ pub(super) struct Work {
     giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
     shadows: BTreeMap<Vec<u8>, Tree>,
+    lead: Lead,
 }
 
 impl Work {
@@ -88,6 +89,7 @@ impl Work {
             following: None,
             giants: Vec::new(),
             shadows: BTreeMap::new(),
+            lead: Lead::default(),
         })
     }
 
@@ -133,6 +135,7 @@ impl Work {
         }
         (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
         self.shadows.clear();
+        self.lead = Lead::default();
         self.following = None;
         Ok(())
     }
@@ -272,13 +275,18 @@ impl Piece<'_> {
         from: Bookmark,
     ) -> Result<(), Fault> {
         (self.units.give_way)();
-        let mut turn = StagedTurn::take(self.units, &shadow, &key, from)?;
-        // A block counts a turn as one step at most, and the rate of staging must agree.
-        (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight.min(self.units.step_weight))?;
+        let (units, base, mut lead) = (self.units, self.base.clone(), std::mem::take(&mut self.work.lead));
+        let turn = lead.beside(units, &base, (&key, &from), |ready| {
+            let mut turn = StagedTurn::take(units, &shadow, &key, from.clone(), ready)?;
+            // A block counts a turn as one step at most, and the rate of staging must agree.
+            (turn.bytes, turn.seal) = self.write(&turn.excerpt, turn.weight.min(units.step_weight))?;
+            Ok(turn)
+        })?;
+        self.work.lead = lead;
         if turn.next().is_some() {
             self.work.shadows.insert(key.clone(), shadow.overlaid(&turn.excerpt)?);
         }
-        staged.push(Arc::new(turn));
+        staged.push(turn);
         self.work.table.jobs.insert(key, Turns(staged));
         Ok(())
     }

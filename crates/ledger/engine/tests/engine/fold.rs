@@ -376,3 +376,32 @@ fn a_leader_that_is_out_of_time_converts_few_of_the_accounts_that_its_candidates
     assert_eq!(outcomes, vec![Outcome::Succeeded; 1000]);
     finishes_as_offline(&mut chain);
 }
+
+#[test]
+fn accounts_in_a_run_weigh_what_they_would_alone() {
+    use stepwise_engine::{item::Item, weight::SCAN};
+    let holds =
+        |index: u64| (0..index % 7).map(move |it| if (index, it) == (33, 2) { TRIGGER } else { 1 + it });
+    let ledger =
+        Vec::from_iter((0..600).map(|index| (format!("a{index}"), index % 3, holds(index).collect())));
+    for runtime in ["marrow-v3", "faulty/marrow-v3-split"].into_iter().chain(FAULTY.map(|(name, _)| name)) {
+        let params =
+            Params { step_weight: 1 << 30, block_weight: 1 << 33, ..*Chain::new(&[]).state.params() };
+        let mut chain = Chain::with_params(&ledger, params);
+        chain.prepare("marrow-v2");
+        chain.sweep();
+        chain.prepare(runtime);
+        chain.block(0, &[]);
+        let (tree, mut alone) = (chain.state.tree().clone(), 0);
+        let mut converter = chain.state.conversion().unwrap().unwrap().converter().unwrap();
+        for (key, value) in tree.items(Range::Headers, &[]).map(Result::unwrap) {
+            let entries = tree.items(Range::Entries, &key).map(Result::unwrap);
+            let entries = Vec::from_iter(entries.take_while(|it| it.0.starts_with(&key)));
+            let header = Item::parse(Range::Headers, &key, &value).unwrap();
+            alone += converter.fold(&header, &entries, u64::MAX).unwrap().0
+                + SCAN
+                + (key.len() + value.len()) as u64;
+        }
+        assert_eq!(chain.propose(1, Vec::new(), Vec::new()).applied.sweep_weight, alone, "{runtime}");
+    }
+}
