@@ -5,6 +5,7 @@ its execution, roots and commit, and not its signature.
 """
 
 import argparse
+import os
 import re
 import statistics
 import subprocess
@@ -24,6 +25,9 @@ def main() -> None:
     parser.add_argument("--built", type=Path, help="a folder like target/release")
     options = parser.parse_args()
     built = options.built or build(ROOT)
+
+    # A node keeps its freed memory too. Otherwise page faults would swamp the difference.
+    os.environ["MIMALLOC_PURGE_DELAY"] = "-1"
 
     def run(*command: object) -> str:
         return subprocess.check_output(list(map(str, command)), text=True)

@@ -95,6 +95,9 @@ impl Reverter {
     /// Fails a call of `running` that wrote a record which cannot return. The check may use as much gas as a call.
     pub fn check_writes(&mut self, running: &Runtime, writes: &WriteSet) -> Result<Metered<()>, Fault> {
         let is_first = running.hash() == self.modules[0].runtime().hash();
+        if let Some(gas) = is_first.then(|| self.check_in_runs(writes)).flatten() {
+            return Ok(Metered { gas, result: Ok(()) });
+        }
         let (mut body, mut checked) = (std::mem::take(&mut self.body), Metered { gas: 0, result: Ok(()) });
         for written in writes.audited() {
             let Some(record) = written.record else { continue };
@@ -112,6 +115,23 @@ impl Reverter {
         }
         self.body = body;
         Ok(checked)
+    }
+
+    /// The gas of the same check in two entries into the modules, if the first inverse plainly succeeds on every record.
+    fn check_in_runs(&mut self, writes: &WriteSet) -> Option<u64> {
+        let written = || writes.audited().filter_map(|it| Some((it.record?, it.held_after)));
+        let mut gas = 0;
+        let reverted = self.modules[0].revert_run(written().map(|(record, _)| record)).zip(written());
+        let old_records = reverted.map(|((used, body), (record, _))| {
+            gas += used;
+            Record { body, ..record }
+        });
+        let mut audits = self.old.holdings_run(old_records);
+        let audited = written()
+            .map(|(_, held)| audits.next().and_then(|(used, found)| (found == held).then_some(used)));
+        let audit_gas: u64 = audited.sum::<Option<_>>()?;
+        drop(audits);
+        Some(gas + audit_gas).filter(|gas| *gas <= gas::EXECUTE_LIMIT)
     }
 
     /// Tries the first `count` modules in turn. `held` is what the very first finds in the record, if that is known.
