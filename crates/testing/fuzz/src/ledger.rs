@@ -9,7 +9,7 @@ use stepwise_engine::{ApplyError, QueryError, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Nonce, Transaction, encode,
-    governance::{Action, Ceiling, Message, Motion, Readiness, Upgrade},
+    governance::{Action, Ceiling, Message, Mode, Motion, Readiness, Upgrade},
 };
 
 static CHAINS: LazyLock<[Chain; 2]> = LazyLock::new(|| {
@@ -138,21 +138,31 @@ pub fn agendas() -> Vec<Vec<u8>> {
         Action::RemoveMembers(vec![member().public()]),
         Action::Call(add.to_string()),
         Action::Cancel,
+        Action::Confirm(6),
         // Mutation seldom arrives at the very end of a range.
         Action::Upgrade(Upgrade { height: u64::MAX, layout: u16::MAX, ..CHAINS[0].terms("marrow-v2") }),
         Action::Pace(Ceiling { steps: Some(u32::MAX), items: Some(u64::MAX) }),
         Action::BlockWeight(u64::MAX),
     ];
-    let upgrade = Some((5, Action::Upgrade(CHAINS[0].terms("marrow-v2"))));
-    let enact = [vec![upgrade], vec![None; 6]].concat();
+    let enact = |name, mode, later| {
+        let terms = CHAINS[0].terms(name);
+        let upgrade = Action::Upgrade(Upgrade { mode, height: terms.height + later, ..terms });
+        [vec![Some((5, upgrade))], vec![None; 6]].concat()
+    };
+    let there_and_back =
+        [enact("marrow-v2", Mode::Provisional, 0), enact("marrow-v1", Mode::Return, 7)].concat();
     let alone = actions.map(|action| vec![Some((5, action)), None, None]);
-    alone.into_iter().chain([enact]).map(|agenda: Agenda| encode(&agenda)).collect()
+    alone
+        .into_iter()
+        .chain([enact("marrow-v2", Mode::Final, 0), there_and_back])
+        .map(|agenda: Agenda| encode(&agenda))
+        .collect()
 }
 
 /// Whatever the operators sign, blocks go on and the counters close.
 pub fn governance(input: &[u8]) {
     static V2: LazyLock<Vec<u8>> = LazyLock::new(|| code("marrow-v2"));
-    let Some(agenda) = decode::<Agenda>(input).filter(|agenda| agenda.len() <= 12) else { return };
+    let Some(agenda) = decode::<Agenda>(input).filter(|agenda| agenda.len() <= 16) else { return };
     for chain in &*CHAINS {
         let mut state = chain.state.clone();
         for step in agenda.iter().cloned() {

@@ -322,7 +322,7 @@ impl Chain {
             mode,
             ..Upgrade::new(Hash::of(code), height, layout)
         }));
-        self.block(vec![Message::Upload(code.to_vec())]);
+        self.block(Vec::from_iter((mode != Mode::Return).then(|| Message::Upload(code.to_vec()))));
         self.get_ready(sequence, height)
     }
 

@@ -326,3 +326,13 @@ fn neither_a_pause_nor_a_hold_on_one_kind_keeps_the_first_module_from_returning(
     chain.prepare_as("marrow-v1", Mode::Return);
     assert_eq!((chain.state.obstacle_of_holds().unwrap(), chain.sweep()), (None, Phase::Finished));
 }
+
+#[test]
+fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
+    assert_eq!(stepwise_types::encode(&Action::Confirm(9)), [16, 9, 0, 0, 0, 0, 0, 0, 0]);
+    let mut chain = Chain::new(&accounts(1, 0));
+    let enacted_at = go_forward(&mut chain, "marrow-v2").to_le_bytes();
+    let [old, new] = ["marrow-v1", "marrow-v2"].map(|name| Hash::of(&code(name)).0);
+    let record = chain.state.tree().get(stepwise_state::Range::System, b"system-v1").unwrap().unwrap();
+    assert!(record.ends_with(&[&[1], &enacted_at[..], &old, &[1, 0], &[1, 0, 0, 0], &new, &[1, 0]].concat()));
+}

@@ -5,12 +5,14 @@ use stepwise_types::governance::Mode;
 #[tokio::test(flavor = "multi_thread")]
 async fn a_history_with_returns_before_and_after_f_passes() {
     let mut chain = Chain::archived();
+    let archives = chain.ledger.root.path().join("archive");
+    let archive = |height: Height| archives.join((height - 1).to_string());
     let first = chain.authorize_as(MARROW_V2, Mode::Provisional);
     chain.block(Vec::new());
     chain.decide(Action::Pause);
     let early = chain.authorize_as(MARROW_V1, Mode::Return);
     chain.block(Vec::new());
-    assert_fails(&audit_from_genesis(&chain).await, "unfinished");
+    assert_fails(&audit_of(&chain, &archive(first), chain.node()).await, "unfinished");
     chain.sweep();
     chain.authorize_as(MARROW_V2, Mode::Provisional);
     let finish = chain.sweep();
@@ -20,7 +22,6 @@ async fn a_history_with_returns_before_and_after_f_passes() {
     chain.decide(Action::Confirm(last));
     chain.sweep();
 
-    let archive = |height: Height| chain.ledger.root.path().join(format!("archive/{}", height - 1));
     let audit = audit_of(&chain, &archive(first), chain.node()).await;
     assert!(audit.passed && audit.offline_root_matches, "{audit}");
     let layouts = Vec::from_iter(audit.migrations.iter().map(|it| (it.to, it.return_height)));
