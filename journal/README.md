@@ -70,6 +70,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [damaged-staged-files.md](decisions/damaged-staged-files.md) | Damaged staged files, and heavy blocks without a stager |
 | [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 | [one-timekeeper.md](decisions/one-timekeeper.md) | One set of rules for the budget and for returns |
+| [a-way-back.md](decisions/a-way-back.md) | A way back from an upgrade |
 
 | File | Findings of |
 |---|---|

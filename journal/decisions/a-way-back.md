@@ -34,7 +34,17 @@ Only the last was built. A model had checked it first, on 3,000 random histories
 
 ## Cost
 
-COST
+`scripts/benchmarks/provisional.py` ran three times at `aeaa6595`, on two cores of an idle AMD EPYC. Each run is the median of three pairs. A call's cost leaves out its signature, so its share is overstated.
+
+| Core-ns | Final | Provisional | More, in each run | Limit |
+|---|---|---|---|---|
+| A conversion of `standin` | 766 | 978 | 26%, 34%, 27% | 60% |
+| A conversion of `marrow` | 2,415 | 2,786 | 13%, 21%, 23% | 60% |
+| A call on `standin` | 15,501 | 17,246 | 3%, 13%, 14% | 15% |
+| A call on `marrow` | 10,858 | 11,988 | 4%, 16%, 17% | 15% |
+
+A conversion makes one more entry into a module, on top of three: with equal bytes, the old holdings need no second look. A transfer made four more, which was too near its limit.
+It now reverts all its writes in one run and audits them in another, with the same gas and the same headers. In profiles that halved the host's part of the check, which is under 2% of a call. The modules' own time stays.
 
 ## Planted mistakes
 

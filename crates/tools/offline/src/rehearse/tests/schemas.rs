@@ -93,7 +93,8 @@ fn invariants_are_checked_on_every_record_before_and_after_the_traffic() {
         BTreeSet::from_iter(report.broken_invariants.listed.into_iter().map(|it| it.item))
     };
     let [before, after] = ["header", "header after the traffic"].map(str::to_owned);
-    assert_eq!(broken("header.original.available != 424242"), [before, after.clone()].into());
+    // Only the marked account is in this range, even if the traffic pays it a little.
+    assert_eq!(broken("header.original.available / 100000 != 4"), [before, after.clone()].into());
     assert_eq!(broken("header.original.available < 1000200"), [after].into());
 }
 
