@@ -205,8 +205,7 @@ impl Stager {
         enough: u32,
     ) -> Option<Staged> {
         let table = self.table(system, units.step_weight)?;
-        // After a repair the parked units come first, and those are not staged.
-        let migration = system.open_migration().filter(|migration| migration.retry.is_none())?;
+        let migration = system.open_migration()?;
         table.seal().check().ok()?;
         let Outlook { steps, bytes, gap, .. } = Outlook::of(&table, tree, migration, units, enough).ok()?;
         Some(Staged { steps, bytes, is_all: gap.is_none() && migration.progress.phase == Phase::Migrating })
@@ -217,8 +216,10 @@ impl Stager {
         self.0.census.load_full().filter(|census| census.holds_after(parent))
     }
 
-    /// What is staged for the migration that is open in `system`.
+    /// What is staged for the migration that is open in `system`. After a repair nothing counts until the parked units
+    /// have been retried, so that those steps cost every node the same.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
+        system.open_migration().filter(|migration| migration.retry.is_none())?;
         Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
     }
 }

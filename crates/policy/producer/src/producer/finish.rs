@@ -76,7 +76,7 @@ impl Producer {
     fn drop_forks(&mut self) {
         let Some(state) = self.committed().cloned() else { return };
         self.dropped_forks_at = Some(state.height());
-        self.standing.fault(state.height());
+        self.standing.fault(state.height(), self.now);
         self.forks.reset(state);
     }
 
@@ -92,7 +92,7 @@ impl Producer {
             let fault =
                 staging.finish(piece, was_interrupted, state.height(), (self.now, self.params.block_time()));
             if let Some(fault) = fault {
-                self.standing.fault(state.height());
+                self.standing.fault(state.height(), self.now);
                 self.outputs.push(Output::StagingFailed(fault));
             }
         }

@@ -99,7 +99,7 @@ impl Producer {
         match event {
             Event::Start(state, stager) => {
                 (self.staging, self.needs_probe) = (Some(Staging::new(stager, &state)), true);
-                self.standing.start(state.height());
+                self.standing.start(state.height(), now);
                 self.try_held();
                 self.follow_epoch(&state);
                 self.forks.reset(state);
@@ -214,7 +214,7 @@ impl Producer {
         }
         let may_sweep = system.open_migration().is_some()
             || system.pending.as_ref().is_some_and(|it| it.upgrade.height <= tip);
-        if may_sweep && self.standing.asks_to_ease(tip, self.now, &self.params) {
+        if may_sweep && self.standing.asks_to_ease(state.height(), tip, self.now, &self.params) {
             self.outputs.push(Output::Say(Update::Staged(Staged::BEHIND)));
         }
         if self.background.is_none() && !self.waits.is_empty() {

@@ -215,7 +215,7 @@ impl Producer {
         if idle > Some(between.saturating_add(self.params.budget()))
             && self.waits.of(header, self.now).is_zero()
         {
-            self.standing.fault(parent.height());
+            self.standing.fault(parent.height(), self.now);
         }
     }
 

@@ -181,6 +181,7 @@ impl Machine {
 
     /// Spends a slot on the blocks that it has missed, and says whether it asks the sweep to ease.
     fn catch_up(&mut self, tip: Height) -> bool {
+        self.standing.start(self.backlog[0].0 - 1, SLOT * tip as u32);
         self.replayed += SLOT;
         let time = |work: &Work| work.total() + work.recovery;
         while let Some((height, work)) = self.backlog.pop_front_if(|(_, work)| time(work) <= self.replayed) {
@@ -191,7 +192,12 @@ impl Machine {
             self.work =
                 Work { recovery: SLOT.saturating_sub(std::mem::take(&mut self.replayed)), ..Work::default() };
         }
-        self.standing.asks_to_ease(tip, SLOT * tip as u32, &params())
+        self.standing.asks_to_ease(
+            tip - self.backlog.len() as Height,
+            tip,
+            SLOT * (tip as u32 + 1),
+            &params(),
+        )
     }
 
     fn step(&self, index: u32, kind: Step) -> Step {
@@ -258,7 +264,6 @@ impl Machine {
             Work { sweep, execution, commit, recovery, catching_up: self.is_absent(), ..Work::default() };
         (self.staged, self.calls) = (self.staged.saturating_sub(1000 * plan.steps), plan.transactions);
         if self.is_absent() {
-            self.standing.fault(height);
             self.backlog.push_back((height, self.work));
             return Duration::ZERO;
         }

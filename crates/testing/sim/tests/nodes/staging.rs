@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App};
-use stepwise_node::{Halt, Limiter, Work, recorded_halt};
+use stepwise_node::{Limiter, Work, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use stepwise_state::Disk;
@@ -322,10 +322,9 @@ fn a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage
                     if is_removed { disk.remove(name) } else { disk.open(name).unwrap().truncate(1) }
                         .unwrap();
                 }
-                cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
-                let halt = recorded_halt(&cluster.sites[3].folders.home);
-                assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
                 cluster.reach(enactment + 2, ALL).await;
+                assert_eq!(recorded_halt(&cluster.sites[3].folders.home), None);
+                assert!(cluster.node(3).work(enactment - 1).is_some(), "it has restarted");
             },
         );
     }
