@@ -71,6 +71,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 | [one-timekeeper.md](decisions/one-timekeeper.md) | One set of rules for the budget and for returns |
 | [a-way-back.md](decisions/a-way-back.md) | A way back from an upgrade |
+| [pace-for-those-present.md](decisions/pace-for-those-present.md) | The pace follows the validators that are present |
 
 | File | Findings of |
 |---|---|
@@ -106,6 +107,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
 | [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
 | [replaced-tests-disasters.md](decisions/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
+| [replaced-tests-pace.md](decisions/replaced-tests-pace.md) | Tests that were replaced with the pace |
 
 ## Bugs
 
@@ -126,6 +128,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
 | [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
 | [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
+| [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
+| [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 
 ### Checks
 

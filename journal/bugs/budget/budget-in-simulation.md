@@ -1,4 +1,4 @@
-# Seeds of the simulation passed the budget (open in part)
+# Seeds of the simulation passed the budget
 
 Found by the simulation, in about one seed in 400.
 
@@ -82,3 +82,7 @@ It moved from the list that must pass to `known_issue_a_fold_of_very_dear_steps_
 
 A model that wrote none of the code found that test and the one of seed 300376 too loose: any stall, or any overrun, satisfied them. Each now accepts only its own kind.
 A stalled run still skips the fold's comparison with the offline migration, and the demands that follow healing. Which commit moved either seed is not known.
+
+## Since blocks are sized for those who are present
+
+The stall beside a silent liar is fixed: [a silent validator counts for nothing](../../decisions/pace-for-those-present.md). Both of its tests pass with their limits.

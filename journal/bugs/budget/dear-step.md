@@ -1,4 +1,4 @@
-# One very dear step passes the budget if it is not staged (open in part)
+# One very dear step passes the budget if it is not staged
 
 Found by the simulation, in seed 500340.
 
@@ -17,3 +17,7 @@ Blocks of no steps would fit, but one dead validator would then stop the sweep f
 
 **Seed 300376** had passed, and failed once other fixes had shifted it. A wiped validator at half speed fetched the state 0.2 s before a block of one step. That step took it 521 ms, and the block 686 of 666.
 It was level by then, so the judge does not excuse it, and the excuse was not widened. The seed moved from the list that must pass to `known_issue_a_very_dear_step_just_after_a_state_sync_fits_the_budget`. If a change shifts it again, it goes back.
+
+## Since blocks are sized for those who are present
+
+A block may now have no steps, and sweeps none that can be staged. That fixes it for a validator with no fault. **The two known issues were not fixed:** both validators still wait for the step, and that now [counts as catching up](../../decisions/pace-for-those-present.md).

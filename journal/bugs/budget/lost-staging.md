@@ -1,4 +1,4 @@
-# A restart loses staged work, and the next blocks pass the budget (open)
+# A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted)
 
 Found by the simulation, whose judge counts these overruns apart.
 
@@ -18,3 +18,7 @@ It must then convert those steps, in the block or while the block waits. No mess
 | Stage before the node starts to run blocks | Only moves the same wait out of the figure |
 
 **Test.** `known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget`.
+
+## Since blocks are sized for those who are present
+
+**This was not fixed.** The wait is as long as before. It [counts as catching up](../../decisions/pace-for-those-present.md) now, and the test demands that deadline instead.

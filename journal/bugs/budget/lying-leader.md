@@ -24,3 +24,10 @@ They replace two tests that handed the block straight to a node's verdict, which
 **What remains.** Faster validators pile up staged steps while they wait for a slow one. With the liar they make a quorum, and the slowest f then run a block that is too heavy for them.
 To the others this looks the same as an honest leader that counts those f as gone, which they must accept. `known_issue_a_lying_leaders_block_that_a_quorum_can_take_fits_the_slowest_validator` shows it, and is expected to fail.
 A liar's calls are bounded only by the block weight.
+
+## Since blocks are sized for those who are present
+
+It is still open. A validator now votes only for steps that it has staged, and piles up two slots of them at most, which bounds the slowest one's wait: 4.3 s in the test, with 2 s blocks. The sweep then eases until it has caught up.
+
+Voters could refuse a block that is above the lowest offer which they have heard. That was not built. A liar would send low offers to the voters and none to an honest leader, so two views would fail at every height, and every payment would wait.
+A cap of one slot's staging would only halve the wait, and would cost each migration what piles up around H.

@@ -17,3 +17,7 @@ Counting only items that were made after H would serve both, but an item does no
 **Limits.** Calls that add more than a block's steps times the ceiling still outrun the cursor. So do any under protocols 1 and 2, which are frozen. The notice and the alert name the ceiling, and `upgrade pace` cures it. A model that wrote none of the code showed that on real processes, with both ceilings set. `known_issue_a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass` keeps it.
 
 **Test.** `a_migration_ends_though_calls_add_more_items_than_its_ceiling`, with holds and with accounts. Its control is protocol 2, under which neither ends. The simulation's `counters` follows the new rule. At first it took an account that a demand converts before the cursor moves for old, and failed seed 1200068.
+
+## Under protocol 4
+
+An overdue cursor first skips the new items in front of it, for up to half a step's weight. No ceiling counts those. The former known issue passes with its limit, and protocol 3 is its control.

@@ -14,3 +14,7 @@ A stalled run is not compared with the offline migration, so those four show not
 
 **Tests.** `crates/testing/sim/tests/nodes/staging/expensive_steps.rs` has a scenario that is expected to fail for each of the first three rows.
 Seed 2000172 was traced later: a flipped byte had taken what the validator had staged and reported.
+
+## Since blocks are sized for those who are present
+
+**The two rows of `budget` were not fixed.** Those validators still wait for staging after damage or in a replay, and that now [counts as catching up](../../decisions/pace-for-those-present.md).
