@@ -93,7 +93,7 @@ pub enum Output {
     Answer(Ticket, Answer),
     /// Tell the coming leaders this.
     Say(Update),
-    /// A final block has waited for staging for most of a budget. This validator must catch up before it votes or answers.
+    /// A notarized block has waited for staging for most of a budget. This validator must catch up before it votes or answers.
     FellBehind,
     /// The stager has failed, and dropped its work. It tries again after the next commit.
     StagingFailed(Fault),

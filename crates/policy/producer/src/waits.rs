@@ -54,12 +54,15 @@ impl Waits {
         self.blocks.get(&key(header)).map_or(Duration::ZERO, time)
     }
 
-    /// The final block that waits, if one does.
-    pub fn final_block(&self) -> Option<&Header> {
-        self.held.iter().find_map(|(_, request)| match request {
-            Request::Commit { block, .. } => Some(&block.header),
+    /// The height of a final or notarized block that has waited for so long, and whether it is known to be final.
+    pub fn longer_than(&self, time: Duration, now: Duration) -> Option<(bool, Height)> {
+        let long = |(_, request): &(Ticket, Request)| match request {
+            Request::Verify(block) | Request::Commit { block, .. } if self.of(&block.header, now) >= time => {
+                Some((matches!(request, Request::Commit { .. }), block.header.height))
+            }
             _ => None,
-        })
+        };
+        self.held.iter().filter_map(long).max()
     }
 
     /// Whether any block that is not committed yet has waited.

@@ -24,6 +24,7 @@ pub struct Producer {
     pace: Pace,
     peers: Peers,
     standing: Standing,
+    fell_behind_at: Height,
     /// The latest height for which this node has seen a proposal with steps, and how many.
     proposals: (Height, u32),
     /// The requests that have no job yet, in order.
@@ -75,6 +76,7 @@ impl Producer {
             pace: Pace::new(&genesis.params),
             peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
             standing: Standing::default(),
+            fell_behind_at: 0,
             proposals: (0, 0),
             waiting: VecDeque::new(),
             preparing: None,
@@ -206,8 +208,9 @@ impl Producer {
     fn tick(&mut self, tip: Height) {
         let Some(state) = self.forks.committed() else { return };
         let (tip, system) = (tip.max(state.height()), state.system());
-        if let Some(header) = self.waits.final_block()
-            && self.waits.of(header, self.now) >= self.params.budget() * 3 / 4
+        // A notarized block may be final without this node having heard, so it asks its peers once.
+        if let Some((is_final, height)) = self.waits.longer_than(self.params.budget() * 3 / 4, self.now)
+            && (mem::replace(&mut self.fell_behind_at, height) != height || is_final)
         {
             self.standing.fell_behind(self.peers.is_slow(self.rate_at(state, tip.saturating_add(1))));
             self.outputs.push(Output::FellBehind);
