@@ -47,3 +47,13 @@ operators accept a loss and then start those homes, the abandoned branch goes on
 |---|---|---|
 | `homes_left_behind_by_a_move_and_a_recovery_seal_no_rival_block` | No rival block, with moved homes that knew of no earlier witness | The same end, with homes that name it. Before the release, none of them votes or serves. `machines_with_one_id_differ_and_a_rebooted_one_does_not` checks that they do name it |
 | `validators_restored_after_a_step_back_to_0_6_0_serve_nothing_old` | No stale read after votes that a simulated mark lacked | `test_a_validator_goes_back_to_the_release_before_only_without_its_mark` demands that the real 0.6.0 cannot cast such votes |
+
+## A second reading
+
+A model that wrote none of these tests compared them with their earlier forms in 4b82d4c6. It read the code, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The absent validator's seal | As strict. The seed, the steps and the assertion are unchanged |
+| Homes left behind | **Weaker.** The old test had homes that knew of no earlier witness. The new one tells them of it, and erases the old marks before the old homes start, so its last assertion cannot fail for the old reason. Its two new assertions are sound. But a home that is made again from its keys can still fork as the old test showed, and no test records that now. The fingerprint test shows that two machines differ, not that a moved home names its witness. `crates/node/witness/src/tests.rs` has the check on a moved home |
+| The step back to 0.6.0 | As strict for the case that it names, since the real 0.6.0 exits before it can vote. It is narrower than the old test, which covered unmarked votes from any source. Nothing now tests 0.6.0 on an emptied home or an old backup while the mark lives on |
