@@ -446,7 +446,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
 | [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
 | [damaged-handovers-look-like-a-loss.md](bugs/recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
-| [word-forgets-floor.md](bugs/recovery/word-forgets-floor.md) | A truthful word dropped a joined validator's floor |
 
 ### Restarts
 
@@ -479,7 +478,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
 | [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
 | [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
-| [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | An operator's word makes a mark forget its floor (open) |
+| [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | A truthful word dropped a joined validator's floor |
 
 ### Storage
 

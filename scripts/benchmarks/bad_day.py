@@ -185,7 +185,8 @@ class Day:
         report = self.call("load --snapshot genesis --faults faults.jsonl --judge", *records)
         (self.folder / "report.json").write_text(json.dumps(report))
         print(*figures(report), *(it["detail"] for it in report["problems"]), sep="\n", flush=True)
-        audit = self.call("verify --snapshot genesis --node", self.urls[0])
+        chain = wait(f"{self.urls[0]}/v1/status")["chain_id"]
+        audit = self.call(f"verify --snapshot genesis --chain-id {chain} --node", self.urls[0])
         print(*audit["problems"] or ["verify passed"], sep="\n")
         return not report["problems"] and not audit["problems"]
 

@@ -1,9 +1,8 @@
-# An operator's word makes a mark forget its floor (open)
+# A truthful word dropped a joined validator's floor
 
-Found by the checker `marks`, in one of 2,000 disasters. That run had no fork.
+Disaster seed 1639 showed it, and no fork followed. A home was restored from an image, joined above view 15, and voted on. So it was the validator's latest, and its operator
+vouched for it after a reboot. The new mark came from the record, which still claimed to be complete from view 3, though it lacked a vote to finalize view 7.
+Such a record passes as intact, so a recovery could have denied a loss.
 
-**How it showed.** Homes were restored from images, and one joined with a floor of 15. The chain stalled, and operators vouched for a restored home that had voted since. Its mark then had no floor, and view 6 as its last vote to finalize. The key had finalized view 7.
-
-**Cause, by reading.** A word makes the mark again from the vote record, which does not note the floor of a join. That is how a word frees a joiner whose home is whole, but the guide lets operators vouch for any home that has run since it was restored.
-
-**Not fixed.** The record could note the floor at the first vote above it. A word would then no longer free a joiner that has passed its floor.
+The record now notes the floor with the first vote above it. Noting it at the join would be simpler, but an operator's word could then no longer free a joiner
+whose home was the latest all along. The note is written just after that vote, so a power cut between the two can still lose it.

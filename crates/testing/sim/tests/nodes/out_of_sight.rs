@@ -16,13 +16,25 @@ async fn lowest_served(cluster: &Cluster, nodes: &[usize]) -> Option<Height> {
 
 #[test]
 fn homes_left_behind_by_a_move_and_a_recovery_seal_no_rival_block() {
+    recover_elsewhere(true);
+}
+
+#[test]
+#[should_panic(expected = "homes left behind sealed another block")]
+fn known_issue_old_homes_that_no_new_home_knows_of_seal_no_rival_block() {
+    recover_elsewhere(false);
+}
+
+/// Recovers the chain on new machines, and then starts the old ones.
+fn recover_elsewhere(names_earlier_witness: bool) {
     simulate(1, async |cluster| {
         let moved = [4, 5, 6, 7];
         for (old, new) in moved.into_iter().enumerate() {
             cluster.kill(old).await;
             let mut site = Site::new(cluster.sim.machine(), keys_of(old), Folders::default());
             site.restore(&cluster.back_up(old));
-            site.remote_witness.as_mut().unwrap().earlier = Some(cluster.sites[old].witness().clone());
+            site.remote_witness.as_mut().unwrap().earlier =
+                names_earlier_witness.then(|| cluster.sites[old].witness().clone());
             cluster.sites.push(site);
             cluster.lose_mark(new);
         }
@@ -30,10 +42,12 @@ fn homes_left_behind_by_a_move_and_a_recovery_seal_no_rival_block() {
         moved.iter().for_each(|&index| cluster.sites[index].settings.peers = peers.clone());
         cluster.start_all(&moved).await;
         apply(cluster, &cluster.draft(&moved).await, &moved).await;
-        let votes = cluster.sim.votes().len();
-        assert_eq!(lowest_served(cluster, &moved).await, None);
-        assert_eq!(cluster.sim.votes().len(), votes, "a validator voted beside its earlier mark");
-        ALL.iter().for_each(|&old| cluster.lose_mark(old));
+        if names_earlier_witness {
+            let votes = cluster.sim.votes().len();
+            assert_eq!(lowest_served(cluster, &moved).await, None);
+            assert_eq!(cluster.sim.votes().len(), votes, "a validator voted beside its earlier mark");
+            ALL.iter().for_each(|&old| cluster.lose_mark(old));
+        }
         cluster.all_vote(&moved).await;
         cluster.traffic(3, &moved).await;
         let height = cluster.height(moved[0]).unwrap();
