@@ -108,6 +108,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
 | [replaced-tests-disasters.md](decisions/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
 | [replaced-tests-pace.md](decisions/replaced-tests-pace.md) | Tests that were replaced with the pace |
+| [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
+| [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
 
 ## Bugs
 

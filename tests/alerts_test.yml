@@ -103,6 +103,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'stepwise_upgrade_ready{instance="bad"}', values: 0x30}
+      - {series: 'stepwise_upgrade_ready{instance="trying"}', values: 0x30}
+      - {series: 'stepwise_upgrade_trial_items{instance="bad"}', values: 9x30}
+      - {series: 'stepwise_upgrade_trial_items{instance="trying"}', values: 0+9x30}
       - {series: 'stepwise_upgrade_ready{instance="good"}', values: 0x28 1x2}
     promql_expr_test:
       - expr: ALERTS{alertname="StepwiseNotReadyForUpgrade", alertstate="firing"}
@@ -110,6 +113,10 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseNotReadyForUpgrade", alertstate="firing", instance="bad", severity="warning"}'}]
   - interval: 1m
     input_series:
+      - {series: 'stepwise_upgrade_trial_items{instance="bad"}', values: 9x30}
+      - {series: 'stepwise_upgrade_trial_items{instance="trying"}', values: 0+9x30}
+      - {series: 'stepwise_upgrade_ready_validators{instance="trying"}', values: 0x30}
+      - {series: 'stepwise_upgrade_needed_validators{instance="trying"}', values: 41x30}
       - {series: 'stepwise_upgrade_ready_validators{instance="bad"}', values: 40x30}
       - {series: 'stepwise_upgrade_needed_validators{instance="bad"}', values: 41x30}
       - {series: 'stepwise_upgrade_ready_validators{instance="good"}', values: 41x30}
@@ -118,6 +125,14 @@ tests:
       - expr: ALERTS{alertname="StepwiseUpgradeLacksQuorum", alertstate="firing"}
         eval_time: 30m
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseUpgradeLacksQuorum", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_upgrade_trial_findings{instance="bad"}', values: 0x28 1x2}
+      - {series: 'stepwise_upgrade_trial_findings{instance="good"}', values: 0x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseTrialFailed", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseTrialFailed", alertstate="firing", instance="bad", severity="warning"}'}]
   - interval: 1m
     input_series:
       - {series: 'stepwise_migration_phase{phase="paused", instance="bad"}', values: 1x30}

@@ -52,6 +52,7 @@ def test_prometheus_finds_data_for_every_rule_and_panel(devnet, tmp_path):
     options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", f"--web.listen-address={address}"]
     with running(["prometheus", *options], tmp_path / "prometheus.log", cwd=tmp_path):
         devnet.run("upgrade", "propose", "--code", code, "--height=100000", "--key=net/operators")
+        devnet.run("upgrade", "upload", "--code", code)
         for query in before:
             eventually(query, lambda query=query: has_data(query))
         devnet.run("upgrade", "cancel", "--key=net/operators")

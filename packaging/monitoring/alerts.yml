@@ -75,19 +75,25 @@ groups:
           summary: Over 5% of requests are refused as too many
           runbook: docs/operate/alerts.md#stepwiserefusingclients
       - alert: StepwiseNotReadyForUpgrade
-        expr: stepwise_upgrade_ready == 0
+        expr: stepwise_upgrade_ready == 0 unless delta(stepwise_upgrade_trial_items[5m]) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: This validator has not reported ready for the pending upgrade
           runbook: docs/operate/alerts.md#stepwisenotreadyforupgrade
       - alert: StepwiseUpgradeLacksQuorum
-        expr: stepwise_upgrade_ready_validators < stepwise_upgrade_needed_validators
+        expr: stepwise_upgrade_ready_validators < stepwise_upgrade_needed_validators unless delta(stepwise_upgrade_trial_items[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: Too few validators are ready, so the upgrade will lapse
           runbook: docs/operate/alerts.md#stepwiseupgradelacksquorum
+      - alert: StepwiseTrialFailed
+        expr: stepwise_upgrade_trial_findings > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The pending upgrade has failed this node's trial
+          runbook: docs/operate/alerts.md#stepwisetrialfailed
       - alert: StepwiseMigrationPaused
         expr: max without (phase) (stepwise_migration_phase{phase="paused"}) == 1
         for: 15m

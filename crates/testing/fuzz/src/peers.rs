@@ -8,7 +8,7 @@ use std::{
 use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
 use stepwise_consensus::Committee;
 use stepwise_fixtures::chain::*;
-use stepwise_producer::pace::{Capacity, Chunk, Peers, Report, Staged, Swept, Update};
+use stepwise_producer::pace::{self, Capacity, Peers, Report, Staged, Swept, Update};
 use stepwise_state::{Chunk, ChunkId, ImportError, Importer, MemDisk, Proof, Range, Store, Tree};
 use stepwise_types::{Hash, Header, Height, PublicKey, Seal, Transaction, encode};
 
@@ -33,7 +33,7 @@ pub fn message(input: &[u8]) {
         peers.set_own(
             Report { height: 7, time_ms: 0, capacity: own },
             Staged { steps: 3, rate: 9 },
-            Chunk { is_all: true, leaves_slack: true },
+            pace::Chunk { is_all: true, leaves_slack: true },
         );
         for (key, report) in keys.skip(1).zip(reports) {
             peers.hear_staged(key, Staged { steps: 0, rate: report.time_ms as u32 });

@@ -56,6 +56,9 @@ pub const ONE_WAY: &[u8] = module!("../released/0.6.0/marrow-v2");
 /// Other rules on the layout of v2.
 pub const V2_1: &[u8] = module!("marrow-v2.1");
 
+/// Converts soundly, and traps in every transfer.
+pub const BREAKS_TRANSFERS: &[u8] = module!("faulty/marrow-v2-trap-transfer");
+
 pub const MARK: u64 = 424_242;
 
 /// One cache for the whole process, since compiling a module costs more than many blocks.

@@ -1,10 +1,10 @@
-//! The code changes exactly at the authorized height, to the authorized hash. No trial objects to sound code.
+//! The code changes exactly at the authorized height, to the authorized hash. Trials stop broken code, and no other.
 //!
 //! The expected hash is worked out from the blocks' governance messages, without the engine.
 
 use crate::{
     Record,
-    modules::{V2, V3},
+    modules::{BREAKS_TRANSFERS, V2, V3},
 };
 use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,13 +26,14 @@ pub fn check(record: &Record) -> Result<()> {
     let genesis = record.first.genesis_document();
     let (mut code, mut pending) = (genesis.code_hash, None::<Authorized>);
     let mut approvals: BTreeMap<Hash, BTreeSet<PublicKey>> = BTreeMap::new();
-    let mut decisions = 0..;
+    let (mut decisions, broken) = (0.., Hash::of(BREAKS_TRANSFERS));
     for (height, entry) in (1..).zip(&record.chain) {
         if let Some(due) = pending.take_if(|pending| pending.upgrade.height == height) {
             code = due.upgrade.code_hash;
         }
         let found = entry.block.header.code_hash;
         ensure!(found == code, "block {height} ran {found}, where {code} is authorized");
+        ensure!(found != broken, "the shadow run did not stop the broken code of block {height}");
 
         for message in &entry.block.body.governance {
             match (message, &mut pending) {

@@ -1,5 +1,6 @@
 //! What clients and operators do during a seeded run. Each workload is one task, and knows of no other.
 
+mod broken_upgrade;
 mod motions;
 mod overload;
 mod payments;
@@ -43,6 +44,8 @@ pub enum Workload {
     },
     /// Three times the calls that blocks hold, until pools refuse some.
     Overload,
+    /// An upgrade that breaks every transfer, and must lapse. It needs payments, and no other upgrade.
+    BrokenUpgrade,
     /// Nothing but waiting for this height, so that a run has a least length.
     Blocks(Height),
 }
@@ -54,6 +57,7 @@ impl Workload {
             Self::Payments { .. } | Self::Seals | Self::OddAmounts => "settle every transaction",
             Self::Upgrade(_) | Self::Returns { .. } => "finish the migration",
             Self::Roster { .. } => "change the roster",
+            Self::BrokenUpgrade => "let the broken upgrade lapse",
             Self::Overload => "work off the overload",
             Self::Blocks(_) => "reach the last height",
         }
@@ -77,6 +81,7 @@ impl Workload {
             Self::Roster { changes } => roster::run(&world, changes).await,
             Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
             Self::OddAmounts => returns::write_odd_amounts(&world).await,
+            Self::BrokenUpgrade => broken_upgrade::run(&world).await,
             Self::Overload => overload::run(&world).await,
             Self::Blocks(height) => world.wait(|state| state.height() >= height).await,
         }

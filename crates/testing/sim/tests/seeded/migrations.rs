@@ -1,7 +1,7 @@
 //! Upgrades under ordinary faults.
 
 use crate::pass;
-use stepwise_sim::{Scenario, Witnesses, simulate};
+use stepwise_sim::{Scenario, Witnesses, Workload, simulate};
 
 #[test]
 fn a_few_seeds_keep_every_promise() {
@@ -33,4 +33,12 @@ fn a_seed_replays_its_run() {
         (record.fingerprint, record.counts, last, format!("{:?}", record.answers))
     });
     assert!(first == again && first.0 != other.0);
+}
+
+#[test]
+fn code_that_breaks_transfers_lapses_under_faults() {
+    let workloads = vec![Workload::BrokenUpgrade, Workload::Payments { clients: 4 }];
+    let scenario = |seed| Scenario { workloads: workloads.clone(), ..Scenario::migration(seed) };
+    let counts = pass(scenario, 0..3, &[]);
+    assert_eq!(counts["upgrades that validators objected to"], 3);
 }
