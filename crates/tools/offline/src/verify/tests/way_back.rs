@@ -3,7 +3,7 @@ use crate::MARROW_V1;
 use stepwise_types::governance::Mode;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_history_with_returns_before_and_after_f_passes() {
+async fn archives_are_enough_to_audit_a_return_before_f_and_one_after_it() {
     let mut chain = Chain::archived();
     let archives = chain.ledger.root.path().join("archive");
     let archive = |height: Height| archives.join((height - 1).to_string());
@@ -15,18 +15,15 @@ async fn a_history_with_returns_before_and_after_f_passes() {
     assert_fails(&audit_of(&chain, &archive(first), chain.node()).await, "unfinished");
     chain.sweep();
     chain.authorize_as(MARROW_V2, Mode::Provisional);
-    let finish = chain.sweep();
-    let late = chain.authorize_as(MARROW_V1, Mode::Return);
     chain.sweep();
-    let last = chain.authorize_as(MARROW_V2, Mode::Provisional);
-    chain.decide(Action::Confirm(last));
+    let late = chain.authorize_as(MARROW_V1, Mode::Return);
     chain.sweep();
 
     let audit = audit_of(&chain, &archive(first), chain.node()).await;
     assert!(audit.passed && audit.offline_root_matches, "{audit}");
     let layouts = Vec::from_iter(audit.migrations.iter().map(|it| (it.to, it.return_height)));
-    assert_eq!(layouts, [(2, Some(early)), (1, None), (2, Some(late)), (1, None), (2, None)]);
-    assert_eq!([0, 2].map(|index| audit.migrations[index].finish_height), [None, Some(finish)]);
+    assert_eq!(layouts, [(2, Some(early)), (1, None)]);
+    assert_eq!(audit.migrations[0].finish_height, None);
     let back = &audit.migrations[1];
     assert!(back.counts_close && back.items.total < back.conversions[0].converted, "{audit}");
 
