@@ -10,3 +10,34 @@ no distance and equal cores. It cannot answer these:
 - Can 15 validators return at once within their deadline, over slow links, while the new pool carries doubled traffic?
 
 The smallest cluster that answers them is the target's own: 60 two-core validators, and one machine for the clients. `scripts/benchmarks/bad_day.py` runs it.
+
+## The first run
+
+The build was 3412cdba. Generating the state took the hosts 57 to 95 s, and the one at the median was then stopped for half of the time.
+
+| Measure | Must | Result |
+|---|---|---|
+| To `marrow-v2` | 90 s | **96 s** |
+| The fold | 240 s | 192 s |
+| Finality p99 in each | 10 s | 7.7 s; **14.9 s** |
+| The slowest block in each | 2 s | 1,311 ms; 1,866 ms |
+| The region's return after each | 169 s; 265 s | 51 to 83 s; 70 to 113 s |
+| The return of the two that crashed | 91 s | 29 to 36 s |
+| The payday | No payment stays out | **120,404 did,** and two validators passed the budget once each, with 2,339 and 2,100 ms |
+
+`verify` passed for both upgrades. No checked answer was wrong or lost. But I ended the validators while the load still waited for the payday's backlog, so its
+record was not whole, and 14% of the writes and 23% of the reads went unchecked.
+
+| Finding | Evidence |
+|---|---|
+| Easing at once cost four blocks, and bought nothing | Steps fell from about 100 a block to 35 for six blocks. The two validators were back in 36 s of 91. A validator now asks only if it would miss its deadline |
+| The slow host's processor binds, and not the disks | It staged about 105 of 1,280 steps in a slot, while the others rested |
+| The fold's first block took 40% of the calls | The next five cleared that backlog, while the giant account's payments waited up to 29 s |
+| **A backlog does not drain** | Under the payday, blocks held 22,000 to 27,000 of 40,000 calls. Afterwards they held 13,000 to 20,500 of 20,000, and waits grew to 210 s. The median host took about 700 ms a block, and the slowest 1,100 to 2,300 ms |
+
+The last is a matter of capacity: the lowest of 60 noisy offers leaves two cores no room above standard traffic. No order of the pool helps with that, and cheaper calls would.
+The payday also began 140 s after F, when the region was already back, because its `load` took that long to start. So the target's case is harder than this one.
+
+## The second run
+
+It asks whether the new easing and the cheaper items bring `marrow-v2` under 90 s, and checks every answer. It leaves out the fold and the payday.
