@@ -280,6 +280,18 @@ fn known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long() {
     assert!(!played.contains("BROKEN"), "known issue: slow-replay: {played}");
 }
 
+/// The median machine takes 700 ms for the usual 20,000 calls. Twice as many for 20 blocks need blocks of 28,000, or
+/// some are still waiting 50 blocks after the first.
+#[test]
+#[should_panic(expected = "known issue: payday-backlog")]
+fn known_issue_a_backlog_drains_beside_a_validator_at_half_speed() {
+    let before = "machines 59x70..130 200 \n set all call_us=31 step_ms=1 noise=20 \n warm 14 20000
+        warm 4 20000 \n expect calls=20000";
+    check(before);
+    let played = play(&format!("{before} \n warm 10 400000 \n expect calls=28000.. percent=..100"));
+    assert!(!played.contains("BROKEN"), "known issue: payday-backlog: {played}");
+}
+
 #[test]
 fn a_restarted_leader_sizes_full_blocks_for_those_who_are_present() {
     for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
