@@ -38,13 +38,18 @@ impl Queue {
         self.own(id).map(|entry| if entry.is_promised { Answer::Accepted } else { Answer::Queued })
     }
 
+    /// Takes the time that has passed since the finalized block. It only orders the calls of different nodes.
+    pub fn set_time(&mut self, since_block_ms: u64) {
+        self.now = self.now.max((self.height, since_block_ms / 10));
+    }
+
     /// Keeps a client's transaction, if it [has room](Self::has_room). `weigh` tries the call, and is seldom asked to.
     /// After a batch of these, the caller has to [`shed`](Self::shed).
     pub fn insert(&mut self, checked: Arc<Checked>, weigh: impl FnOnce() -> Option<u64>) -> Option<Answer> {
         let id = checked.id();
         if self.own(&id).is_none() && self.has_room(&checked.signer) {
             self.latest += 1;
-            let mut entry = Entry::new(checked, self.latest, Label(self.height));
+            let mut entry = Entry::new(checked, self.latest, Label::new(self.now, true));
             entry.load = entry.cost.max(self.tried_load(&entry.checked, weigh));
             let runs_soon = self.runs_soon(&entry);
             (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon);

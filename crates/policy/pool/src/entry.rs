@@ -30,17 +30,33 @@ pub fn memory(transaction: &Transaction) -> u64 {
     transaction.encoded_size() as u64 + OVERHEAD_BYTES
 }
 
-/// What a node tells a leader about a transaction: the height at which it came, and whether it is only queued.
+/// When a transaction reached its first node: the finalized height, and hundredths of a second since that block.
+pub type Arrival = (Height, u64);
+
+/// What a node tells a leader about a transaction: when it came, and whether it is only queued.
 ///
-/// Release 0.6.0 reads the whole number as a height, and so takes queued calls last. It sends only accepted ones.
+/// Release 0.6.0 sends a bare height, and only accepted calls. It orders by the whole number, and so takes queued calls last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label(pub u64);
 
 impl Label {
     const QUEUED: u64 = 1 << 62;
+    /// Below this bit are the height, and then a time of under `MOMENTS`.
+    const TIMED: u64 = 1 << 61;
+    const MOMENTS: u64 = 1 << 22;
+
+    pub(crate) fn new((height, moment): Arrival, is_accepted: bool) -> Self {
+        let arrival = height * Self::MOMENTS + moment.min(Self::MOMENTS - 1);
+        Self(arrival | Self::TIMED | if is_accepted { 0 } else { Self::QUEUED })
+    }
 
     pub(crate) fn is_accepted(self) -> bool {
         self.0 < Self::QUEUED
+    }
+
+    fn arrival(self) -> Arrival {
+        let number = self.0 % Self::TIMED;
+        if self.0 & Self::TIMED == 0 { (number, 0) } else { (number / Self::MOMENTS, number % Self::MOMENTS) }
     }
 }
 
@@ -51,8 +67,7 @@ pub struct Entry {
     pub cost: u64,
     /// The cost, or more if a trial found the member's calls heavy. It only limits what is accepted.
     pub load: u64,
-    /// The finalized height at which its first node got it.
-    since: Height,
+    pub arrival: Arrival,
     /// The last height at which it is kept.
     pub lapses: Height,
     /// The finalized height since which it has waited for nothing but its turn.
@@ -66,16 +81,16 @@ pub struct Entry {
 
 impl Entry {
     pub fn new(checked: Arc<Checked>, number: u64, label: Label) -> Self {
-        let (cost, lapses, since) = (cost(&checked), checked.expires, label.0 % Label::QUEUED);
+        let (cost, lapses, arrival) = (cost(&checked), checked.expires, label.arrival());
         let (is_accepted, is_promised) = (label.is_accepted(), false);
         Self {
             checked,
             number,
             cost,
             load: cost,
-            since,
+            arrival,
             lapses,
-            ready_at: since,
+            ready_at: arrival.0,
             is_accepted,
             is_promised,
             wait: None,
@@ -83,13 +98,13 @@ impl Entry {
     }
 
     pub fn label(&self) -> Label {
-        Label(self.since + if self.is_accepted { 0 } else { Label::QUEUED })
+        Label::new(self.arrival, self.is_accepted)
     }
 
     /// The lower this is, the older the call. An expiry shows the age of one that was resent, but one that is further
     /// than usual must not put a call behind those that came after it.
     pub fn due(&self) -> Height {
-        self.checked.expires.min(self.since + PROMISED_EXPIRY)
+        self.checked.expires.min(self.arrival.0 + PROMISED_EXPIRY)
     }
 
     /// Whether the blocks up to `height` have left it waiting for its turn for too long.

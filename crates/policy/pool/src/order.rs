@@ -4,6 +4,7 @@
 //! |---|---|
 //! | 0 | The share of each member that has no late call |
 //! | 1 | The share of each other member, and one call at least |
+//! | 2 | A second share of every member, with which it can catch up |
 //! | Each further one | One more common call of every member |
 //!
 //! After round 0 the rounds alternate with the accepted calls, which the nodes give in turn. So a member's flood
@@ -45,13 +46,13 @@ impl Queue {
         let copies = self.copies.after(after).filter(|(_, entry)| is_wanted(entry));
         let all = own.into_iter().map(|entry| (None, entry)).chain(copies.map(|(peer, it)| (Some(peer), it)));
 
-        // Of two calls that are due at one height, the older has less before it at its own node.
         let mut nodes = BTreeMap::new();
         let mut in_turn =
             Vec::from_iter(all.map(|(node, it)| (add(nodes.entry(node).or_default(), it.cost), it)));
         in_turn.sort_by_key(|(before, entry)| (*before, entry.number));
-        let mut by_age = Vec::from_iter(in_turn.iter().map(|(_, entry)| (entry.due(), *entry)));
-        by_age.sort_by_key(|(due, _)| *due);
+        let mut by_age =
+            Vec::from_iter(in_turn.iter().map(|(_, entry)| ((entry.due(), entry.arrival), *entry)));
+        by_age.sort_by_key(|(age, _)| *age);
 
         let mut members = BTreeMap::new();
         let mut rounds = Vec::from_iter(by_age.into_iter().map(|(_, entry)| {
@@ -108,9 +109,11 @@ impl Turn {
     fn round(&mut self, entry: &Entry, height: Height) -> u64 {
         self.cost += entry.cost;
         self.is_behind |= entry.is_late(height);
+        let least = self.share.max(COMMON_COST);
         match self.cost <= self.share && !self.is_behind {
             true => 0,
-            false => 1 + self.cost.saturating_sub(self.share.max(COMMON_COST)).div_ceil(COMMON_COST),
+            false if self.cost <= 2 * least => self.cost.div_ceil(least),
+            false => 2 + (self.cost - 2 * least).div_ceil(COMMON_COST),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     copies::Copies,
-    entry::{COMMON_COST, Entry, memory},
+    entry::{Arrival, COMMON_COST, Entry, memory},
     outbox::Outbox,
     shares::{Shares, Volume},
 };
@@ -77,6 +77,7 @@ pub struct Sums {
 pub struct Queue {
     /// The finalized height.
     pub(crate) height: Height,
+    pub(crate) now: Arrival,
     pub(crate) size: BlockSize,
     pub(crate) shares: Shares,
     /// By number. Every entry comes in through [`Self::put`] and leaves through [`Self::take`], which keep the rest true.
@@ -128,6 +129,9 @@ impl Queue {
 
     /// Moves to a height, drops what `is_done` or has expired, and gives clients' transactions among that.
     pub fn remove(&mut self, height: Height, is_done: impl Fn(&Checked) -> bool) -> Vec<Arc<Checked>> {
+        if height != self.height {
+            self.now = (height, 0);
+        }
         (self.height, self.ceiling) = (height, None);
         let is_gone = |entry: &Entry| entry.lapses <= height || is_done(&entry.checked);
         self.copies.remove(is_gone);

@@ -30,6 +30,7 @@ impl Owner {
         // From the middle of its time on, the next block's leader may have chosen what goes in.
         let middle = state.header().time_ms.saturating_add(self.env.genesis.params.block_time_ms / 2);
         let closed = state.height() + Height::from(self.clock.until(middle).is_zero());
+        self.queue.set_time(self.clock.now_ms().saturating_sub(state.header().time_ms));
         let (void, mut unknown) = (self.chain.void_after(state.header()), Vec::new());
         let screen = |transaction: Transaction| {
             let id = transaction.id(&self.env.chain_id);

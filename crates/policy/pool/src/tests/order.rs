@@ -101,3 +101,31 @@ fn a_leader_that_one_peer_has_filled_still_takes_anothers_calls() {
     assert!(queue.copy(2, 1, 10_000));
     assert!(queue.first(4).contains(&10_000));
 }
+
+/// After an outage all calls have one expiry, and the node that serves first gets the oldest.
+#[test]
+fn calls_that_came_at_one_height_run_in_the_order_of_their_arrival_at_any_node() {
+    let (mut early, mut leader) = (queue_among(4), queue_among(4));
+    leader.restart_after(10, |_| 0);
+    early.set_time(60_000);
+    early.fill(0, 0..4);
+    leader.set_time(60_500);
+    leader.fill(0, 4..8);
+    early.batch(1).transactions().for_each(|(label, it)| leader.insert_copy(key(1), label, it.clone()));
+    assert_eq!(leader.offered(), Vec::from_iter(0..8));
+}
+
+#[test]
+fn labels_are_pinned() {
+    let labels = [true, false].map(|is_accepted| Label::new((4, 9), is_accepted).0);
+    assert_eq!(labels, [0x2000_0000_0100_0009, 0x6000_0000_0100_0009]);
+}
+
+#[test]
+fn any_label_from_a_peer_is_safe() {
+    let mut queue = queue();
+    for (number, label) in (0..).zip([0, u64::MAX, (1 << 61) - 1, (1 << 62) - 1, 1 << 63]) {
+        assert!(queue.copy(1, label, number));
+    }
+    assert_eq!(queue.take(9).len(), 5);
+}
