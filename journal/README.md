@@ -110,6 +110,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-pace.md](decisions/replaced-tests-pace.md) | Tests that were replaced with the pace |
 | [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
 | [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
+| [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
 
 ## Bugs
 

@@ -1,1 +1,51 @@
 # The pool in six rules
+
+## The problem
+
+[The old pool](pool-and-forwarding.md) had about 30 heuristics, and three Expiry bugs stayed open after four rounds of fixes. It accepted and refused by prediction, and what it refused waited outside in no order.
+On 60 machines, 102,327 payments never got in after a power loss. Now a node keeps every valid call, and the prediction only chooses the answer. [The manual](../../docs/internals/pool.md) has the rules.
+
+## The choices
+
+| Question | Chosen | Why |
+|---|---|---|
+| The new answer | 503 `queued` | 0.6.0's clients resend the same bytes after any 5xx. A 429 says that the copy was not taken, which would invite signing afresh |
+| One queue on all validators, or forwarding | Forwarding | [Both were built](../../experiments/pool-relay). Relaying sent 48 copies of each call among 49 validators, and restarted leaders made empty blocks |
+| What a node forwards in a backlog | The front by rounds, and the oldest | By reasoning: each of 60 nodes sees a sixtieth of a member's queue, so its own fair order holds too few of the busy members' calls |
+| Deficits for each member | None. Rounds start afresh in each block | Oldest first within a round rotates small members without any state, and evens out errors in the shares |
+| Charging | By size | A leader cannot know a call's weight before it runs. Trials of weight limit only what is accepted. So a flood of small, heavy calls gets more of the spare time than its due |
+
+## What failed
+
+These come from the crate's tests, which run up to 300 real queues against each other.
+
+| Tried | Result |
+|---|---|
+| Every round in proportion to the shares | A flood's share crept up while it lasted, and a later payday of 10 blocks took 31, where half the room gives 20. Later rounds are now equal |
+| Accepting for a third of the node's rate | With 200 flooders on 60 nodes and blocks a fifth as large as expected, 553 accepted calls expired. At a seventh none does |
+| Only accepted calls open a block | A usual member that was queued once stayed behind 200 flooders' older calls, for 54 blocks. Round 0 now goes by lateness, and it waits 3 |
+| A large call counts as small in its last 10 blocks | A flood of memos then pushed out a quiet member. A share's three standard deviations now make room for a member's usual large calls |
+| Calls of one expiry in the order of their places at their nodes, and equal rounds right after the first share | On real nodes the slowest payment after a minute's outage took 74, 78 and 82 s, and 85 to 93 s in a fold. Waits stayed level while blocks held four times the traffic, since busy members ran only at their usual rate. Labels now carry the time of arrival, and rounds 2 to 5 give a second share |
+| That second share in one round | Beside the busiest member's flood, a small member's extra call took 3 blocks |
+
+## What it costs
+
+- A 202 is rarer. Of a sudden flood over 16 nodes, under 3 blocks' worth is accepted, where 0.6.0 took over 10. The rest is queued, and over 45 blocks' worth runs.
+- A quiet member's new calls pass a general backlog. In the test with 60 nodes, an outage of 30 blocks, and blocks of 89% and then 104% of the traffic, 685 of 68,250 calls expired in an earlier form of the rules. Blocks had no room for all by then. On 4 nodes none expires, nor on 60 with a quarter to spare.
+- A new chain has no usual volumes, and neither has a node that has just fetched its state. A node that restarts in a flood takes that flood for usual.
+- A client that resends a queued call to other nodes makes each of them hold and forward it.
+
+## On real nodes
+
+Four two-core validators, 3 million accounts and 3,000 transfers a second, with three networks side by side on 32 cores. This was before labels carried the time and before the second share. Their gain has not been measured.
+
+| `scripts/benchmarks/outage.py` | 0.6.0 | These rules |
+|---|---|---|
+| The slowest payment | 79, 82, 92 s | 74, 78, 82 s |
+| Blocks with a wait over 20 s | 9 to 10 | 5 to 6 |
+| In a fold: the slowest payment | 81, 81, 81 s | 85, 91, 93 s |
+| In a fold: payments that never ran | 0 | 0 |
+
+With 1 s blocks, a fold, one validator at half speed and an outage of 30 blocks, 53,159 of 187,629 payments never ran. Blocks held 739 calls even before the outage, against 2,000 offered, so no order could have saved them. That run shared its disk with two floods, and 0.6.0 was not run beside it.
+
+Beside one member's flood of 25,000 a second, all others' payments ran, but their p99 was 21 s. That was not traced: both clients shared two cores. On one-core validators with a flood of 14,000, three times what blocks held, it was 1.5 s.

@@ -1,4 +1,6 @@
-# After an outage, one member's flood kept a few other members out (open in part)
+# After an outage, one member's flood kept a few other members out
+
+**Closed by [the new rules](../../decisions/pool-rules.md), under which its tests pass.** The rest describes the pool that they replaced.
 
 Found by a model that wrote none of the code, on real processes. [The line](outage-line.md) had caused it, and no release has it.
 

@@ -1,4 +1,6 @@
-# After an outage, a node could not see what it kept out (open in part)
+# After an outage, a node could not see what it kept out
+
+**Closed by [the new rules](../../decisions/pool-rules.md), under which its tests pass.** The rest describes the pool that they replaced.
 
 Found by tracing [the outage's script](outage-in-fold.md), which a model that wrote none of the code made.
 

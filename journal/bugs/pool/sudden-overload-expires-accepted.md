@@ -1,5 +1,7 @@
 # A sudden overload was accepted, and expired
 
+**Closed by [the new rules](../../decisions/pool-rules.md), under which its tests pass.** The rest describes the pool that they replaced.
+
 Found by a model that wrote none of the code, on 0.5.0.
 
 **How it showed.** Four validators were offered 10,000 holds a second with 16 KiB memos, where blocks carried 500. Of 82,282 accepted, 24,115 expired, all from the first two blocks.

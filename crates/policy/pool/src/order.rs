@@ -4,7 +4,7 @@
 //! |---|---|
 //! | 0 | The share of each member that has no late call |
 //! | 1 | The share of each other member, and one call at least |
-//! | 2 | A second share of every member, with which it can catch up |
+//! | 2 to 5 | A quarter of each share, and one call at least, so that busy members can catch up |
 //! | Each further one | One more common call of every member |
 //!
 //! After round 0 the rounds alternate with the accepted calls, which the nodes give in turn. So a member's flood
@@ -23,6 +23,9 @@ use std::{
 };
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, Height};
+
+/// A second share is dealt over so many rounds, so that a small member's few extra calls do not wait for all of it.
+const CATCH_UP_ROUNDS: u64 = 4;
 
 /// Whether a transaction could be in the coming block.
 pub type CanRun<'a> = &'a dyn Fn(&Checked) -> bool;
@@ -109,12 +112,13 @@ impl Turn {
     fn round(&mut self, entry: &Entry, height: Height) -> u64 {
         self.cost += entry.cost;
         self.is_behind |= entry.is_late(height);
-        let least = self.share.max(COMMON_COST);
-        match self.cost <= self.share && !self.is_behind {
-            true => 0,
-            false if self.cost <= 2 * least => self.cost.div_ceil(least),
-            false => 2 + (self.cost - 2 * least).div_ceil(COMMON_COST),
+        if self.cost <= self.share && !self.is_behind {
+            return 0;
         }
+        let excess = self.cost.saturating_sub(self.share.max(COMMON_COST));
+        let part = (self.share / CATCH_UP_ROUNDS).max(COMMON_COST);
+        let catching_up = excess.min(CATCH_UP_ROUNDS * part);
+        1 + catching_up.div_ceil(part) + (excess - catching_up).div_ceil(COMMON_COST)
     }
 }
 
