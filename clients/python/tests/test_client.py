@@ -147,7 +147,7 @@ def test_a_queued_payment_is_watched_before_the_same_bytes_go_elsewhere(nodes):
     nodes[0].faults[SEND] = problem(503, "queued", 5)
     sent = payment()
     assert connect(nodes).settle(sent, timeout=20) == Succeeded(200)
-    assert nodes[0].asked(f"{SEND}/{sent.id}")
+    assert nodes[0].asked(f"GET /v1/transactions/{sent.id}")[0][0] < nodes[1].asked(SEND)[0][0]
     assert [[body for _, body in node.asked(SEND)] for node in nodes] == [[sent.to_json()]] * 2
 
 
