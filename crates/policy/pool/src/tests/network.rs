@@ -152,20 +152,30 @@ fn a_flood_that_came_first_leaves_a_payday_its_half() {
     assert!(longest <= 25, "the payday took {longest} blocks");
 }
 
-/// As in a fold, blocks hold less than the traffic for 30 blocks after an outage of 30, and then hardly more. Among 60
-/// nodes a small member seldom looks behind, so its new calls pass the backlog, and blocks need a quarter to spare.
+/// The payments that expire after an outage of 30 blocks, if the `first` 30 blocks and the `later` ones hold so many.
+fn lost_after_an_outage(validators: usize, first: usize, later: usize) -> usize {
+    let mut network = Network::new(validators);
+    network.send_usual(30);
+    for block in 0..120 {
+        network.send_usual(1);
+        network.block(if block < 30 { first } else { later });
+    }
+    network.assert_no_accepted_call_expired();
+    network.open.values().filter(|(_, sent, _)| sent + 50 <= network.height).count()
+}
+
+/// As in a fold, blocks first hold less than the traffic, and then hardly more. Those of 60 nodes have a quarter to spare.
 #[test]
 fn no_payment_expires_after_an_outage_though_blocks_have_little_room_to_spare() {
-    for (validators, first, later) in [(4, 403, 475), (60, 570, 570)] {
-        let mut network = Network::new(validators);
-        network.send_usual(30);
-        for block in 0..120 {
-            network.send_usual(1);
-            network.block(if block < 30 { first } else { later });
-        }
-        let lost = network.open.values().filter(|(_, sent, _)| sent + 50 <= network.height).count();
-        assert_eq!(lost, 0, "on {validators} nodes");
-    }
+    assert_eq!([lost_after_an_outage(4, 403, 475), lost_after_an_outage(60, 570, 570)], [0, 0]);
+}
+
+/// Among 60 nodes a small member seldom looks late, so its new calls pass the backlog.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_no_payment_expires_after_an_outage_of_60_nodes_with_no_room_to_spare() {
+    let lost = lost_after_an_outage(60, 403, 475);
+    assert!(lost == 0, "known issue: {lost} expired");
 }
 
 /// Blocks hold a fifth of what nodes expect, and 200 members flood every node.
