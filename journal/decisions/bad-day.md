@@ -41,3 +41,12 @@ The payday also began 140 s after F, when the region was already back, because i
 ## The second run
 
 It asks whether the new easing and the cheaper items bring `marrow-v2` under 90 s, and checks every answer. It leaves out the fold and the payday.
+
+The build was fb5e963e, on new machines and new accounts. These hosts were slower, at 50 to 112 s for the state.
+
+It took **90 s**, which meets the must with nothing to spare. All 846,106 writes and 253,857 reads were checked, no block passed 1,399 ms, and `verify` passed.
+The region was back in 48 to 70 s of 163, and the two that crashed in 27 s of 91.
+
+I had expected 72 s, and was wrong about the cause. The two still asked to ease, for three blocks, but the slow host went on staging meanwhile, so that cost about one block.
+That host spent 1.2 s on each block, and staged for 3.8 core-seconds in each slot from H until two blocks before F. So the number is its work divided by its idle time.
+The goal of 45 s needs twice its speed: cheaper items and calls, or pages that it fetches from the others, who rest for half of the time.
