@@ -55,6 +55,9 @@ struct Options {
     /// Start with none of the state in the kernel's page cache.
     #[arg(long)]
     cold: bool,
+    /// Start with only the entries out of it, as a sweep of a large state leaves them.
+    #[arg(long)]
+    cold_entries: bool,
     /// The protocol from H on. With an older one, headers can be compared with those of its release.
     #[arg(long, env = "PROTOCOL", default_value_t = Protocol::newest().version)]
     protocol: u32,
@@ -110,7 +113,7 @@ fn main() -> Result<()> {
     );
     let mut blocks = 0;
     for block in 0..BLOCKS_BEFORE + bench.options.blocks {
-        let Options { code, threads, steps, cold, calls, .. } = &bench.options;
+        let Options { code, threads, steps, cold, cold_entries, calls, .. } = &bench.options;
         let steps = block.checked_sub(BLOCKS_BEFORE).map_or(0, |index| steps[index.min(steps.len() - 1)]);
         if block == BLOCKS_BEFORE {
             let mut params = Params::for_devnet(Duration::from_secs(6), *threads as u64);
@@ -118,7 +121,8 @@ fn main() -> Result<()> {
             let mode = governance::Mode::forward(bench.options.provisional);
             state = state.rehearsal_as(&fs::read(code)?, mode, Ceiling::default(), params)??;
             state.compile_ahead()?;
-            for name in disk.list()?.iter().filter(|_| *cold) {
+            let warm = [bench.store.branch_files(), bench.store.header_files()?].concat();
+            for name in disk.list()?.iter().filter(|name| *cold || *cold_entries && !warm.contains(name)) {
                 let file = disk.open_read_only(name)?;
                 file.uncache(0, file.size()?);
             }

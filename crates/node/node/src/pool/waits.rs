@@ -31,6 +31,7 @@ struct Obstacles {
     holds: Holds,
     large: Accounts,
     asked_for: Accounts,
+    is_hopeful: bool,
 }
 
 impl Waits {
@@ -53,7 +54,13 @@ impl Waits {
             }
         }
         let (code_hash, holds) = (state.header().code_hash, state.holds().clone());
-        let now = Obstacles { code_hash, holds, large: self.large.clone(), asked_for };
+        let now = Obstacles {
+            code_hash,
+            holds,
+            large: self.large.clone(),
+            asked_for,
+            is_hopeful: is_hopeful(state),
+        };
         // Each transaction was judged when it came.
         if now != self.judged || waited > self.awaited.len() {
             let mut verdicts = self.judge(state, queue.by_arrival().into_iter())?;
@@ -82,14 +89,21 @@ impl Waits {
             return Ok(verdicts);
         }
         let (asked_for, mut blocked) = (asked_for(state), Accounts::new());
+        // A call that waits for two accounts could be passed by one that waits for either.
+        let mut paired = is_hopeful(state)
+            .then(|| Accounts::from_iter(self.awaited.values().filter(|it| it.len() > 1).flatten().cloned()));
         for ((id, must_wait), named) in
             verdicts.iter_mut().zip(aside(calls.len(), || state.accounts_named(&calls))?)
         {
             if !named.is_disjoint(&self.large) {
                 self.learn(state, &named)?;
                 let needed = &named & &self.large;
+                let is_offered = paired.as_mut().is_some_and(|paired| {
+                    paired.extend(needed.iter().filter(|_| needed.len() > 1).cloned());
+                    needed.is_disjoint(paired)
+                });
                 // A leader has to see the call in order to ask for the rest, and cannot run it meanwhile.
-                *must_wait |= needed.is_subset(&asked_for) || asked_for.len() >= MAX_DEMANDED;
+                *must_wait |= needed.is_subset(&asked_for) && !is_offered || asked_for.len() >= MAX_DEMANDED;
                 let awaited = self.awaited.entry(*id).or_default();
                 awaited.extend(needed);
                 blocked.extend(awaited.iter().cloned());
@@ -115,4 +129,11 @@ impl Waits {
 
 fn asked_for(state: &State) -> Accounts {
     state.system().jobs_for_calls().iter().map(|job| job.account.clone()).collect()
+}
+
+/// Whether the next block is likely to finish the jobs, so that its leader should have their calls. The giants are
+/// staged first, and the block after H takes what H had no time for.
+fn is_hopeful(state: &State) -> bool {
+    state.rules().giants_go_first
+        && state.system().open_migration().is_some_and(|it| it.enacted_at == state.height())
 }

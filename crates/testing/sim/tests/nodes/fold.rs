@@ -130,3 +130,27 @@ fn more_accounts_than_can_be_in_demand_keep_the_order_of_their_calls() {
         all_succeed(cluster, &ids).await;
     });
 }
+
+#[test]
+fn a_giants_payment_runs_in_the_block_that_finishes_its_job_if_that_is_h_or_the_next() {
+    // The job takes nine steps.
+    for (steps, delay) in [(12, 0), (6, 1)] {
+        simulate_from(
+            genesis_of(2000, 100_000_000, STEP_WEIGHT),
+            Protocol::newest(),
+            4,
+            1,
+            async |cluster| {
+                before_a_fold(cluster, &[4 * LARGE]).await;
+                let enactment = authorize_fold(cluster, Ceiling { steps: Some(steps), items: None }).await;
+                cluster.reach(enactment - 1, &[0]).await;
+                let ids = send(cluster, &[transfer("a500", "a0", 1)]).await;
+                let outcome = outcomes(cluster, &ids).await.remove(0);
+                assert!(
+                    matches!(outcome, TransactionStatus::Succeeded { height, .. } if height == enactment + delay),
+                    "{outcome:?}, with H at {enactment}"
+                );
+            },
+        );
+    }
+}
