@@ -89,14 +89,18 @@ fn a_validator_whose_stager_is_held_up_in_a_fold_abstains_and_leaves_a_third_of_
 /// Every block takes a step. Unstaged, one takes node 3 nearly its whole budget.
 #[test]
 fn a_slow_validator_stages_the_first_step_of_a_fold_before_the_large_accounts() {
-    simulate(async |cluster| {
-        before_a_fold(cluster, &[600, 600]).await;
-        model(cluster, OTHERS, USUAL, 3);
-        model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
-        let enactment = authorize_fold(cluster, Ceiling::default()).await;
-        assert_eq!(work_on(cluster, enactment).await.1, 1);
-        assert_within_budget(cluster, 3, enactment..enactment + 1);
-    });
+    for protocol in &Protocol::known()[2..] {
+        simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), *protocol, 4, 1, async |cluster| {
+            before_a_fold(cluster, &[600, 600]).await;
+            model(cluster, OTHERS, USUAL, 3);
+            model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
+            let enactment = authorize_fold(cluster, Ceiling::default()).await;
+            // Where giants go first, all their staged turns are steps that H may take.
+            let steps = work_on(cluster, enactment).await.1;
+            assert!(steps == 1 || steps > 1 && protocol.rules().unwrap().giants_go_first, "{steps}");
+            assert_within_budget(cluster, 3, enactment..enactment + 1);
+        });
+    }
 }
 
 #[test]
