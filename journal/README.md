@@ -111,6 +111,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
 | [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
 | [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
+| [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
 
 ## Bugs
 

@@ -9,3 +9,11 @@ No test lost an assertion, and none has another seed, workload or limit.
 | `docs/upgrade/drill.md`, "A module that answers wrongly" | It enacted `marrow-v2-wrong` | The same with `--skip-trial` |
 | The drill's step 5 | A member wrote the bad record during the notice, and it was parked | The same with `--unsafe-skip-trial` |
 | `crates/tools/cli/tests/released/make`, which records a release's data | It enacted `marrow-v2-wrong` | The same with `--skip-trial` |
+| The drill's "A module that is taken back" | It enacted `marrow-v2-trap-transfer` | The same with `--skip-trial` |
+
+## A second reading
+
+A model that wrote none of this compared the list with the commits from e8cb9b49 to a1d39dd8, with 706b73c8 and with 1efd4409. It added the last row. No assertion, seed or limit was weakened. Two more changes were unlisted:
+
+- `tests/test_motions.py` skips the trial for the correcting module too, since one loop enacts both. So it no longer shows that a correction passes the trial after F.
+- `tests/test_monitoring.py` now uploads the module that it proposes, so that the trial's metrics have data.
