@@ -72,6 +72,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [one-timekeeper.md](decisions/one-timekeeper.md) | One set of rules for the budget and for returns |
 | [a-way-back.md](decisions/a-way-back.md) | A way back from an upgrade |
 | [pace-for-those-present.md](decisions/pace-for-those-present.md) | The pace follows the validators that are present |
+| [fold-item-cost.md](decisions/fold-item-cost.md) | Fold accounts in runs, and read their pages once |
+| [fold-unnoticed.md](decisions/fold-unnoticed.md) | Start a fold with its giants, and take its census before H |
 
 | File | Findings of |
 |---|---|
@@ -112,6 +114,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
 | [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
 | [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
+| [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
 
 ## Bugs
 
@@ -387,6 +390,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
 | [dashboard-wrong-answers.md](bugs/operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
 | [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
+| [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
 
 ### Pool
 
