@@ -11,3 +11,12 @@ The one with a slow validator is in `sim/tests/nodes/`. The others inject no fau
 
 A model that wrote none of this read the changes, without running them. It found the test of the brakes as strict, and only the step count of the slow validator's test looser, under protocol 4.
 It noted that no test asserts the order of staging under protocol 4, since the new one stages everything first, and that the last row was missing.
+
+## A second reading
+
+A model that wrote none of these tests compared them with their earlier forms. It read the code, and ran nothing.
+
+- The test of the brakes is as strict, since it still demands an exact count.
+- The slow validator's test is unchanged under protocol 3. Under protocol 4 only its count of steps is looser.
+- The three tests of order keep their assertions, but no longer cover the newest protocol. The test that stands in for them stages everything first, so it asserts no order of staging.
+- A sixth test changed in 5eba6d2b. `a_chunk_has_its_allowance_and_what_calls_leave_of_the_block_weight` went from the newest protocol to protocol 3, and got no case for protocol 4.
