@@ -110,6 +110,8 @@ impl Data {
         let next = self.sealed_from(recovery.end().saturating_add(1))?;
         let through = match next.or(self.0.disks.discarded()?) {
             Some(next) if !is_of_known_term(&next) => recovery.end(),
+            // Headers with no seal and no state are left from a download, and nothing shows whose term they are.
+            None if self.state().is_none() => recovery.end(),
             _ => self.0.history.last().unwrap_or(0),
         };
         let later = last.height.saturating_add(1)..=through;

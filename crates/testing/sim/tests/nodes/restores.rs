@@ -243,3 +243,27 @@ fn a_node_whose_handovers_are_damaged_does_not_take_a_past_recovery_for_the_loss
         });
     }
 }
+
+/// A download keeps no seal but that of its state's block.
+#[test]
+fn a_node_whose_handovers_and_only_seal_are_damaged_does_not_take_a_past_recovery_for_a_second_history() {
+    simulate(10, async |cluster| {
+        cluster.reach(3, ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        recover_from(cluster, &backups).await;
+        cluster.reach(cluster.held(0) + 5, ALL).await;
+        cluster.kill(3).await;
+        cluster.wipe(3);
+        cluster.start(3).await;
+        cluster.until("fetched the state", || cluster.held(3) > 0).await;
+        cluster.kill(3).await;
+        let history = &cluster.sites[3].folders.history;
+        let headers = "headers-00000000000000000000.log";
+        assert!(history.flip("handovers", 20));
+        assert!(history.flip(headers, history.read(headers).unwrap().len() as u64 - 20));
+        cluster.start(3).await;
+        cluster.until("halted", || recorded_halt(&cluster.sites[3].folders.home).is_some()).await;
+        cluster.reach(cluster.held(0) + 5, ALL).await;
+        cluster.all_vote(ALL).await;
+    });
+}
