@@ -93,6 +93,12 @@ impl Peers {
         self.lease(None, height).await.is_ok_and(|lease| !lease.is_last_resort)
     }
 
+    /// Whether any peer offers a state at `height` or above, so that [`Self::sync`] has one to fetch.
+    pub async fn can_sync_from(&self, height: Height) -> Result<bool> {
+        self.learn_terms().await?;
+        Ok(self.lease(None, height).await.is_ok())
+    }
+
     /// Whether far more peers could serve a download than hold `lease`. A node that has just started takes
     /// one from the first peer to connect, which alone would set its speed.
     pub(super) fn can_improve_on(&self, lease: &Lease) -> bool {

@@ -59,6 +59,8 @@ impl CatchUp {
                 match self.apply_blocks(header, data, peers).await {
                     Ok(Stop::AtEnd) => break,
                     Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => {}
+                    // If every later state is lost, a recovery needs this one.
+                    Err(Error::Pruned(height)) if !peers.can_sync_from(height).await? => break,
                     Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
                         tracing::warn!(height, "peers have pruned the next block");
                     }

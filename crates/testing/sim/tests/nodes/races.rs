@@ -154,6 +154,39 @@ fn a_state_is_kept_when_the_pruned_blocks_have_come_another_way() {
     });
 }
 
+/// A peer that knows the tip, but has pruned its blocks and lost its state.
+struct Emptied(Node);
+
+impl Source for Emptied {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move {
+            Ok(match self.0.answer(request).await {
+                Response::Headers(_) | Response::Piece(_) => Response::Pruned,
+                Response::Offer(_) => Response::Unavailable,
+                answer => answer,
+            })
+        }
+        .boxed()
+    }
+
+    fn name(&self) -> String {
+        "emptied".to_owned()
+    }
+}
+
+#[test]
+fn a_node_keeps_its_state_for_a_recovery_while_no_peer_offers_a_later_one() {
+    simulate(1, async |cluster| {
+        cluster.traffic(2, &[0, 1, 2, 3]).await;
+        let old = cluster.sites[0].folders.copy();
+        cluster.traffic(3, &[0, 1, 2, 3]).await;
+        let node = follow(cluster, &old, Arc::new(Emptied(cluster.node(0))));
+        cluster.pass(2 * STALE_AFTER).await;
+        assert!(node.serving().is_err());
+        assert!(node.testify().await.is_ok_and(|testimony| testimony.last.is_some()));
+    });
+}
+
 /// A node hears of a tip, and its fetch of those blocks hangs while the chain moves on. Gives the last
 /// moment at which it answered, counted from that tip. With `is_overtaken`, consensus brings the blocks at once.
 fn last_answer_after_a_hung_fetch(hang: Duration, is_overtaken: bool) -> Option<Duration> {
