@@ -213,7 +213,7 @@ impl Record {
         let waits = verdicts.iter().flat_map(|it| &it.blocks).filter(|it| it.charge == Charge::CatchingUp);
         let returns = verdicts.iter().flat_map(|it| &it.absences).filter(|it| it.caught_up.is_some());
         let totals = [
-            ("returns", returns.count()),
+            ("absences", returns.count()),
             ("blocks over the budget by a wait in catching up", waits.count()),
             ("sweeps held by the pace", paced),
             ("blocks", self.chain.len()),

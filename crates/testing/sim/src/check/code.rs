@@ -27,7 +27,13 @@ pub fn check(record: &Record) -> Result<()> {
     let (mut code, mut pending) = (genesis.code_hash, None::<Authorized>);
     let mut approvals: BTreeMap<Hash, BTreeSet<PublicKey>> = BTreeMap::new();
     let (mut decisions, broken) = (0.., Hash::of(BREAKS_TRANSFERS));
+    let mut operators = &genesis.operators;
     for (height, entry) in (1..).zip(&record.chain) {
+        // Open motions lose their approvals when the operators change.
+        let present = &entry.state.system().epoch.operators;
+        if std::mem::replace(&mut operators, present) != present {
+            approvals.retain(|_, approvers| approvers.len() >= quorum(genesis.operators.len()));
+        }
         if let Some(due) = pending.take_if(|pending| pending.upgrade.height == height) {
             code = due.upgrade.code_hash;
         }

@@ -1,7 +1,9 @@
 //! Keeps each machine's log for the timekeeper: the faults that it suffers, how it stands, and its time on blocks.
 
 use super::{Run, TICK};
+use stepwise_consensus::Wait;
 use stepwise_host::sim::Choice;
+use stepwise_node::Unavailable;
 use stepwise_timekeeper::{FaultKind, Spent, Standing};
 
 impl Run {
@@ -21,11 +23,19 @@ impl Run {
             std::mem::replace(&mut watch.backings, backings) < backings
         };
         let (Some(health), Some(node)) = (&watch.health, world.endpoints[number].node()) else { return };
-        let standing = Standing {
-            height: health.header.as_ref().map_or(0, |header| header.height),
-            serves: health.unavailable.is_none(),
-            votes: world.seated().contains(&number).then_some(health.voting || has_backed),
+        let (height, has_seat) =
+            (health.header.as_ref().map_or(0, |header| header.height), world.seated().contains(&number));
+        // A validator without a seat never answers, so it has caught up once it holds the tip. No block is sized for
+        // it, so it is away whenever it lacks one.
+        let holds_tip = height >= world.latest().height();
+        if !has_seat && !holds_tip {
+            world.record.lock().logs[number].suffer(FaultKind::Outage, now..now + TICK);
+        }
+        let serves = match health.unavailable {
+            Some(Unavailable::Waiting(Wait::NoSeat, _)) => !has_seat && holds_tip,
+            ref unavailable => unavailable.is_none(),
         };
+        let standing = Standing { height, serves, votes: has_seat.then_some(health.voting || has_backed) };
         if watch.standing.replace(standing) != Some(standing) {
             tracing::debug!(n = number, ?standing, why = ?health.unavailable);
         }
