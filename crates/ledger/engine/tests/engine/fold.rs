@@ -303,6 +303,19 @@ fn a_repair_that_comes_during_a_job_gets_the_account_when_the_first_converter_fa
     finishes_as_offline(&mut chain);
 }
 
+/// Nothing is staged until the parked accounts have been retried.
+#[test]
+#[should_panic(expected = "known issue: retry-behind-jobs")]
+fn known_issue_a_demanded_account_does_not_keep_staging_off_after_a_repair() {
+    let bad = ("bad".to_owned(), 1, vec![TRIGGER]);
+    let mut chain = before(FAULTY[0].0, &[accounts(20, 1000), vec![bad]].concat());
+    chain.block(0, &[transfer("a1", "bad", 5), transfer("a1", "a0", 5)]);
+    chain.prepare(REPAIR);
+    chain.block(3, &[]);
+    let retry = &chain.state.system().open_migration().unwrap().retry;
+    assert!(retry.is_none(), "known issue: retry-behind-jobs");
+}
+
 #[test]
 fn the_sweep_pauses_itself_by_parked_accounts_and_not_by_their_items() {
     let mut chain =

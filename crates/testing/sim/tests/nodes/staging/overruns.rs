@@ -161,3 +161,25 @@ fn very_dear_steps_that_a_validator_missed_fit_its_budget_and_it_catches_up() {
         assert!(steps_of(cluster, enactment + 1) > 1 && cluster.node(3).work(enactment + 1).is_some());
     });
 }
+
+/// The disk works again as soon as a block converts items itself, so the node commits that block and does not halt.
+#[test]
+#[should_panic(expected = "known issue: failing-stager")]
+fn known_issue_a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
+    migrate([100, 100, 100, 200], async |cluster, enactment| {
+        let (budget, disk) = (cluster.genesis.params.budget(), cluster.sites[3].folders.state.clone());
+        assert!(longest_block(cluster, enactment).await <= budget);
+        cluster.node(3).stored().await;
+        disk.fail_after(Some(0));
+        cluster.node(3).model_costs(move |effort| {
+            if matches!(effort, Effort::Step { unstaged_weight } if unstaged_weight > STEP_WEIGHT / 2) {
+                disk.fail_after(None);
+            }
+            cost(effort, 200)
+        });
+        isolate(cluster, 3).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        let longest = works(cluster, 3, enactment..cluster.held(0)).map(|work| work.total()).max().unwrap();
+        assert!(longest <= budget, "known issue: failing-stager: {longest:?} of {budget:?}");
+    });
+}
