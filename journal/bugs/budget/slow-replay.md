@@ -2,6 +2,8 @@
 
 **Cause.** Blocks are sized for those who are present. If the slowest validator is away in an overload, blocks hold as many calls as the others can take. At half their speed it would replay one in about 150% of its budget, by arithmetic.
 
+Steps do the same. In seeds 3000501 and 3000588 of `migration` and 3000211 of `everything`, a validator at half speed had just restarted, and took 383, 384 and 435 ms of a budget of 333.
+
 **Tried.** 0.6.0 remembered each validator's speed, in memory and in a file. That closes it, and halves the chain's throughput for as long as a slow validator is dead. An absent validator is to cost no payments, so that was removed.
 Nothing waits for a replayed block, and the validator neither votes nor answers meanwhile.
 

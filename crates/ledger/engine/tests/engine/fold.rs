@@ -307,9 +307,13 @@ fn a_repair_that_comes_during_a_job_gets_the_account_when_the_first_converter_fa
 #[test]
 #[should_panic(expected = "known issue: retry-behind-jobs")]
 fn known_issue_a_demanded_account_does_not_keep_staging_off_after_a_repair() {
-    let bad = ("bad".to_owned(), 1, vec![TRIGGER]);
-    let mut chain = before(FAULTY[0].0, &[accounts(20, 1000), vec![bad]].concat());
-    chain.block(0, &[transfer("a1", "bad", 5), transfer("a1", "a0", 5)]);
+    let sound = ("sound".to_owned(), 1, vec![1; 1000]);
+    let mut chain = before(FAULTY[0].0, &[with_bad_accounts(), vec![sound]].concat());
+    chain.block(0, &[transfer("a1", "large", 5)]);
+    while chain.state.header().migration.parked == 0 {
+        chain.block(5, &[]);
+    }
+    assert_eq!(chain.block(0, &[transfer("a1", "sound", 5)]), []);
     chain.prepare(REPAIR);
     chain.block(3, &[]);
     let retry = &chain.state.system().open_migration().unwrap().retry;
