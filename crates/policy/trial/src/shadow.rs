@@ -1,8 +1,8 @@
 //! The shadow run: each call of a finalized block, under the running code and under the candidate.
 //!
 //! The two must end alike, and the candidate must write the conversion of what the running code wrote. A call that the
-//! running code cannot read, or on which it breaks down, is left out. It has no meaning yet that an upgrade could
-//! change, and any member could send one to block every upgrade that adds a call or mends a bug.
+//! running code cannot read, on which it breaks down, or which waits for a confirmation, is left out. It has no meaning
+//! yet that an upgrade could change, and any member could send one to block every upgrade that adds a call or mends a bug.
 
 use crate::{
     Log,
@@ -12,7 +12,7 @@ use crate::{
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::{Fault, Inverse, Reverter, State};
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
-use stepwise_types::{Block, Hash, Transaction};
+use stepwise_types::{Block, Hash, Transaction, reason::Reason};
 use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
 
 /// About what one step weighs.
@@ -105,7 +105,9 @@ impl Shadow {
         let was = old.run(call, &mut View::new(&self.fork, None))?;
         if let Err(failure) = &was {
             let broke_down = matches!(failure, Failure::Unbalanced(_)) || is_trap(&failure.to_string());
-            if broke_down || old.instance.prepare(&call.call)?.result.is_err() {
+            let unconfirmed = Reason::Provisional.with(&[&""]);
+            let is_held_back = matches!(failure, Failure::Rejected(why) if why.starts_with(&unconfirmed));
+            if broke_down || is_held_back || old.instance.prepare(&call.call)?.result.is_err() {
                 return Ok(None);
             }
         }

@@ -257,3 +257,24 @@ fn a_report_waits_for_the_trial_only_while_the_notice_allows() {
         }
     }
 }
+
+#[test]
+fn a_call_that_waits_for_a_confirmation_blocks_no_upgrade() {
+    let mut chain = Chain::new(&accounts(3, 0));
+    chain.prepare_as("faulty/marrow-v2-lossy", Mode::Provisional);
+    chain.sweep();
+    let mut trial = begin(&mut chain, "marrow-v3");
+    shadow(&mut trial, &mut chain, &[transfer("a1", "a2", 1000 - 777)]);
+    assert_eq!((kinds(&trial), trial.coverage().skipped_calls), (vec![], 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a member blocks a rollback")]
+fn known_issue_a_member_cannot_keep_an_earlier_module_from_coming_back() {
+    let mut chain = Chain::on_v2(&accounts(3, 0));
+    chain.prepare("marrow-v2.1");
+    chain.block(0, &[]);
+    let mut trial = begin(&mut chain, "marrow-v2");
+    shadow(&mut trial, &mut chain, &[json!({"batch": {"transfers": [transfer("a1", "a2", 1)["transfer"]]}})]);
+    assert_eq!(trial.log().objection(), None, "known issue: a member blocks a rollback");
+}

@@ -336,3 +336,13 @@ fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
     let record = chain.state.tree().get(stepwise_state::Range::System, b"system-v1").unwrap().unwrap();
     assert!(record.ends_with(&[&[1], &enacted_at[..], &old, &[1, 0], &[1, 0, 0, 0], &new, &[1, 0]].concat()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a return changed an owner")]
+fn known_issue_a_wrong_inverse_changes_no_owner() {
+    let mut chain = Chain::new(&accounts(30, 0));
+    go_forward(&mut chain, LOSSY);
+    chain.block(0, &[transfer("a1", "a2", 1)]);
+    go_back(&mut chain);
+    assert_eq!(failure(&mut chain, transfer("a1", "a2", 5)), None, "known issue: a return changed an owner");
+}
