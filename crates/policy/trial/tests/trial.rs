@@ -220,7 +220,7 @@ fn a_difference_blocks_unless_it_is_declared_or_cannot_be() {
 
 #[test]
 fn a_trial_goes_on_from_its_stored_log_while_the_ledger_changes() {
-    let mut chain = Chain::on_v2(&accounts(6000, 4000));
+    let mut chain = Chain::on_v2(&accounts(12_000, 8000));
     let mut trial = begin(&mut chain, "marrow-v3");
     trial.convert_some(&chain.state).unwrap();
     let (stored, before) = (trial.log().encode(), trial.log().coverage);
@@ -233,7 +233,7 @@ fn a_trial_goes_on_from_its_stored_log_while_the_ledger_changes() {
         chain.block(0, &[release_hold("a0", hold), place_hold("a0", 9000 + hold, 1)]);
         trial.convert_some(&chain.state).unwrap();
     }
-    assert_eq!((trial.coverage().items, kinds(&trial)), (10_000, vec![]));
+    assert_eq!((trial.coverage().items, kinds(&trial)), (20_000, vec![]));
     for at in 0..stored.len() {
         let mut damaged = stored.clone();
         damaged[at] ^= 1;

@@ -108,8 +108,7 @@ fn a_restored_quorum_with_marks_waits_for_the_last_blocks_and_keeps_them() {
     for restore in RESTORES {
         let (network, last) = restored(restore);
         let _restored = start(&network, 0..3);
-        let intact = network.manifest["nodes"][3]["identity"].as_str().unwrap();
-        (0..3).for_each(|node| refuses(&network, node, &format!("later blocks: {intact}. "), 0));
+        (0..3).for_each(|node| refuses(&network, node, "later blocks: node3. ", 0));
         let _intact = start(&network, 3..4);
         for node in 0..4 {
             network.status_when(node, "more blocks", |status| status.height > last.header.height + 5);
