@@ -165,7 +165,7 @@ def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page)
     expect(fact(page, "upgrade", "Approved")).to_contain_text("by 3 operators")
     devnet.run("upgrade", "upload", "--code", code)
     expect(fact(page, "upgrade", "Ready")).to_have_text("4 of 4 validators; 3 needed")
-    expect(page.locator("#validators li").first).to_have_text("node0 (this node) ready")
+    expect(page.locator("#validators li").first).to_contain_text("node0 (this node) ready (tried all ")
     devnet.run("upgrade", "cancel", OPERATORS)
     expect(fact(page, "upgrade", "Outcome")).to_contain_text("cancelled")
 
