@@ -115,6 +115,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
 | [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
 | [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
+| [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
 
 ## Bugs
 
@@ -138,6 +139,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
 | [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
+| [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager fails passes its budget (open) |
+| [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts keep a fold from being staged (open) |
 
 ### Checks
 
@@ -455,6 +458,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
 | [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
 | [damaged-handovers-look-like-a-loss.md](bugs/recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
+| [state-put-aside.md](bugs/recovery/state-put-aside.md) | Validators put their states aside for one that was lost |
+| [unsealed-download.md](bugs/recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
 
 ### Restarts
 

@@ -88,6 +88,7 @@ def test_the_known_issues_are_exactly_the_tests_that_are_expected_to_fail():
     issues = (ROOT / "docs/concepts/known-issues.md").read_text()
     rows = [line.rsplit("|", 2)[1] for line in issues.splitlines() if line.startswith("|")]
     assert {name for row in rows for name in re.findall(r"`(\w+)`", row)} == expected
+    assert f"[{len(rows[2:])} bugs are open]" in (ROOT / "README.md").read_text()
 
 
 def test_planted_mistakes_are_caught():
