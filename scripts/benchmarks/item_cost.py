@@ -32,7 +32,10 @@ PROFILES = {"standin": 1, "marrow": 50}
 class Case(NamedTuple):
     upgrade: str
     profile: str
-    modules: Path
+    name: str
+    # The baseline's module, and that of the other builds.
+    old: Path
+    new: Path
 
 
 def build(source: Path) -> Path:
@@ -72,10 +75,10 @@ def prepare(program: Path, accounts: int, scratch: Path) -> None:
             subprocess.run([program, *map(str, command)], check=True, stdout=subprocess.DEVNULL)
 
 
-def measure(built: Path, case: Case, cores: list[int], scratch: Path) -> tuple[float, str]:
+def measure(built: Path, module: Path, case: Case, cores: list[int], scratch: Path) -> tuple[float, str]:
     """The core-µs of an item, and the header at F."""
     pinned = ["taskset", "-c", ",".join(map(str, cores)), built / "examples/upgrade_blocks"]
-    paths = [scratch / f"{case.profile}-{case.upgrade}", case.modules / MODULES[case.upgrade], scratch]
+    paths = [scratch / f"{case.profile}-{case.upgrade}", module, scratch]
     settings = ["--threads", THREADS, "--steps", STEPS, "--slot-ms", 600_000]
     environment = os.environ | {"MIMALLOC_PURGE_DELAY": "-1", "PROTOCOL": PROTOCOL}
     output = subprocess.check_output(list(map(str, [*pinned, *paths, *settings])), text=True, env=environment)
@@ -93,27 +96,37 @@ def main() -> None:
         "--built", type=Path, nargs="+", help="folders like target/release, the baseline first"
     )
     parser.add_argument("--scratch", type=Path, help="a folder with 4 GB free for each million accounts")
+    parser.add_argument(
+        "--own", type=Path, nargs=2, help="your own upgrade from v1, as the old and the new SDK build it"
+    )
     options = parser.parse_args()
     builds = options.built or [build(release_source()), build(ROOT)]
-    cases = [Case(a, b, c) for a in options.upgrades for b in PROFILES for c in (RELEASED, SHIPPED)]
+    cases = [
+        Case(upgrade, profile, folder.name, RELEASED / MODULES[upgrade], folder / MODULES[upgrade])
+        for upgrade in options.upgrades
+        for profile in PROFILES
+        for folder in (RELEASED, SHIPPED)
+    ]
+    cases += [Case("v2", profile, "own", *options.own) for profile in PROFILES if options.own]
     cores = sorted(os.sched_getaffinity(0))
     free: Queue[list[int]] = Queue()
     for first in range(0, max(len(cores) - 1, 1), THREADS):
         free.put(cores[first : first + THREADS])
 
     def compare(case: Case) -> tuple[str, bool]:
-        # The baseline always runs the module that it shipped.
-        turns = [(builds[0], case._replace(modules=RELEASED))] + [(built, case) for built in builds[1:]]
+        turns = [(builds[0], case.old)] + [(built, case.new) for built in builds[1:]]
         own = free.get()
         try:
-            rounds = [[measure(*turn, own, Path(scratch)) for turn in turns] for _ in range(options.repeats)]
+            rounds = [
+                [measure(*turn, case, own, Path(scratch)) for turn in turns] for _ in range(options.repeats)
+            ]
         finally:
             free.put(own)
         costs = [[cost for cost, _ in runs] for runs in zip(*rounds, strict=True)]
         cells = [f"{statistics.median(runs):.3f} ({min(runs):.3f}-{max(runs):.3f})" for runs in costs]
         gain = statistics.median(costs[0]) / statistics.median(costs[-1])
-        agrees = case.modules != RELEASED or len({header for runs in rounds for _, header in runs}) == 1
-        line = f"{case.upgrade:5}{case.profile:8}{case.modules.name:6}{'  '.join(cells)}  {gain:.2f} times cheaper"
+        agrees = case.old != case.new or len({header for runs in rounds for _, header in runs}) == 1
+        line = f"{case.upgrade:5}{case.profile:8}{case.name:6}{'  '.join(cells)}  {gain:.2f} times cheaper"
         return line + ("" if agrees else ", BUT THE HEADERS DIFFER"), agrees
 
     with (
