@@ -110,15 +110,20 @@ pub fn around_bulk(base: &[u8], page: &[u8]) -> Option<Vec<u8>> {
     };
     // Where the last run ends in each page, and its length.
     let (mut from, mut to, mut kept) = (0, 0, 0);
-    let (mut old, mut new) = (Reader::new(base), Reader::new(page));
+    let (mut old, mut new, mut moved) = (Reader::new(base), Reader::new(page), 0);
     while let (Some((_, was)), Some((_, is))) = (old.next_item(), new.next_item()) {
-        let (middle, near) = (was.len() / 2, (was.len() / 2).saturating_sub(SHIFT));
-        let find = |probe: &[u8; PROBE]| {
-            is.get(near..)?.windows(PROBE).take(2 * SHIFT).position(|bytes| bytes == probe)
+        let middle = was.len() / 2;
+        let Some(probe) = was[middle..].first_chunk::<PROBE>() else { continue };
+        let find = |centre: usize, reach: usize| {
+            let start = centre.saturating_sub(reach);
+            Some(start + is.get(start..)?.windows(PROBE).take(2 * reach).position(|bytes| bytes == probe)?)
         };
-        let Some(found) = was[middle..].first_chunk().and_then(find) else { continue };
+        // It has probably moved about as far as the last one.
+        let likely = find(middle.saturating_add_signed(moved), 4);
+        let Some(found) = likely.or_else(|| find(middle, SHIFT)) else { continue };
+        moved = found as isize - middle as isize;
         let in_base = base.len() - old.rest().len() - was.len() + middle;
-        let in_page = page.len() - new.rest().len() - is.len() + near + found;
+        let in_page = page.len() - new.rest().len() - is.len() + found;
         let Some((before, made)) = base.get(from..in_base).zip(page.get(to..in_page)) else { continue };
         let back = shared_end(before, made);
         edit(kept, before.len() - back, &made[..made.len() - back]);
@@ -138,8 +143,13 @@ fn shared_start(a: &[u8], b: &[u8]) -> usize {
 
 /// How many trailing bytes two runs share.
 fn shared_end(a: &[u8], b: &[u8]) -> usize {
-    let chunks = a.as_rchunks::<16>().1.iter().rev().zip(b.as_rchunks::<16>().1.iter().rev());
-    let whole = 16 * chunks.take_while(|(a, b)| a == b).count();
+    let mut whole = 0;
+    for (a, b) in a.as_rchunks().1.iter().rev().zip(b.as_rchunks().1.iter().rev()) {
+        match u128::from_le_bytes(*a) ^ u128::from_le_bytes(*b) {
+            0 => whole += 16,
+            differing => return whole + differing.leading_zeros() as usize / 8,
+        }
+    }
     let (a, b) = (&a[..a.len() - whole], &b[..b.len() - whole]);
     whole + a.iter().rev().zip(b.iter().rev()).take_while(|(a, b)| a == b).count()
 }

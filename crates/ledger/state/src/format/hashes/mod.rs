@@ -6,7 +6,7 @@
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
-use std::cmp::Reverse;
+use std::{array::from_fn, cmp::Reverse, iter::Chain, num::NonZero, vec};
 
 use sha2::block_api::compress256;
 use stepwise_types::Hash;
@@ -37,13 +37,15 @@ trait Kernel<const LANES: usize>: Sized {
 
 /// The hash of `tag` followed by each of `bodies`.
 pub fn tagged(tag: u8, bodies: &[&[u8]]) -> Vec<Hash> {
+    let mut order = Vec::from_iter(0..bodies.len());
+    // With the longest first, the lanes end at about the same time.
+    order.sort_by_key(|index| Reverse(bodies[*index].len() / ALIKE_BYTES));
+    let mut hashes = vec![Hash::default(); bodies.len()];
+    let left = order.into_iter().map(|index| (Lane::new(index, tag, bodies[index]), INITIAL));
     #[cfg(target_arch = "x86_64")]
-    if let Some(hashes) =
-        in_lanes::<16, x86::Wide>(tag, bodies).or_else(|| in_lanes::<2, x86::Pair>(tag, bodies))
-    {
-        return hashes;
-    }
-    bodies.iter().map(|body| Lane::new(0, tag, body).finish(INITIAL)).collect()
+    let left = in_lanes::<2, x86::Pair, _>(in_lanes::<16, x86::Wide, _>(left, &mut hashes), &mut hashes);
+    left.for_each(|(lane, state)| hashes[lane.index] = lane.finish(state));
+    hashes
 }
 
 /// Pads the first `length` of `bytes`, which has 72 more, and gives the length in blocks.
@@ -96,34 +98,45 @@ fn in_step<'a, const LANES: usize, K: Kernel<LANES>>(
     done
 }
 
-/// A lane that ends takes the next message. Once too few are left, each is finished alone.
-fn in_lanes<const LANES: usize, K: Kernel<LANES>>(tag: u8, bodies: &[&[u8]]) -> Option<Vec<Hash>> {
-    let mut kernel = K::detect().filter(|_| bodies.len() >= K::FEWEST)?;
-    let mut waiting = Vec::from_iter(bodies.iter().enumerate());
-    // With the longest first, the lanes end at about the same time.
-    waiting.sort_by_key(|(_, body)| Reverse(body.len() / ALIKE_BYTES));
-    let (mut hashes, mut waiting) = (vec![Hash::default(); bodies.len()], waiting.into_iter());
-    let mut lanes =
-        Vec::from_iter(waiting.by_ref().take(LANES).map(|(index, body)| Lane::new(index, tag, body)));
-    (0..LANES).for_each(|at| kernel.set(at, INITIAL));
+/// A lane that ends takes the next message. Once too few are left for this kernel, it gives those with their states.
+fn in_lanes<'a, const LANES: usize, K: Kernel<LANES>, W: Iterator<Item = (Lane<'a>, State)>>(
+    mut waiting: W,
+    hashes: &mut [Hash],
+) -> Chain<vec::IntoIter<W::Item>, W> {
+    let Some(mut kernel) = K::detect().filter(|_| waiting.size_hint().0 >= K::FEWEST) else {
+        return Vec::new().into_iter().chain(waiting);
+    };
+    let mut lanes = Vec::with_capacity(LANES);
+    for (at, (lane, state)) in waiting.by_ref().take(LANES).enumerate() {
+        kernel.set(at, state);
+        lanes.push(lane);
+    }
     while lanes.len() >= K::FEWEST {
-        kernel.compress(std::array::from_fn(|at| lanes.get(at).unwrap_or(&lanes[0]).block()));
+        // While all lanes are in the middle of their messages, there is nothing to keep track of.
+        let mut counts = lanes.iter().map(|lane| NonZero::new(lane.left.start.min(1) * lane.middle.len()));
+        if let Some(count) = counts.try_fold(usize::MAX, |least, count| Some(least.min(count?.get()))) {
+            let middles: [_; LANES] = from_fn(|at| &lanes.get(at).unwrap_or(&lanes[0]).middle[..count]);
+            (0..count).for_each(|block| kernel.compress(middles.map(|blocks| &blocks[block])));
+            lanes.iter_mut().for_each(|lane| lane.middle = &lane.middle[count..]);
+        }
+        kernel.compress(from_fn(|at| lanes.get(at).unwrap_or(&lanes[0]).block()));
         for at in (0..lanes.len()).rev() {
             if lanes[at].advance() {
                 continue;
             }
             hashes[lanes[at].index] = digest(kernel.get(at));
-            if let Some((index, body)) = waiting.next() {
-                lanes[at] = Lane::new(index, tag, body);
-                kernel.set(at, INITIAL);
+            if let Some((lane, state)) = waiting.next() {
+                lanes[at] = lane;
+                kernel.set(at, state);
             } else {
                 lanes.swap_remove(at);
                 kernel.set(at, kernel.get(lanes.len()));
             }
         }
     }
-    lanes.iter().enumerate().for_each(|(at, lane)| hashes[lane.index] = lane.finish(kernel.get(at)));
-    Some(hashes)
+    Vec::from_iter(lanes.into_iter().enumerate().map(|(at, lane)| (lane, kernel.get(at))))
+        .into_iter()
+        .chain(waiting)
 }
 
 #[inline(always)]
@@ -206,7 +219,14 @@ mod tests {
                 let alone = Vec::from_iter(bodies.iter().map(|body| Hash::of_parts(&[&[7], body])));
                 assert_eq!(tagged(7, &bodies), alone, "{count} messages, {stride} apart");
                 #[cfg(target_arch = "x86_64")]
-                assert!(in_lanes::<2, x86::Pair>(7, &bodies).is_none_or(|hashes| hashes == alone));
+                {
+                    let mut hashes = vec![Hash::default(); count];
+                    let lanes = bodies.iter().enumerate().map(|(at, body)| (Lane::new(at, 7, body), INITIAL));
+                    for (lane, state) in in_lanes::<2, x86::Pair, _>(lanes, &mut hashes) {
+                        hashes[lane.index] = lane.finish(state);
+                    }
+                    assert_eq!(hashes, alone);
+                }
             }
         }
     }
