@@ -181,20 +181,23 @@ impl Converter {
         let new =
             items.iter().zip(&made).map(|(item, (_, value, body))| record(item, &out[*body..value.end]));
         let mut trips = inverse.map(|inverse| inverse.revert_run(new.clone()).zip(items));
-        let audits = reads_old.holdings_run(old.take(made.len())).zip(reads_new.holdings_run(new));
-        let mut done = Vec::with_capacity(made.len());
-        done.extend(made.iter().zip(audits).map_while(|((gas, value, _), (before, after))| {
-            let trip = match &mut trips {
-                Some(trips) => {
-                    trips.next().and_then(|((gas, back), item)| (back == item.body).then_some(gas))?
-                }
+        let mut befores = reads_old.holdings_run(old.take(made.len()));
+        let (mut afters, mut done) = (reads_new.holdings_run(new), Vec::with_capacity(made.len()));
+        for &(gas, Span { start, end }, _) in &made {
+            let (Some((old_gas, before)), Some((new_gas, after))) = (befores.next(), afters.next()) else {
+                break;
+            };
+            let trip = match trips.as_mut().map(Iterator::next) {
+                Some(Some(((gas, back), item))) if back == item.body => gas,
+                Some(_) => break,
                 None => 0,
             };
-            let weight = weight::of_conversion(before.0 + gas + after.0 + trip, value.len());
-            same_holdings(before.1, after.1, &mut self.before)
-                .then(|| held(after.1))
-                .map(|()| (weight, value.clone()))
-        }));
+            if !same_holdings(before, after, &mut self.before) {
+                break;
+            }
+            held(after);
+            done.push((weight::of_conversion(old_gas + gas + new_gas + trip, end - start), start..end));
+        }
         done
     }
 

@@ -69,8 +69,9 @@ impl<'a> Item<'a> {
             .ok_or_else(|| Fault::Inconsistent(format!("item {} is cut short", hex::encode(key))))
     }
 
-    #[inline]
-    fn split(range: Range, key: &'a [u8], value: &'a [u8]) -> Option<Self> {
+    /// The same, with nothing for an item that is cut short.
+    #[inline(always)]
+    pub(crate) fn split(range: Range, key: &'a [u8], value: &'a [u8]) -> Option<Self> {
         let (layout, rest) = value.split_first_chunk()?;
         let (entry, envelope_bytes) = match range {
             Range::Headers => (None, 3 + usize::from(*rest.get(2)?)),
@@ -136,9 +137,12 @@ impl<'a> Item<'a> {
     }
 
     /// Appends all of its stored value but the body, under another layout.
+    #[inline]
     pub(crate) fn write_envelope(&self, layout: Layout, out: &mut Vec<u8>) {
         out.extend_from_slice(&layout.to_be_bytes());
-        out.extend_from_slice(self.envelope);
+        if self.entry.is_none() {
+            out.extend_from_slice(self.envelope);
+        }
     }
 }
 

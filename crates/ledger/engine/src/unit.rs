@@ -19,7 +19,9 @@ use stepwise_state::{Decided, Extent, Limit, Range, Replacement, Rewriter, Slice
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
 
 /// Items are converted in runs of up to this many, unless the last one weighed more than a light one.
-pub const RUN_ITEMS: usize = 128;
+pub const RUN_ITEMS: usize = 512;
+/// A run also ends at about this many bytes, so that what it makes still fits one entry into the module.
+const RUN_BYTES: usize = 48 << 10;
 /// The same for accounts. Most have few entries, so it takes more to fill the later waves of steps.
 const RUN_ACCOUNTS: usize = 256;
 /// The most that a light item weighs.
@@ -294,15 +296,17 @@ impl Rewriter for Worker<'_> {
             return self.fold_ahead(coming, decided);
         }
         let (mut old, mut scans) = (Vec::with_capacity(RUN_ITEMS), Vec::with_capacity(RUN_ITEMS));
+        let mut bytes = 0;
         for (key, value) in coming.take(RUN_ITEMS) {
-            let layouts = [self.converter.from, self.converter.to];
-            let Some(item) =
-                Item::parse(self.range, key, value).ok().filter(|it| layouts.contains(&it.layout))
-            else {
+            let Some(item) = Item::split(self.range, key, value).filter(|_| bytes < RUN_BYTES) else { break };
+            let is_old = item.layout == self.converter.from;
+            if is_old {
+                old.push(item);
+            } else if item.layout != self.converter.to {
                 break;
-            };
-            scans.push((weight::of_scan(key, value), item.layout == self.converter.from));
-            old.extend((item.layout == self.converter.from).then_some(item));
+            }
+            scans.push((weight::of_scan(key, value), is_old));
+            bytes += value.len();
         }
         let mut converted = self.converter.convert_run(&old, &mut decided.values, |_| ()).into_iter();
         for (scan, is_old) in scans {
