@@ -5,7 +5,7 @@
 //! be seen: in loops, before calls and copies, and when the entry point returns or traps.
 
 use super::cards::{Marker, Scratch};
-use super::{Counters, integer};
+use super::{Counters, Lean, integer};
 use crate::gas;
 use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::{FuncType, Operator};
@@ -17,12 +17,42 @@ struct Instruction<'a> {
     height: usize,
 }
 
-/// Gives the function, and the bytes that its frame counts.
+/// Where a count is kept.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Counter {
+    Global(u32),
+    Local(u32),
+}
+
+impl Counter {
+    fn get<'a, 'b>(self, code: &'a mut InstructionSink<'b>) -> &'a mut InstructionSink<'b> {
+        match self {
+            Self::Global(index) => code.global_get(index),
+            Self::Local(index) => code.local_get(index),
+        }
+    }
+
+    fn set(self, code: &mut InstructionSink) {
+        match self {
+            Self::Global(index) => code.global_set(index),
+            Self::Local(index) => code.local_set(index),
+        };
+    }
+
+    fn copy_to(self, other: Self, function: &mut Function) {
+        if self != other {
+            other.set(self.get(&mut function.instructions()));
+        }
+    }
+}
+
+/// Gives the function or its `lean` copy, and the bytes that its frame counts.
 pub(super) fn rewrite(
     original: &crate::check::Function,
     signature: &FuncType,
     memory_pages: usize,
     counters: Counters,
+    mut lean: Option<&mut Lean>,
 ) -> wasmparser::Result<(Function, u64)> {
     let instructions = read(original)?;
     let mut locals = Vec::new();
@@ -33,13 +63,21 @@ pub(super) fn rewrite(
     let local_count = signature.params().len() as u32 + locals.iter().map(|(count, _)| count).sum::<u32>();
     let scratch = Scratch::after(local_count);
     locals.extend(Scratch::LOCALS);
+    let shared_gas = Counter::Global(counters.gas);
+    let mut gas = shared_gas;
+    if lean.is_some() {
+        gas = Counter::Local(local_count + Scratch::LOCALS.iter().map(|(count, _)| count).sum::<u32>());
+        locals.push((1, ValType::I64));
+    }
     let mut function = Function::new(locals);
+    shared_gas.copy_to(gas, &mut function);
     let mut marker = Marker::new(scratch, memory_pages);
 
     let computations = instructions.iter().filter(|instruction| !names_a_local(&instruction.operator));
     let frame = gas::frame_bytes(local_count.into(), computations.count() as u64) as i64;
-    spend(&mut function.instructions(), counters.stack, |code| code.i64_const(frame));
+    spend(&mut function.instructions(), Counter::Global(counters.stack), |code| code.i64_const(frame));
     let release_frame = |function: &mut Function| {
+        gas.copy_to(shared_gas, function);
         function
             .instructions()
             .global_get(counters.stack)
@@ -53,24 +91,43 @@ pub(super) fn rewrite(
     function.instructions().block(result.map_or(BlockType::Empty, BlockType::Result));
     let mut starts_loop = false;
     for run in instructions.split_inclusive(|instruction| ends_a_run(&instruction.operator)) {
+        // Such code prepares a panic. Lean code traps at once, and so needs no copies of what formats the message.
+        let is_doomed = run.last().is_some_and(|last| last.operator == Operator::Unreachable);
+        if is_doomed && lean.is_some() {
+            function.instructions().unreachable();
+            // It is dead now, but may open blocks.
+            function.raw(run.iter().flat_map(|instruction| instruction.bytes).copied());
+            continue;
+        }
         let cost: u64 = run.iter().map(|instruction| gas::instruction(&instruction.operator)).sum();
         if cost > 0 {
-            subtract(&mut function.instructions(), counters.gas, |code| code.i64_const(cost as i64));
+            subtract(&mut function.instructions(), gas, |code| code.i64_const(cost as i64));
         }
         if starts_loop || run.iter().any(|instruction| calls(&instruction.operator)) {
-            trap_below_zero(&mut function.instructions(), counters.gas);
+            trap_below_zero(&mut function.instructions(), gas);
         }
         starts_loop = run.last().is_some_and(|last| matches!(last.operator, Operator::Loop { .. }));
         for Instruction { operator, bytes, height } in run {
             match operator {
                 Operator::Return => release_frame(&mut function),
                 Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => {
-                    pay_for_length(&mut function.instructions(), counters.gas, scratch.length);
+                    pay_for_length(&mut function.instructions(), gas, scratch.length);
                 }
                 _ => {}
             }
             marker.before(operator, &mut function.instructions());
-            function.raw(bytes.iter().copied());
+            if calls(operator) {
+                gas.copy_to(shared_gas, &mut function);
+            }
+            match (operator, &mut lean) {
+                (Operator::Call { function_index }, Some(lean)) => {
+                    function.instructions().call(lean.copy_of(*function_index));
+                }
+                _ => _ = function.raw(bytes.iter().copied()),
+            }
+            if calls(operator) {
+                shared_gas.copy_to(gas, &mut function);
+            }
             marker.after(operator, *height, &mut function.instructions());
         }
     }
@@ -116,7 +173,7 @@ fn names_a_local(operator: &Operator) -> bool {
 }
 
 /// Charges for the byte count on top of the stack, and leaves it there.
-fn pay_for_length(code: &mut InstructionSink, gas: u32, length: u32) {
+fn pay_for_length(code: &mut InstructionSink, gas: Counter, length: u32) {
     const SHIFT: i64 = gas::COPIED_BYTES_PER_UNIT.ilog2() as i64;
     code.local_tee(length);
     spend(code, gas, |code| code.local_get(length).i64_extend_i32_u().i64_const(SHIFT).i64_shr_u());
@@ -125,7 +182,7 @@ fn pay_for_length(code: &mut InstructionSink, gas: u32, length: u32) {
 /// Subtracts from a counter, and traps if that takes it below zero.
 fn spend<'a>(
     code: &mut InstructionSink<'a>,
-    counter: u32,
+    counter: Counter,
     amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,
 ) {
     subtract(code, counter, amount);
@@ -134,12 +191,12 @@ fn spend<'a>(
 
 fn subtract<'a>(
     code: &mut InstructionSink<'a>,
-    counter: u32,
+    counter: Counter,
     amount: impl for<'b> FnOnce(&'b mut InstructionSink<'a>) -> &'b mut InstructionSink<'a>,
 ) {
-    amount(code.global_get(counter)).i64_sub().global_set(counter);
+    counter.set(amount(counter.get(code)).i64_sub());
 }
 
-pub(super) fn trap_below_zero(code: &mut InstructionSink, counter: u32) {
-    code.global_get(counter).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+pub(super) fn trap_below_zero(code: &mut InstructionSink, counter: Counter) {
+    counter.get(code).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
 }

@@ -1,16 +1,18 @@
 //! Rewrites an accepted module so that it counts gas and stack, and lists the memory that it writes.
 //!
-//! The additions are two globals, two memories, a wrapper for each entry point and a loop for some. They come
-//! after the module's own, so no index changes, and the module cannot name them, because it was
-//! validated without them. Added code costs no gas.
+//! The additions are two globals, two memories, a wrapper for each entry point, and for some a loop with copies of
+//! the functions that it calls. They come after the module's own, so no index changes,
+//! and the module cannot name them, because it was validated without them. Added code costs no gas.
 
 mod body;
 pub(crate) mod cards;
+mod lean;
 pub(crate) mod run;
 
 use crate::check::{Constant, Outline};
 use crate::entry_point::EntryPoint;
 use crate::limits::STACK_BYTES;
+use lean::Lean;
 use wasm_encoder::{
     CodeSection, ConstExpr, ExportKind, ExportSection, Function, FunctionSection, GlobalSection, GlobalType,
     MemorySection, MemoryType, Module, RawSection, SectionId, TypeSection, ValType,
@@ -53,9 +55,21 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<
     for (index, function) in (outline.imports..).zip(&outline.functions) {
         functions.function(outline.function_types[index as usize]);
         let (function, frame) =
-            body::rewrite(function, outline.type_of(index), outline.memory_pages, counters)?;
+            body::rewrite(function, outline.type_of(index), outline.memory_pages, counters, None)?;
         code.function(&function);
         frames.push(frame);
+    }
+    let mut lean = Lean::new(outline.imports, outline.imports + functions.len());
+    for target in RUNS.iter().filter_map(|(entry, _)| outline.entry_points[*entry as usize]) {
+        lean.copy_of(target);
+    }
+    while let Some(index) = lean.original(outline.imports + functions.len()) {
+        let (original, signature) =
+            (&outline.functions[(index - outline.imports) as usize], outline.type_of(index));
+        functions.function(outline.function_types[index as usize]);
+        code.function(
+            &body::rewrite(original, signature, outline.memory_pages, counters, Some(&mut lean))?.0,
+        );
     }
 
     let mut exports = ExportSection::new();
@@ -69,9 +83,10 @@ pub(crate) fn instrument(outline: &Outline) -> wasmparser::Result<(Vec<u8>, Vec<
         functions.function(outline.types.len() as u32);
         code.function(&wrapper(outline, target, counters));
         if let Some((_, name)) = RUNS.into_iter().find(|(runs, _)| *runs == entry) {
-            exports.export(name, ExportKind::Func, index + 1);
-            functions.function(outline.types.len() as u32 + 1);
-            code.function(&run::function(index, outline.memory_pages));
+            exports.export(name, ExportKind::Func, index + 2);
+            functions.function(outline.types.len() as u32).function(outline.types.len() as u32 + 1);
+            code.function(&wrapper(outline, lean.copy_of(target), counters));
+            code.function(&run::function(index + 1, outline.memory_pages));
         }
     }
 
@@ -104,7 +119,7 @@ fn wrapper(outline: &Outline, target: u32, counters: Counters) -> Function {
     }
     code.local_get(2).global_set(counters.gas).i64_const(STACK_BYTES as i64).global_set(counters.stack);
     code.local_get(0).local_get(1).call(target);
-    body::trap_below_zero(&mut code, counters.gas);
+    body::trap_below_zero(&mut code, body::Counter::Global(counters.gas));
     code.global_get(counters.gas).end();
     function
 }

@@ -18,7 +18,7 @@ pub fn module(random: &mut ChaCha8Rng) -> String {
         (import "stepwise" "put" (func $put (param i32 i32 i32 i32 i32 i32)))
         (memory (export "memory") 4 4) (data (i32.const 700) "{data}")
         (global $narrow (mut i32) (i32.const 77)) (global $wide (mut i64) (i64.const -5))
-        {functions} {exports}
+        (table funcref (elem $f0 $f1 $f2 $f3)) {functions} {exports}
         (func $recurse (call $recurse))
         (func $main (param i32 i32) (result i64)
             (global.set $wide (i64.add (global.get $wide) (i64.load (i32.sub (i32.const 262144) (i32.const 8)))))
@@ -63,7 +63,13 @@ impl Writer<'_> {
                 "(call $put (i32.const 700) (i32.const 1) (i32.const 0) (i32.const 0) {address} {length})"
             ),
             15 if self.function + 1 < FUNCTIONS => {
-                format!("(local.set $value (call $f{} {value}))", self.function + 1)
+                let next = self.function + 1;
+                match self.random.random() {
+                    true => format!("(local.set $value (call $f{next} {value}))"),
+                    false => format!(
+                        "(local.set $value (call_indirect (param i32) (result i32) {value} (i32.const {next})))"
+                    ),
+                }
             }
             15 | 16 => format!("(if (i32.eqz (i32.and {value} (i32.const 7))) (then {}))", self.ending()),
             17 => format!("(local.set {pointer} (local.get {}))", self.pick(&["$p", "$q"])),
@@ -115,6 +121,7 @@ impl Writer<'_> {
     fn ending(&mut self) -> &'static str {
         self.pick(&[
             "unreachable",
+            "(drop (i32.add (i32.const 1) (block (result i32) unreachable)))",
             "(return (local.get $value))",
             "(call $recurse)",
             "(loop (memory.fill (i32.const 9000) (local.get $value) (i32.const 60000)) (br 0))",
