@@ -37,15 +37,15 @@ pub fn append_canonical(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure>
 /// Whether an output is well formed and canonical, and has only names of up to 16 bytes. Nearly all are so.
 #[inline]
 pub(crate) fn is_surely_canonical(mut output: &[u8]) -> bool {
-    let mut previous = (0, 0);
+    let mut previous = None;
     for _ in 0..MAX_HOLDINGS {
         if output.is_empty() {
             return true;
         }
         let names = take_short_name(&mut output).zip(take_short_name(&mut output));
         match names.zip(output.split_first_chunk::<16>()) {
-            Some((names, (amount, rest))) if previous < names && *amount != [0; 16] => {
-                (previous, output) = (names, rest);
+            Some((names, (amount, rest))) if previous < Some(names) && *amount != [0; 16] => {
+                (previous, output) = (Some(names), rest);
             }
             _ => return false,
         }
@@ -53,18 +53,18 @@ pub(crate) fn is_surely_canonical(mut output: &[u8]) -> bool {
     false
 }
 
-/// Takes a valid name of up to 16 bytes, as a number that sorts as it does. An amount follows, so 16 can be read.
+/// Takes a valid name of up to 16 bytes. An amount follows, so 16 can be read.
 #[inline(always)]
-fn take_short_name(output: &mut &[u8]) -> Option<u128> {
+fn take_short_name<'a>(output: &mut &'a [u8]) -> Option<&'a [u8]> {
     const ONES: u128 = u128::MAX / 0xff;
     let [length @ 1..=16, ref rest @ ..] = **output else { return None };
-    let used = u128::MAX << (8 * (16 - length));
-    let name = u128::from_be_bytes(*rest.first_chunk()?) & used;
+    let bytes = u128::from_le_bytes(*rest.first_chunk()?);
     // In each byte, the top bit is set if it is from 0x21 to 0x7e. No sum carries into the next.
-    let low = name & (0x7f * ONES);
-    let graphic = low.wrapping_add(0x5f * ONES) & !low.wrapping_add(ONES) & !name;
-    *output = &rest[length.into()..];
-    (!graphic & used & (0x80 * ONES) == 0).then_some(name)
+    let low = bytes & (0x7f * ONES);
+    let graphic = low.wrapping_add(0x5f * ONES) & !low.wrapping_add(ONES) & !bytes;
+    let (name, rest) = rest.split_at(length.into());
+    *output = rest;
+    ((!graphic & (0x80 * ONES)).trailing_zeros() / 8 >= length.into()).then_some(name)
 }
 
 fn append_checked(output: &[u8], out: &mut Vec<u8>) -> Result<(), Failure> {
