@@ -201,6 +201,31 @@ impl Converter {
         done
     }
 
+    /// The same as [`Self::convert_run`], but faster on many small items. Those of one length mostly take one path
+    /// through the modules, which the processor can predict if they come in a row.
+    pub(crate) fn convert_by_length(
+        &mut self,
+        items: &[Item<'_>],
+        out: &mut Vec<u8>,
+    ) -> Vec<(u64, Span<usize>)> {
+        const CLASSES: usize = 128;
+        let (class, mut next) = (|item: &Item<'_>| item.body.len().min(CLASSES - 1), [0; CLASSES]);
+        items.iter().for_each(|item| next[class(item)] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        let mut sorted = items.to_vec();
+        let places = Vec::from_iter(items.iter().map(|item| {
+            let place = next[class(item)];
+            (sorted[place], next[class(item)]) = (*item, place + 1);
+            place
+        }));
+        let (start, done) = (out.len(), self.convert_run(&sorted, out, |_| ()));
+        if done.len() == items.len() {
+            return places.into_iter().map(|place| done[place].clone()).collect();
+        }
+        out.truncate(start);
+        self.convert_run(items, out, |_| ())
+    }
+
     /// The holdings of the item converted last, for `stepwise_vm::decode_holdings`.
     pub fn holdings(&self) -> &[u8] {
         &self.after

@@ -308,7 +308,7 @@ impl Rewriter for Worker<'_> {
             scans.push((weight::of_scan(key, value), is_old));
             bytes += value.len();
         }
-        let mut converted = self.converter.convert_run(&old, &mut decided.values, |_| ()).into_iter();
+        let mut converted = self.converter.convert_by_length(&old, &mut decided.values).into_iter();
         for (scan, is_old) in scans {
             let Some((weight, value)) = (if is_old { converted.next() } else { Some((0, 0..0)) }) else {
                 break;
