@@ -116,6 +116,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
 | [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
 | [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
+| [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
 
 ## Bugs
 

@@ -37,3 +37,30 @@ These went with their heuristic:
 | `an_overload_is_refused_at_the_door_...`, now `an_overload_is_queued_and_what_is_accepted_runs_soon` | Most is refused | Most is queued or refused. The wait of 12 blocks stays |
 | `a_transaction_that_has_rested_runs_in_the_next_block`, now `a_transaction_that_links_have_lost_runs_once_they_carry_it` | It runs in block 8, beside traffic | It runs by block 6, alone |
 | `a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work` | At most 3,200 are pooled, and more get 429 | At most 3,200 are accepted, the memory keeps its bound, and more get 429 or `queued` |
+
+## An independent check
+
+A model that wrote neither the pool nor these tests compared this list with the history up to 9836b0c6. It read the changes, and did not run the old tests on the new pool.
+
+**The demand for unchanged workloads and limits is not met.** The list names all nine deleted tests, and each belongs to a deleted heuristic. No seed changed. Counting a queued call as kept is fair where the test then demands that it runs.
+These listed changes go further than `queued` requires:
+
+| Test | What is no longer shown |
+|---|---|
+| The flood and outage tests, with three of the four closed known issues | They start from 32 blocks of the members' true volumes, so they do not cover a node that lacks those |
+| `a_transaction_that_links_have_lost_runs_once_they_carry_it` | That it runs beside other traffic |
+| `a_flood_of_either_size_leaves_half_of_a_block_to_the_other` | That one member's large calls get room beside its own small ones |
+| `under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused` | Which calls are refused. It demanded exactly three accepted, and now three or more |
+| `the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait` | That all 10 are turned away. One is enough |
+| `modest_members_cannot_starve_what_was_accepted_before` | That any of the 100 runs, since it passes if none was accepted |
+
+These changes were not listed:
+
+| Where | Before | Now |
+|---|---|---|
+| The crate's fixture, which all its tests use | Blocks were filled up with other nodes' calls. A call weighed 8,388,608, and a block held 28 MiB | Blocks hold only the calls that the test names. A call weighs 40,000, and the block's weight follows its calls |
+| `bytes_are_bounded` | 2,000 calls, and 112 MiB at most | 6,000 calls, and 512 MiB |
+| `an_overload_is_queued_and_what_is_accepted_runs_soon` | It settles after 12 blocks | It settles after 51 |
+| The client of `load` | It offered a refused call to the next node at once | It resends a queued call after 15 blocks. So the benchmarks do not show a client of 0.6.0 |
+
+The new `no_payment_expires_after_an_outage_though_blocks_have_little_room_to_spare` gives 60 nodes more room than 4. With equal room they fail, which is a known issue.
