@@ -74,6 +74,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [pace-for-those-present.md](decisions/pace-for-those-present.md) | The pace follows the validators that are present |
 | [fold-item-cost.md](decisions/fold-item-cost.md) | Fold accounts in runs, and read their pages once |
 | [fold-unnoticed.md](decisions/fold-unnoticed.md) | Start a fold with its giants, and take its census before H |
+| [item-cost.md](decisions/item-cost.md) | The cost of an item |
 
 | File | Findings of |
 |---|---|
