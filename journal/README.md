@@ -418,6 +418,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [several-flooders.md](bugs/pool/several-flooders.md) | Several floods kept the other members' payments out (open in part) |
 | [sudden-overload-expires-accepted.md](bugs/pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
+| [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
 
 ### Recovery
 

@@ -80,7 +80,7 @@ impl Queue {
         let share = || (SOON_BLOCKS * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
         !member.is_behind
             // A member's own calls count twice, so the more it sends, the sooner it is stopped.
-            && self.sums.accepted_load + member.load + 2 * (load - COMMON_COST) < safe
+            && self.sums.accepted_load + member.load + member.held_load + 2 * (load - COMMON_COST) < safe
             && (all_fit || member.load + load <= share())
             && self.may_pin(member)
     }

@@ -5,6 +5,7 @@ use crate::{
     entry::{Arrival, COMMON_COST, Entry, memory},
     outbox::Outbox,
     shares::{Shares, Volume},
+    sleep::Wait,
 };
 use std::{
     cmp::Reverse,
@@ -57,6 +58,8 @@ pub struct Member {
     pub load: u64,
     /// Whether the last block left one of those late.
     pub is_behind: bool,
+    /// The load of the accepted ones that wait for a release, after which they need room.
+    pub held_load: u64,
     /// What the last two that were tried weighed.
     pub tried: [u64; 2],
 }
@@ -256,12 +259,14 @@ impl Queue {
 }
 
 /// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 8] {
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 9] {
     let (bytes, accepted, ready) = (memory(&entry.checked), entry.is_accepted.into(), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
+    let held_load = if entry.wait == Some(Wait::Release) { entry.load } else { 0 };
     [
         (&mut member.bytes, bytes),
         (&mut member.load, load),
+        (&mut member.held_load, accepted * held_load),
         (&mut sums.bytes, bytes),
         (&mut sums.load, load),
         (&mut sums.accepted, accepted),

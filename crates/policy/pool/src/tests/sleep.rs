@@ -82,3 +82,18 @@ fn what_is_held_back_takes_no_room_and_then_goes_first_in_its_order() {
     assert_eq!(Vec::from_iter(of_member_0), [0, 256, 512, 768, 6000]);
     assert!(queue.sent(1).into_iter().take(10 * CAPACITY).eq(0..10 * CAPACITY as u64));
 }
+
+#[test]
+fn a_flood_on_a_converting_account_is_accepted_only_as_far_as_it_can_run() {
+    let mut queue = queue_among(4);
+    for number in 0..20 * CAPACITY as u64 {
+        assert!(queue.keep(admitted(0, number, 51)));
+        queue.hold_back([(admitted(0, number, 51).id(), true)]);
+    }
+    (0..10).for_each(|_| drop(queue.run([])));
+    let waking = Vec::from_iter(queue.transactions().map(|it| (it.id(), false)));
+    queue.hold_back(waking);
+    assert!(queue.totals().accepted > 0);
+    (0..41).for_each(|_| drop(queue.take(CAPACITY / 4)));
+    assert_eq!(queue.count(), 0);
+}
