@@ -75,6 +75,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fold-item-cost.md](decisions/fold-item-cost.md) | Fold accounts in runs, and read their pages once |
 | [fold-unnoticed.md](decisions/fold-unnoticed.md) | Start a fold with its giants, and take its census before H |
 | [item-cost.md](decisions/item-cost.md) | The cost of an item |
+| [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
 
 | File | Findings of |
 |---|---|
@@ -143,6 +144,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
 | [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager fails passes its budget (open) |
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts keep a fold from being staged (open) |
+| [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
+| [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 
 ### Checks
 

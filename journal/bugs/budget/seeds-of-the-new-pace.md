@@ -1,0 +1,29 @@
+# What new seeds found in the new pace
+
+Seeds from 3,000,000 on ran at `e46efdef`. The first two families were stopped early, so the 5,000 that were planned have not run. Numbers below leave out the leading 3,000,000.
+
+| Family | Seeds | Failed |
+|---|---|---|
+| `migration` | At least 1,160 | 6 |
+| `churn` | Not counted: 1.5 core-hours, or roughly 500 | 0 |
+| `everything` | 300 | 20 |
+
+| Seeds | Finding |
+|---|---|
+| `migration` 501, 588 | A half-speed validator spent 384 ms of 333 on a block of a repaired fold, just after a restart. The others spent 150 to 200 ms on its steps. This fits [the slow replay](slow-replay.md) |
+| `migration` 502; `everything` 18 | [A failing stager](failing-stager.md) |
+| `migration` 861, 1183; `everything` 203, 211 | Overruns. Not traced |
+| `migration` 1171 | A return took over 30.4 s, and had 24.3. Not traced |
+| `everything` 2, 14, 47, 102, 128, 140, 199, 259, 260, 276, 290 | The checker gave a spare validator a deadline before it had a seat. The first four pass without that, and the rest fail with the same words |
+| `everything` 28 | The `code` checker says that v3 ran unauthorized in block 35, after a recovery and a change of roster. All five validators had tried it as the pending code, so the checker's own count of decisions is the first suspect. **Not traced** |
+| `everything` 71 | A validator with damaged history halted over two sealed histories at block 14, where a recovery had begun. Later recoveries did not restart the chain. **Not traced** |
+| `everything` 100, 235, 286 | The chain stood still, and no validator held the last final block. Not traced |
+| `everything` 108 | A repaired fold beside a liar took one step a block, and did not end in time. Not traced |
+
+## The long migration
+
+One of 3,479 blocks had 1,439 kills among seven validators, whether or not the last ones were back. Each tenth ran at 5.2 to 5.6 steps a second, against 7.5 with no fault, and every return kept its deadline.
+In each tenth, 0.64 to 0.80 validators were running but behind on average, with no trend. At the worst moment four were, which is more than f. The checker of answers was off, for its memory.
+
+The test's first measure of the margin failed, and was replaced. It demanded two or more validators away in under a quarter of the blocks, and saw a third.
+It assumed a kill every five blocks, where the plan gives one every 2.4, and it counted validators that were still off. Nobody else has checked the replacement.
