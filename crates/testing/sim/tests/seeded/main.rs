@@ -1,6 +1,7 @@
 //! Seeded runs, and tests of the checkers that judge them.
 
 mod checkers;
+mod churn;
 mod disasters;
 mod everything;
 mod migrations;
