@@ -10,15 +10,15 @@ Seeds from 3,000,000 on ran at `e46efdef`. The first two families were stopped e
 
 | Seeds | Finding |
 |---|---|
-| `migration` 501, 588 | A half-speed validator spent 384 ms of 333 on a block of a repaired fold, just after a restart. The others spent 150 to 200 ms on its steps. This fits [the slow replay](slow-replay.md) |
-| `migration` 502; `everything` 18 | [A failing stager](failing-stager.md) |
-| `migration` 861, 1183; `everything` 203, 211 | Overruns. Not traced |
+| `migration` 501, 588; `everything` 211 | A half-speed validator spent 384 ms of 333 on a block of a repaired fold, just after a restart. The others spent 150 to 200 ms on its steps. This fits [the slow replay](slow-replay.md) |
+| `migration` 502, 861; `everything` 18, 203 | [A failing stager](failing-stager.md) |
+| `migration` 1183 | An overrun. Not traced |
 | `migration` 1171 | A return took over 30.4 s, and had 24.3. Not traced |
 | `everything` 2, 14, 47, 102, 128, 140, 199, 259, 260, 276, 290 | The checker gave a spare validator a deadline before it had a seat. The first four pass without that, and the rest fail with the same words |
-| `everything` 28 | The `code` checker says that v3 ran unauthorized in block 35, after a recovery and a change of roster. All five validators had tried it as the pending code, so the checker's own count of decisions is the first suspect. **Not traced** |
-| `everything` 71 | A validator with damaged history halted over two sealed histories at block 14, where a recovery had begun. Later recoveries did not restart the chain. **Not traced** |
-| `everything` 100, 235, 286 | The chain stood still, and no validator held the last final block. Not traced |
-| `everything` 108 | A repaired fold beside a liar took one step a block, and did not end in time. Not traced |
+| `everything` 28 | The checker [miscounted decisions](../../decisions/replaced-tests-checkers.md) after a change of operators. The code was authorized |
+| `everything` 71 | [A false alarm of two histories](../recovery/unsealed-download.md), now fixed |
+| `everything` 100, 235, 286 | [A state that was put aside](../recovery/state-put-aside.md), now fixed |
+| `everything` 108 | [A repaired fold crawls](retry-behind-jobs.md) |
 
 ## The long migration
 
