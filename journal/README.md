@@ -119,6 +119,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
 | [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
 | [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
+| [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
 
 ## Bugs
 
