@@ -69,3 +69,7 @@ Each mistake of `experiments/planted-bugs/way-back.patch` was run from seed 0 up
 - The first `marrow-v2` with an inverse did not list the inverse's error in its `upgrade.toml`, so `rehearse` and `verify` failed it. The engine's tests do not run that review.
 - The checker first failed three of eight seeds. It expected a hold to be parked whose memo an earlier return had already changed, and which therefore passed the round trip. The engine was right.
 - A rehearsal's count of a block's items underflowed at a return before F, where the counters start again.
+
+## The cost once items were cheaper
+
+At c2547d5c a provisional call cost 3.4% more on `standin`, and **24.5%** more on `marrow`, against a limit of 15%. A conversion cost 14% and 38% more.

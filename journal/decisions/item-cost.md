@@ -84,3 +84,8 @@ The copies were expected to give 1.4 times, and gave 7%. The reset had 80% of th
 The largest gain was in the SDK: Borsh passes each error through a function that cannot be inlined, which kept every field in memory.
 
 The largest part left is the work on pages. Workers could write them straight to the spool, with no slot for each, for about 8% (estimated). That changes how staged files are pinned and synced, and was not built.
+
+## Headers that differed
+
+On a quiet machine the benchmark reported different headers for the fold of `marrow`. That was its own mistake: 0.6.0 staged 74 steps for the first block, and this build 127.
+With the same steps, both give the same headers, staged or not. It now compares headers in a run of fixed steps. So in that case 0.6.0's cost covers three blocks, and this build's two.

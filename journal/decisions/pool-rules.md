@@ -49,3 +49,8 @@ Four two-core validators, 3 million accounts and 3,000 transfers a second, with 
 With 1 s blocks, a fold, one validator at half speed and an outage of 30 blocks, 53,159 of 187,629 payments never ran. Blocks held 739 calls even before the outage, against 2,000 offered, so no order could have saved them. That run shared its disk with two floods, and 0.6.0 was not run beside it.
 
 Beside one member's flood of 25,000 a second, all others' payments ran, but their p99 was 21 s. That was not traced: both clients shared two cores. On one-core validators with a flood of 14,000, three times what blocks held, it was 1.5 s.
+
+## After the last changes
+
+At c2547d5c the slowest payment after 60 s of outage took 76.1, 78.0 and 77.6 s, which misses 75 s. Two of those runs had one block over the budget, which was not traced.
+`outage-in-fold` then held beside a control, and lost none of 188,136 payments. 0.6.0 held too, so that run shows no regression and no fix.

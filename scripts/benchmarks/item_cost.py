@@ -22,7 +22,7 @@ RELEASED, SHIPPED = ROOT / "runtimes/released/0.6.0", ROOT / "runtimes/dist"
 MODULES = {"v2": "marrow-v2.wasm", "fold": "marrow-v3.wasm"}
 THREADS = 2
 
-# Every build stages this many steps ahead, so all make the same blocks.
+# The most steps in a block.
 STEPS = 128
 
 # An account of `marrow` has about fifty times the bytes.
@@ -75,11 +75,13 @@ def prepare(program: Path, accounts: int, scratch: Path) -> None:
             subprocess.run([program, *map(str, command)], check=True, stdout=subprocess.DEVNULL)
 
 
-def measure(built: Path, module: Path, case: Case, cores: list[int], scratch: Path) -> tuple[float, str]:
+def measure(
+    built: Path, module: Path, case: Case, cores: list[int], scratch: Path, mode: str = "staged"
+) -> tuple[float, str]:
     """The core-µs of an item, and the header at F."""
     pinned = ["taskset", "-c", ",".join(map(str, cores)), built / "examples/upgrade_blocks"]
     paths = [scratch / f"{case.profile}-{case.upgrade}", module, scratch]
-    settings = ["--threads", THREADS, "--steps", STEPS, "--slot-ms", 600_000]
+    settings = ["--threads", THREADS, "--steps", STEPS, "--slot-ms", 600_000, "--mode", mode]
     environment = os.environ | {"MIMALLOC_PURGE_DELAY": "-1", "PROTOCOL": PROTOCOL}
     output = subprocess.check_output(list(map(str, [*pinned, *paths, *settings])), text=True, env=environment)
     found = re.search(r"(\w+)\n\d+ blocks from H. Core-ns an item: stager (\d+)", output)
@@ -120,12 +122,16 @@ def main() -> None:
             rounds = [
                 [measure(*turn, case, own, Path(scratch)) for turn in turns] for _ in range(options.repeats)
             ]
+            # Builds may stage different amounts, so only unstaged blocks take the same steps.
+            headers = {
+                measure(*turn, case, own, Path(scratch), "fixed")[1] for turn in turns if case.old == case.new
+            }
         finally:
             free.put(own)
         costs = [[cost for cost, _ in runs] for runs in zip(*rounds, strict=True)]
         cells = [f"{statistics.median(runs):.3f} ({min(runs):.3f}-{max(runs):.3f})" for runs in costs]
         gain = statistics.median(costs[0]) / statistics.median(costs[-1])
-        agrees = case.old != case.new or len({header for runs in rounds for _, header in runs}) == 1
+        agrees = len(headers) <= 1
         line = f"{case.upgrade:5}{case.profile:8}{case.name:6}{'  '.join(cells)}  {gain:.2f} times cheaper"
         return line + ("" if agrees else ", BUT THE HEADERS DIFFER"), agrees
 
