@@ -64,7 +64,12 @@ def test_a_frozen_validator_is_not_counted_until_it_wakes(devnet):
     await_absent(devnet)
     with frozen(devnet.pids[2]):
         assert not await_absent(devnet, "node2")["voters"]["may_stop"]
-    assert await_absent(devnet)["voters"]["may_stop"]
+
+    def is_counted(status):
+        voters = status["node"]["voters"]
+        return voters and not voters["not_voting"] and voters["may_stop"]
+
+    devnet.status_when("it to be counted again", is_counted)
 
 
 def test_two_operators_cannot_both_get_leave_to_stop_and_a_stranger_cannot_ask(devnet):
