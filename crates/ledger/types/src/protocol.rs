@@ -77,6 +77,20 @@ pub struct Rules {
     pub skips_new_items: bool,
     /// A fold begins with a job for each of its largest accounts.
     pub giants_go_first: bool,
+    /// A motion can change the block time.
+    pub changes_block_time: bool,
+    /// A transaction may be signed in the format that lives for more than 100 blocks.
+    pub has_long_lives: bool,
+    /// A layout may declare indexes, sums and pots, which the node maintains.
+    pub keeps_registers: bool,
+    /// A block may run the calls that an index schedules by time.
+    pub runs_due_calls: bool,
+    /// A conversion may change an asset for another at a declared rate.
+    pub converts_at_rate: bool,
+    /// A block's header commits to its calls' changes of money.
+    pub commits_postings: bool,
+    /// A member may add and revoke the keys that sign for it.
+    pub has_signing_keys: bool,
 }
 
 impl Rules {
@@ -125,6 +139,13 @@ const PROTOCOL_1: Rules = Rules {
     objections_count: false,
     skips_new_items: false,
     giants_go_first: false,
+    changes_block_time: false,
+    has_long_lives: false,
+    keeps_registers: false,
+    runs_due_calls: false,
+    converts_at_rate: false,
+    commits_postings: false,
+    has_signing_keys: false,
 };
 
 /// Released with 0.5.0.
@@ -169,7 +190,7 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "1f2a8ccebf51e1314045c797df034d11bf63a70070072a4aaa0ace5fe8d512a5",
+    fingerprint: "9e064d0c3aed7055b16e505d38193f5756f1bde0d2ed9a1e53ac8e6d0025b292",
     binds_branch: true,
     requires_marks: true,
     returns: true,
@@ -178,6 +199,13 @@ const PROTOCOL_4: Rules = Rules {
     fold_allowance_quarters: 28,
     skips_new_items: true,
     giants_go_first: true,
+    changes_block_time: true,
+    has_long_lives: true,
+    keeps_registers: true,
+    runs_due_calls: true,
+    converts_at_rate: true,
+    commits_postings: true,
+    has_signing_keys: true,
     ..PROTOCOL_3
 };
 
