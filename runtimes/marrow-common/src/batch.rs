@@ -18,7 +18,7 @@ pub struct Batch<B: Book> {
 impl<B: Book> Batch<B> {
     /// Checks each transfer and names what it reads.
     pub fn prepare(&self, places: &mut Places) -> Result<()> {
-        require((1..=MAX_TRANSFERS).contains(&self.transfers.len()), "a batch has 1 to 16 transfers")?;
+        check_count(self.transfers.len())?;
         self.transfers.iter().try_for_each(|transfer| transfer.prepare(places))
     }
 
@@ -26,4 +26,9 @@ impl<B: Book> Batch<B> {
     pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
         self.transfers.into_iter().try_for_each(|transfer| transfer.execute(ledger, signer))
     }
+}
+
+/// Checks the number of transfers in a batch.
+pub fn check_count(transfers: usize) -> Result<()> {
+    require((1..=MAX_TRANSFERS).contains(&transfers), "a batch has 1 to 16 transfers")
 }

@@ -2,7 +2,7 @@
 
 use crate::{AccountId, Book, HoldId, Memo, check_cents};
 use serde::Deserialize;
-use stepwise_sdk::{Integer, Ledger, Places, Result, Signer, require};
+use stepwise_sdk::{Integer, Ledger, Places, PublicKey, Result, Signer, require};
 
 /// Creates an empty account that the signer owns.
 #[derive(Deserialize)]
@@ -53,20 +53,32 @@ impl<B: Book> Transfer<B> {
 
     /// Runs the call.
     pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
-        let Self { from, to, amount: Integer(amount), currency } = self;
-        let mut sender = owned_account(ledger, &from, signer)?;
-        B::check_currency(ledger, currency)?;
-        let debited = B::purse(&sender, currency).debit(amount)?;
-        if from == to {
-            return Ok(());
-        }
-        let mut receiver = ledger.header(&to)?.ok_or("the receiving account does not exist")?;
-        let credited = B::purse(&receiver, currency).credit(amount);
-        B::set_purse(&mut sender, currency, debited)?;
-        B::set_purse(&mut receiver, currency, credited)?;
-        ledger.set_header(&from, &sender)?;
-        ledger.set_header(&to, &receiver)
+        let sender = owned_account(ledger, &self.from, signer)?;
+        pay(ledger, (&self.from, sender), &self.to, self.currency, self.amount.0).map(drop)
     }
+}
+
+/// Moves money out of an account whose header was just read, and gives the owner of the one that receives it.
+#[inline(always)]
+pub fn pay<B: Book>(
+    ledger: &mut Ledger<B>,
+    (from, mut sender): (&str, B::Header),
+    to: &str,
+    currency: B::Currency,
+    amount: u128,
+) -> Result<PublicKey> {
+    B::check_currency(ledger, currency)?;
+    let debited = B::purse(&sender, currency).debit(amount)?;
+    if from == to {
+        return Ok(B::owner(&sender));
+    }
+    let mut receiver = ledger.header(to)?.ok_or("the receiving account does not exist")?;
+    let credited = B::purse(&receiver, currency).credit(amount);
+    B::set_purse(&mut sender, currency, debited)?;
+    B::set_purse(&mut receiver, currency, credited)?;
+    ledger.set_header(from, &sender)?;
+    ledger.set_header(to, &receiver)?;
+    Ok(B::owner(&receiver))
 }
 
 /// Sets money aside in one of the signer's accounts.
@@ -98,6 +110,16 @@ impl<B: Book> PlaceHold<B> {
 
     /// Runs the call.
     pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
+        self.execute_with(ledger, signer, |_| ())
+    }
+
+    /// The same, for a hold that has more fields. `complete` sets those.
+    pub fn execute_with(
+        self,
+        ledger: &mut Ledger<B>,
+        signer: Signer,
+        complete: impl FnOnce(&mut B::Entry),
+    ) -> Result<()> {
         let Self { account: id, hold, amount: Integer(amount), memo, currency } = self;
         let mut account = owned_account(ledger, &id, signer)?;
         B::check_currency(ledger, currency)?;
@@ -105,7 +127,9 @@ impl<B: Book> PlaceHold<B> {
         let purse = B::purse(&account, currency).hold(amount)?;
         B::set_purse(&mut account, currency, purse)?;
         B::store_counted(ledger, &id, &mut account, currency, 1)?;
-        B::store_hold(ledger, &id, &hold.key(), &B::new_hold(currency, amount, memo.0))
+        let mut entry = B::new_hold(currency, amount, memo.0);
+        complete(&mut entry);
+        B::store_hold(ledger, &id, &hold.key(), &entry)
     }
 }
 
@@ -133,20 +157,41 @@ impl<B: Book> ReleaseHold<B> {
 
     /// Runs the call.
     pub fn execute(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
-        let (id, key) = (&self.account, self.hold.key());
-        let mut account = owned_account(ledger, id, signer)?;
-        let (currency, amount, _) =
-            B::read_hold(&B::find_hold(ledger, id, &key)?.ok_or("the hold does not exist")?);
-        // A client that knows only the original currency must not free money that it cannot see.
-        require(currency == self.currency, "the hold is in another currency, which the call must name")?;
-        let purse = B::purse(&account, currency).release(amount);
-        B::set_purse(&mut account, currency, purse)?;
-        B::store_counted(ledger, id, &mut account, currency, -1)?;
-        B::remove_hold(ledger, id, &key, currency)
+        let account = owned_account(ledger, &self.account, signer)?;
+        let hold = named_hold(ledger, &self.account, self.hold, self.currency)?;
+        release(ledger, (&self.account, account), self.hold, &hold).map(drop)
     }
 }
 
-fn prepare_money<B: Book>(currency: B::Currency, amount: Integer, places: &mut Places) -> Result<()> {
+/// A hold, if it is in this currency.
+pub fn named_hold<B: Book>(
+    ledger: &Ledger<B>,
+    account: &str,
+    id: HoldId,
+    currency: B::Currency,
+) -> Result<B::Entry> {
+    let hold = B::find_hold(ledger, account, &id.key())?.ok_or("the hold does not exist")?;
+    // A client that knows only the original currency must not free money that it cannot see.
+    require(B::read_hold(&hold).0 == currency, "the hold is in another currency, which the call must name")?;
+    Ok(hold)
+}
+
+/// Deletes a hold of an account whose header was just read, makes its money available, and gives the new header.
+pub fn release<B: Book>(
+    ledger: &mut Ledger<B>,
+    (account, mut header): (&str, B::Header),
+    id: HoldId,
+    hold: &B::Entry,
+) -> Result<B::Header> {
+    let (currency, amount, _) = B::read_hold(hold);
+    let purse = B::purse(&header, currency).release(amount);
+    B::set_purse(&mut header, currency, purse)?;
+    B::store_counted(ledger, account, &mut header, currency, -1)?;
+    B::remove_hold(ledger, account, &id.key(), currency).map(|()| header)
+}
+
+/// Checks an amount, and names what the check of its currency reads.
+pub fn prepare_money<B: Book>(currency: B::Currency, amount: Integer, places: &mut Places) -> Result<()> {
     B::prefetch_currency(currency, places);
     if currency == B::Currency::default() { check_cents(amount) } else { Ok(()) }
 }

@@ -20,16 +20,19 @@ impl Purse {
         Self { available: self.available + amount, ..self }
     }
 
-    pub(crate) fn debit(self, amount: u128) -> Result<Self> {
+    /// With `amount` less to spend.
+    pub fn debit(self, amount: u128) -> Result<Self> {
         Ok(Self { available: self.available.checked_sub(amount).ok_or("insufficient funds")?, ..self })
     }
 
-    pub(crate) fn hold(self, amount: u128) -> Result<Self> {
+    /// With `amount` of its money set aside.
+    pub fn hold(self, amount: u128) -> Result<Self> {
         // Only money that the account has is sure to fit the sum.
         self.debit(amount).map(|debited| Self { held: self.held + amount, ..debited })
     }
 
-    pub(crate) fn release(self, amount: u128) -> Self {
+    /// With a hold of `amount` available again.
+    pub fn release(self, amount: u128) -> Self {
         Self { held: self.held - amount, ..self.credit(amount) }
     }
 

@@ -13,7 +13,8 @@ const PAGE_MEMO_BYTES: usize = 32 << 10;
 /// Asks for an account's row.
 #[derive(Deserialize)]
 pub struct AccountQuery {
-    account: AccountId,
+    /// The account's id.
+    pub account: AccountId,
 }
 
 impl AccountQuery {
@@ -27,7 +28,8 @@ impl AccountQuery {
 /// Asks for a hold's row.
 #[derive(Deserialize)]
 pub struct HoldQuery {
-    account: AccountId,
+    /// The account's id.
+    pub account: AccountId,
     hold: HoldId,
 }
 
@@ -42,7 +44,8 @@ impl HoldQuery {
 /// Asks for a page of an account's holds, in order of id.
 #[derive(Deserialize)]
 pub struct HoldsQuery {
-    account: AccountId,
+    /// The account's id.
+    pub account: AccountId,
     after: Option<HoldId>,
     limit: Option<Integer>,
 }

@@ -29,7 +29,8 @@ impl Code {
     /// The currency of v1.
     pub const ORIGINAL: Self = Self::padded(marrow_common::ORIGINAL.as_bytes());
 
-    const fn padded(text: &[u8]) -> Self {
+    /// The code with this text, unchecked.
+    pub const fn padded(text: &[u8]) -> Self {
         let mut code = [0; 8];
         code.split_at_mut(text.len()).0.copy_from_slice(text);
         Self(code)
@@ -149,7 +150,8 @@ impl AddCurrency {
 #[derive(Deserialize)]
 pub struct Issue {
     currency: Code,
-    to: AccountId,
+    /// The account that receives it.
+    pub to: AccountId,
     amount: Integer,
 }
 

@@ -82,16 +82,25 @@ struct AccountRow<'a> {
     currencies: Vec<BalanceRow>,
 }
 
+/// An account's money in one added currency.
 #[derive(Serialize)]
-struct BalanceRow {
+pub struct BalanceRow {
     currency: Code,
     available: Integer,
     held: Integer,
 }
 
+impl Account {
+    /// The field `currencies` of its row.
+    pub fn currencies(&self) -> Vec<BalanceRow> {
+        let row = |&(currency, Balance { held, available })| BalanceRow { currency, available, held };
+        self.others.iter().map(row).collect()
+    }
+}
+
 /// `amount` always counts cents of the original currency, so it is 0 for a hold in another one.
 #[derive(Serialize)]
-struct HoldRow<'a> {
+pub struct HoldRow<'a, Terms = ()> {
     account: &'a str,
     hold: HoldId,
     amount: Integer,
@@ -100,6 +109,25 @@ struct HoldRow<'a> {
     currency: Option<Code>,
     #[serde(skip_serializing_if = "Option::is_none")]
     units: Option<Integer>,
+    /// Later versions have these.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    terms: Option<Terms>,
+}
+
+impl<'a, Terms> HoldRow<'a, Terms> {
+    /// The row of a hold with this currency, amount and memo.
+    pub fn new(
+        account: &'a str,
+        hold: HoldId,
+        (code, amount, memo): (Code, u128, &'a Text),
+        terms: Option<Terms>,
+    ) -> Self {
+        let row = Self { account, hold, amount: Integer(amount), memo, currency: None, units: None, terms };
+        match code {
+            Code::ORIGINAL => row,
+            other => Self { amount: Integer(0), currency: Some(other), units: Some(row.amount), ..row },
+        }
+    }
 }
 
 impl Book for LayoutV2 {
@@ -156,17 +184,11 @@ impl Book for LayoutV2 {
     }
 
     fn account_row(id: &str, account: &Account) -> impl Serialize {
-        let row = |&(currency, Balance { held, available })| BalanceRow { currency, available, held };
-        let currencies = account.others.iter().map(row).collect();
+        let currencies = account.currencies();
         AccountRow { account: id, owner: account.owner, balance: account.original.available, currencies }
     }
 
     fn hold_row<'a>(account: &'a str, id: HoldId, hold: &'a Hold) -> impl Serialize {
-        let row =
-            HoldRow { account, hold: id, amount: hold.amount, memo: &hold.memo, currency: None, units: None };
-        match hold.currency {
-            Code::ORIGINAL => row,
-            other => HoldRow { amount: Integer(0), currency: Some(other), units: Some(hold.amount), ..row },
-        }
+        <HoldRow>::new(account, id, Self::read_hold(hold), None)
     }
 }

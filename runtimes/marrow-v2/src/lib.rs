@@ -8,7 +8,7 @@ mod currency;
 mod layout;
 
 pub use currency::{AddCurrency, Code, Currency, CurrencyQuery, Issue};
-pub use layout::{Account, Balance, Hold, LayoutV2};
+pub use layout::{Account, Balance, BalanceRow, Hold, HoldRow, LayoutV2};
 
 use alloc::string::String;
 use marrow_common::calls::{Open, PlaceHold, ReleaseHold, Transfer};

@@ -4,9 +4,13 @@
 
 extern crate alloc;
 
+mod book;
+pub mod holds;
 mod layout;
+pub mod rows;
 
-pub use layout::{Account, HoldCountsQuery, LayoutV3};
+pub use holds::HoldCountsQuery;
+pub use layout::{Account, LayoutV3};
 pub use marrow_v2::Hold;
 
 use alloc::string::String;
@@ -56,16 +60,16 @@ impl Runtime for MarrowV3 {
             Query::Hold(query) => query.answer(ledger),
             Query::Holds(query) => query.answer(ledger),
             Query::Currency(query) => query.answer(ledger),
-            Query::HoldCounts(query) => query.answer(ledger),
+            Query::HoldCounts(query) => query.answer(ledger, |account| account.hold_counts),
         }
     }
 
     fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV3>> {
-        layout::import(header, row)
+        rows::import(header, row, |account: &mut Account| &mut account.hold_counts)
     }
 
     fn export(record: Record<LayoutV3>) -> Result<String> {
-        layout::export(record)
+        rows::export(record)
     }
 }
 
@@ -80,7 +84,7 @@ impl Fold for MarrowV3 {
     #[inline]
     fn step(account: &mut Account, id: &[u8], hold: Hold, entries: &mut Entries<LayoutV3>) -> Result<()> {
         account.count(hold.currency, 1);
-        layout::write_hold(id, &hold, |key, entry| entries.add(key, entry))
+        holds::write::<LayoutV3>(id, &hold, |key, entry| entries.add(key, entry))
     }
 
     fn finish(account: Account, _: &mut Entries<LayoutV3>) -> Result<Account> {

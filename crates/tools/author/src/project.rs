@@ -149,6 +149,7 @@ impl Project {
             "//! What is stored, and its rows. Records are Borsh, so the order of fields matters.\n{text}"
         )
         .replace(&format!("LayoutV{old}"), "Records")
+        .replace("    crate::", "    marrow_v3::")
         .replace(
             &format!("/// Layout {old}."),
             "/// The layout. Any change to a stored type needs a higher `VERSION` than the chain's.",
