@@ -9,11 +9,14 @@ extern crate alloc;
 
 mod fold;
 mod manifest;
+mod registers;
 mod totals;
 mod wire;
 
 pub use fold::{Folded, MAX_FOLD_ENTRIES, NewEntry};
 pub use manifest::Manifest;
+pub use registers::{ANSWER_BYTES, MAX_CELLS, MAX_GUARDS, MAX_REGISTERS, REGISTERS_SECTION};
+pub use registers::{Ask, Cell, Gift, Listed, Located, Register, RegisterKind, Request, Term};
 pub use totals::{Bucket, Imbalance, imbalance};
 pub use wire::{Block, Holding, Imported, Item, Place, Reply, Signer, read_optional, read_short};
 pub use wire::{write_optional, write_short};

@@ -5,6 +5,7 @@ use crate::{MAX_NAME_BYTES, VERSION};
 const CONVERTS: u8 = 1;
 const AUDITS_PREVIOUS: u8 = 2;
 const FOLDS: u8 = 4;
+const LOCATED: u8 = 8;
 const NAME_OFFSET: usize = 6;
 
 /// The content of a module's manifest section.
@@ -20,6 +21,8 @@ pub struct Manifest<'a> {
     pub audits_previous: bool,
     /// Whether it converts whole accounts, by a fold, and not single items.
     pub folds: bool,
+    /// Whether its `convert` takes a [located](crate::Located) record and may give money away. Only such a module has registers.
+    pub is_located: bool,
 }
 
 impl<'a> Manifest<'a> {
@@ -35,7 +38,8 @@ impl<'a> Manifest<'a> {
         };
         let flags = converts
             | if self.audits_previous { AUDITS_PREVIOUS } else { 0 }
-            | if self.folds { FOLDS } else { 0 };
+            | if self.folds { FOLDS } else { 0 }
+            | if self.is_located { LOCATED } else { 0 };
         let layout = self.layout.to_le_bytes();
         let mut bytes = [0; Manifest::BYTES];
         let (fields, name) = bytes.split_at_mut(NAME_OFFSET);
@@ -54,6 +58,7 @@ impl<'a> Manifest<'a> {
             converts_from: (fields[1] & CONVERTS != 0).then(|| u16::from_le_bytes([fields[4], fields[5]])),
             audits_previous: fields[1] & AUDITS_PREVIOUS != 0,
             folds: fields[1] & FOLDS != 0,
+            is_located: fields[1] & LOCATED != 0,
         };
         (manifest.encode() == bytes).then_some(manifest)
     }

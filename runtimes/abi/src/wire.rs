@@ -248,7 +248,7 @@ fn read_key<'a>(input: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
 }
 
 #[inline]
-fn read_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+pub(crate) fn read_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     let (array, rest) = input.split_first_chunk()?;
     *input = rest;
     Some(*array)

@@ -19,6 +19,7 @@ pub(crate) const REVERT: u8 = 3;
 pub(crate) const FOLD_BEGIN: u8 = 4;
 pub(crate) const FOLD_STEP: u8 = 5;
 pub(crate) const FOLD_FINISH: u8 = 6;
+pub(crate) const CELLS: u8 = 7;
 
 pub(crate) fn decode<T: BorshDeserialize>(body: &[u8]) -> Result<T> {
     decode_at::<SHARED, _>(body)

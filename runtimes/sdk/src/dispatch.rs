@@ -3,7 +3,7 @@
 
 use crate::codec::{CONVERT, HOLDINGS, decode, decode_at, encode, encode_at};
 use crate::ledger::Storage;
-use crate::{Holdings, Layout, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json};
+use crate::{Context, Holdings, Layout, Ledger, Places, Record, Result, Runtime, Signer, Upgrade, json};
 use alloc::{string::String, vec::Vec};
 use stepwise_abi::{self as abi, Item};
 
@@ -52,11 +52,18 @@ pub(crate) fn export<R: Runtime>(account: &str, item: Item, body: &[u8]) -> Resu
     })
 }
 
+/// Whether the host tells the conversion a header's id, and accepts its gifts.
+pub(crate) const fn is_located<U: Upgrade>() -> bool {
+    U::READS_ID || !U::Layout::REGISTERS.is_empty()
+}
+
 #[inline(always)]
-pub(crate) fn convert<U: Upgrade>(item: Item, old: &[u8]) -> Result<Vec<u8>> {
+pub(crate) fn convert<U: Upgrade>(item: Item, old: &[u8], context: &mut Context) -> Result<Vec<u8>> {
     match (item.settings, item.entry) {
-        (false, None) => encode_at::<CONVERT>(&U::convert_header(decode_at::<CONVERT, _>(old)?)?),
-        (false, Some(key)) => encode_at::<CONVERT>(&U::convert_entry(key, decode_at::<CONVERT, _>(old)?)?),
+        (false, None) => encode_at::<CONVERT>(&U::convert_header_in(decode_at::<CONVERT, _>(old)?, context)?),
+        (false, Some(key)) => {
+            encode_at::<CONVERT>(&U::convert_entry_in(key, decode_at::<CONVERT, _>(old)?, context)?)
+        }
         (true, None) => Ok(Vec::new()),
         (true, Some(key)) => encode_at::<CONVERT>(&U::convert_setting(key, decode_at::<CONVERT, _>(old)?)?),
     }

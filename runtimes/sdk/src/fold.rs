@@ -119,6 +119,7 @@ pub mod guest {
             converts_from,
             audits_previous,
             folds: true,
+            is_located: !F::Layout::REGISTERS.is_empty(),
         }
         .encode()
     }

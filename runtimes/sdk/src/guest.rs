@@ -2,14 +2,15 @@
 
 #![allow(unsafe_code)]
 
+use crate::codec::append;
 use crate::ledger::Storage;
-use crate::{Layout, PublicKey, Result, Runtime, Signer, Upgrade, dispatch};
+use crate::{Context, Layout, PublicKey, Result, Runtime, Signer, Upgrade, dispatch};
 use alloc::{string::String, vec::Vec};
 use core::alloc::{self as memory, GlobalAlloc};
 use core::cell::Cell;
 use core::fmt::{self, Write};
 use core::mem::ManuallyDrop;
-use stepwise_abi::{self as abi, Item, Manifest, Place, Reply};
+use stepwise_abi::{self as abi, Item, Located, Manifest, Place, Reply};
 
 pub use crate::fold::guest::*;
 
@@ -40,6 +41,7 @@ mod host {
         );
         pub fn delete(id: *const u8, id_length: usize, key: *const u8, key_length: usize);
         pub fn block(buffer: *mut [[u8; 8]; 2]);
+        pub fn register(request: *const u8, length: usize, buffer: *mut u8) -> u32;
         pub fn panic(text: *const u8, length: usize) -> !;
     }
 }
@@ -47,11 +49,11 @@ mod host {
 pub type ManifestBytes = [u8; Manifest::BYTES];
 
 pub const fn manifest<R: Runtime>() -> ManifestBytes {
-    item_manifest::<R>(None, false)
+    item_manifest::<R>(None, false, !R::Layout::REGISTERS.is_empty())
 }
 
 pub const fn upgrade_manifest<U: Upgrade>() -> ManifestBytes {
-    item_manifest::<U>(Some(U::Previous::VERSION), U::AUDITS_PREVIOUS)
+    item_manifest::<U>(Some(U::Previous::VERSION), U::AUDITS_PREVIOUS, dispatch::is_located::<U>())
 }
 
 /// Runs an entry point and gives the packed reply.
@@ -105,7 +107,31 @@ pub fn export<R: Runtime>(mut input: &[u8]) -> Result<Vec<u8>> {
 
 #[inline(always)]
 pub fn convert<U: Upgrade>(mut input: &[u8]) -> Result<Vec<u8>> {
-    dispatch::convert::<U>(Item::read(&mut input).ok_or(MALFORMED)?, input)
+    if !dispatch::is_located::<U>() {
+        let item = Item::read(&mut input).ok_or(MALFORMED)?;
+        return dispatch::convert::<U>(item, input, &mut Context { id: "", gifts: Vec::new() });
+    }
+    let (id, Located { item, body, .. }) = located(input)?;
+    let mut context = Context { id, gifts: Vec::new() };
+    let mut output = dispatch::convert::<U>(item, body, &mut context)?;
+    if !context.gifts.is_empty() {
+        append(&mut output, &context.gifts);
+    }
+    append(&mut output, &(context.gifts.len() as u32).to_le_bytes());
+    Ok(output)
+}
+
+#[inline(always)]
+pub fn cells<R: Runtime>(input: &[u8]) -> Result<Vec<u8>> {
+    let (id, record) = located(input)?;
+    crate::registers::cells::<R::Layout>(id, record.item, record.body)
+}
+
+#[inline(always)]
+fn located(input: &[u8]) -> Result<(&str, Located<'_>)> {
+    let record = Located::read(input).ok_or(MALFORMED)?;
+    // SAFETY: the host stores only ids that are UTF-8.
+    Ok((unsafe { str::from_utf8_unchecked(record.id) }, record))
 }
 
 #[inline(always)]
@@ -134,6 +160,21 @@ pub(crate) fn block() -> abi::Block {
     // SAFETY: the host writes exactly these 16 bytes.
     unsafe { host::block(&mut bytes) };
     abi::Block::decode(bytes)
+}
+
+/// Likewise.
+#[inline]
+pub(crate) fn register(request: &[u8]) -> Option<Vec<u8>> {
+    let mut buffer = Vec::with_capacity(abi::ANSWER_BYTES);
+    // SAFETY: the host writes at most `ANSWER_BYTES`, and says how many.
+    unsafe {
+        match host::register(request.as_ptr(), request.len(), buffer.as_mut_ptr()) {
+            abi::ABSENT => return None,
+            length => buffer.set_len(length as usize),
+        }
+    }
+    buffer.shrink_to_fit();
+    Some(buffer)
 }
 
 struct Host;
@@ -285,7 +326,18 @@ fn text(bytes: &[u8]) -> Result<&str> {
     Ok(str::from_utf8(bytes).map_err(|_| MALFORMED)?)
 }
 
-const fn item_manifest<R: Runtime>(converts_from: Option<u16>, audits_previous: bool) -> ManifestBytes {
-    Manifest { name: R::NAME, layout: R::Layout::VERSION, converts_from, audits_previous, folds: false }
-        .encode()
+const fn item_manifest<R: Runtime>(
+    converts_from: Option<u16>,
+    audits_previous: bool,
+    is_located: bool,
+) -> ManifestBytes {
+    Manifest {
+        name: R::NAME,
+        layout: R::Layout::VERSION,
+        converts_from,
+        audits_previous,
+        folds: false,
+        is_located,
+    }
+    .encode()
 }

@@ -16,13 +16,16 @@ pub(crate) trait Storage {
     fn put(&mut self, place: Place, body: Option<&[u8]>);
     #[cfg(not(target_arch = "wasm32"))]
     fn block(&self) -> Block;
+
+    #[cfg(not(target_arch = "wasm32"))]
+    fn register(&self, request: stepwise_abi::Request) -> Option<Vec<u8>>;
 }
 
 /// The ledger, as one call or query sees it. A call reads its own writes.
 ///
 /// Account ids have 1 to 255 bytes, and keys 1 to 64. Accounts cannot be deleted.
 pub struct Ledger<'a, L> {
-    storage: &'a mut dyn Storage,
+    pub(crate) storage: &'a mut dyn Storage,
     /// The assets whose totals the call may change.
     pub(crate) declared: Vec<u8>,
     layout: PhantomData<L>,

@@ -20,6 +20,7 @@ mod fold;
 pub mod guest;
 pub mod json;
 mod ledger;
+mod registers;
 mod revert;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod testing;
@@ -30,8 +31,9 @@ pub use describe::Stored;
 pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
+pub use registers::{Cells, Context, Listed};
 pub use revert::{Revert, lossless};
-pub use stepwise_abi::Bucket;
+pub use stepwise_abi::{Bucket, Register};
 pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};
 
@@ -54,18 +56,32 @@ pub trait Layout {
     /// The buckets that are not plain money in whole units. The host adds up an asset's total by these.
     const BUCKETS: &[Bucket] = &[];
 
+    /// The indexes, sums and pots. An upgrade builds those that are new, carries on those that the previous layout
+    /// declares alike, and deletes the rest.
+    const REGISTERS: &[Register] = &[];
+
     /// Reports the money in a header. The host refuses a conversion that changes it, and a call that
     /// changes an asset's total without [`Ledger::may_change_total`].
     fn header_holdings(header: &Self::Header, holdings: &mut Holdings);
 
     /// Reports the money in an entry.
     fn entry_holdings(key: &[u8], entry: &Self::Entry, holdings: &mut Holdings);
+
+    /// Says what a header adds to the indexes and sums. The host always asks the layout's first module, so a change
+    /// here needs a new layout and a new register.
+    fn header_cells(_id: &str, _header: &Self::Header, _cells: &mut Cells) {}
+
+    /// The same for an entry, in the registers that are [of entries](Register::of_entries).
+    fn entry_cells(_key: &[u8], _entry: &Self::Entry, _cells: &mut Cells) {}
 }
 
 /// A ledger's rules. They only ever see records of their own layout.
 pub trait Runtime {
     /// A name for people: 1 to 32 printable ASCII characters, without spaces.
     const NAME: &str;
+
+    /// The registers that must be complete before these rules take over. A guard may name only these.
+    const NEEDS: &[Register] = &[];
     /// What is stored.
     type Layout: Layout;
     /// What a transaction's JSON holds.
@@ -101,11 +117,37 @@ pub trait Upgrade: Runtime {
     /// For a repair: judge old records by this module's copy of `Previous`, not by the old module.
     const AUDITS_PREVIOUS: bool = false;
 
-    /// Converts a header.
-    fn convert_header(old: <Self::Previous as Layout>::Header) -> Result<Header<Self>>;
+    /// Whether the conversion uses [`Context::id`]. A layout with registers need not say so. Either takes protocol 4.
+    const READS_ID: bool = false;
 
-    /// Converts an entry, which keeps its sub-key.
-    fn convert_entry(key: &[u8], old: <Self::Previous as Layout>::Entry) -> Result<Entry<Self>>;
+    /// Converts a header. Implement either this or [`Upgrade::convert_header_in`].
+    fn convert_header(_old: <Self::Previous as Layout>::Header) -> Result<Header<Self>> {
+        Err("the upgrade has neither `convert_header` nor `convert_header_in`".into())
+    }
+
+    /// Converts a header, with its account's id at hand and the means to give money to a pot.
+    #[inline(always)]
+    fn convert_header_in(
+        old: <Self::Previous as Layout>::Header,
+        _context: &mut Context,
+    ) -> Result<Header<Self>> {
+        Self::convert_header(old)
+    }
+
+    /// Converts an entry, which keeps its sub-key. Implement either this or [`Upgrade::convert_entry_in`].
+    fn convert_entry(_key: &[u8], _old: <Self::Previous as Layout>::Entry) -> Result<Entry<Self>> {
+        Err("the upgrade has neither `convert_entry` nor `convert_entry_in`".into())
+    }
+
+    /// Converts an entry, with the means to give money to a pot.
+    #[inline(always)]
+    fn convert_entry_in(
+        key: &[u8],
+        old: <Self::Previous as Layout>::Entry,
+        _context: &mut Context,
+    ) -> Result<Entry<Self>> {
+        Self::convert_entry(key, old)
+    }
 
     /// Converts a setting, which keeps its key.
     fn convert_setting(key: &[u8], old: <Self::Previous as Layout>::Setting) -> Result<Setting<Self>>;
@@ -229,8 +271,15 @@ macro_rules! export_runtime {
             static BUCKETS: [u8; $crate::Bucket::SECTION_BYTES] = $crate::Bucket::encode(
                 <<$runtime as $crate::Runtime>::Layout as $crate::Layout>::BUCKETS,
             );
+            #[used]
+            #[unsafe(link_section = "stepwise-registers")]
+            static REGISTERS: [u8; $crate::Register::SECTION_BYTES] = $crate::Register::encode(
+                <<$runtime as $crate::Runtime>::Layout as $crate::Layout>::REGISTERS,
+                <$runtime as $crate::Runtime>::NEEDS,
+            );
+
             $crate::export_runtime!(@entries $runtime: prepare = prepare, kinds = kinds, execute = execute, query = query,
-                import = import, export = export, holdings = $holdings $(, $convert = $convert)*);
+                import = import, export = export, cells = cells, holdings = $holdings $(, $convert = $convert)*);
         };
     };
     (@entries $runtime:ty: $($name:ident = $function:ident),*) => {$(

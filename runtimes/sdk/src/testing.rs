@@ -1,11 +1,17 @@
 //! Runs a runtime natively, on a ledger in memory. It has no gas, and a panic is a panic.
 
+mod registers;
+
 use crate::ledger::Storage;
-use crate::{Fold, Layout, Result, Revert, Runtime, Signer, Upgrade, dispatch, fold, require, revert};
+use crate::{
+    Context, Fold, Layout, Result, Revert, Runtime, Signer, Upgrade, dispatch, fold, require, revert,
+};
+use registers::{Counted, Session};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Bound;
-use stepwise_abi::{self as abi, Item, Place};
+use stepwise_abi::{self as abi, Item, Place, Register};
 
 /// A ledger under the rules of `R`.
 pub struct TestLedger<R> {
@@ -16,9 +22,9 @@ pub struct TestLedger<R> {
 /// Stored bytes by account and sub-key. A header's sub-key is empty.
 pub type Bodies = BTreeMap<(String, Vec<u8>), Vec<u8>>;
 
-/// What is stored, and the current block.
+/// What is stored, the current block, and the registers.
 #[derive(Clone, Default)]
-struct Items(Bodies, abi::Block);
+struct Items(Bodies, abi::Block, RefCell<Session>);
 
 impl<R> Default for TestLedger<R> {
     fn default() -> Self {
@@ -29,7 +35,7 @@ impl<R> Default for TestLedger<R> {
 impl<R: Runtime> TestLedger<R> {
     /// A ledger that stores these bytes.
     pub fn from_bodies(bodies: Bodies) -> Self {
-        Self { items: Items(bodies, abi::Block::default()), runtime: PhantomData }
+        Self { items: Items(bodies, abi::Block::default(), RefCell::default()), runtime: PhantomData }
     }
 
     /// The bytes that it stores.
@@ -67,12 +73,14 @@ impl<R: Runtime> TestLedger<R> {
     /// Admits and runs a call, and checks the totals as the host does. If it fails, nothing changes.
     pub fn call(&mut self, signer: Signer, call: &str) -> Result<()> {
         dispatch::prepare::<R>(call)?;
-        let mut next = self.switch::<R>();
+        let mut next = Self { items: self.session()?, runtime: PhantomData };
         let declared = dispatch::execute::<R>(&mut next.items, signer, call)?;
-        let (before, after) = (self.holdings_unlike(&next)?, next.holdings_unlike(self)?);
+        let (mut before, after) = (self.holdings_unlike(&next)?, next.holdings_unlike(self)?);
+        before.append(&mut next.items.2.get_mut().taken);
         if let Some(imbalance) = abi::imbalance(R::Layout::BUCKETS, [&before, &after], &declared) {
             return Err(imbalance.to_string().into());
         }
+        next.items.2.borrow().judge(&next.counted()?)?;
         *self = next;
         Ok(())
     }
@@ -88,7 +96,7 @@ impl<R: Runtime> TestLedger<R> {
 
     /// Answers a query.
     pub fn query(&self, request: &str) -> Result<String> {
-        dispatch::query::<R>(&mut self.items.clone(), request)
+        dispatch::query::<R>(&mut self.session()?, request)
     }
 
     /// Every row, in order of account and sub-key.
@@ -99,7 +107,10 @@ impl<R: Runtime> TestLedger<R> {
 
     /// A copy of the ledger after the migration to `U`. It fails where a chain would park an item.
     pub fn upgrade<U: Upgrade<Previous = R::Layout>>(&self) -> Result<TestLedger<U>> {
-        self.rewritten(dispatch::convert::<U>)
+        self.rewritten(|item, old, context| {
+            context.id = if dispatch::is_located::<U>() { context.id } else { "" };
+            dispatch::convert::<U>(item, old, context)
+        })
     }
 
     /// A copy of the ledger after a return to `Old`. It fails on a record that no call could write before confirmation.
@@ -107,28 +118,59 @@ impl<R: Runtime> TestLedger<R> {
     where
         R: Revert,
     {
-        self.rewritten(revert::revert::<R>)
+        self.rewritten(|item, new, _| revert::revert::<R>(item, new))
     }
 
-    fn rewritten<U: Runtime>(&self, convert: fn(Item, &[u8]) -> Result<Vec<u8>>) -> Result<TestLedger<U>> {
-        let mut upgraded = TestLedger::default();
+    fn rewritten<U: Runtime>(
+        &self,
+        convert: impl Fn(Item, &[u8], &mut Context) -> Result<Vec<u8>>,
+    ) -> Result<TestLedger<U>> {
+        let mut upgraded = self.with_pots::<U>()?;
+        let added =
+            Vec::from_iter(U::Layout::REGISTERS.iter().copied().filter(|it| !is_carried::<R::Layout>(it)));
         for (account, item, old) in self.stored() {
-            let new = convert(item, old)?;
-            compare::<R::Layout, U::Layout>(account, &[(item, old)], &[(item, &new)])?;
+            let mut context =
+                Context { id: if item.entry.is_none() { account } else { "" }, gifts: Vec::new() };
+            let new = convert(item, old, &mut context)?;
+            let given = registers::give(&mut upgraded.items.2.get_mut().pots, &added, &context.gifts)?;
+            compare::<R::Layout, U::Layout>(account, &[(item, old)], &[(item, &new)], &given)?;
             upgraded.items.put(Place { account, entry: item.entry }, Some(&new));
         }
         Ok(upgraded)
     }
 
+    /// A ledger of the next layout that has only this one's pots.
+    fn with_pots<U: Runtime>(&self) -> Result<TestLedger<U>> {
+        let (mut next, pots) = (TestLedger::default(), self.items.2.borrow().pots.clone());
+        let is_kept =
+            |number| U::Layout::REGISTERS.iter().any(|it| it.number == number && is_carried::<R::Layout>(it));
+        require(pots.keys().all(|(number, _)| is_kept(*number)), "a pot that has money cannot be retired")?;
+        next.items.2.get_mut().pots = pots;
+        Ok(next)
+    }
+
+    /// The items, with the registers as a call or a query finds them.
+    fn session(&self) -> Result<Items> {
+        let declared = Register::decode(&Register::encode(R::Layout::REGISTERS, R::NEEDS))?;
+        let session = Session::new(declared, self.counted()?, self.items.2.borrow().pots.clone());
+        Ok(Items(self.items.0.clone(), self.items.1, session.into()))
+    }
+
+    fn counted(&self) -> Result<Counted> {
+        count::<R::Layout>(self.stored(), |_| true)
+    }
+
     /// A copy of the ledger after the migration to `F`. It fails where a chain would park an account.
     pub fn fold<F: Fold<Previous = R::Layout>>(&self) -> Result<TestLedger<F>> {
-        let mut folded = TestLedger::default();
+        let has_entry_cells = F::Layout::REGISTERS.iter().any(Register::is_of_entries);
+        require(!has_entry_cells, "a fold cannot keep or build a register that entries feed")?;
+        let mut folded = self.with_pots::<F>()?;
         for items in self.stored().collect::<Vec<_>>().chunk_by(|one, other| one.0 == other.0) {
             let account = items[0].0;
             let old: Vec<_> = items.iter().map(|&(_, item, body)| (item, body)).collect();
             let alone = TestLedger::<F> { items: fold_account::<F>(account, &old)?, runtime: PhantomData };
             let new: Vec<_> = alone.stored().map(|(_, item, body)| (item, body)).collect();
-            compare::<R::Layout, F::Layout>(account, &old, &new)?;
+            compare::<R::Layout, F::Layout>(account, &old, &new, &[])?;
             folded.items.0.extend(alone.items.0);
         }
         Ok(folded)
@@ -170,13 +212,20 @@ fn fold_account<F: Fold>(account: &str, old: &[(Item, &[u8])]) -> Result<Items> 
     Ok(items)
 }
 
-/// Fails unless the new items hold what the old ones did.
+/// Fails unless the new items and what was `given` hold what the old ones did, and have the same carried cells.
 fn compare<Old: Layout, New: Layout>(
     account: &str,
     old: &[(Item, &[u8])],
     new: &[(Item, &[u8])],
+    given: &[u8],
 ) -> Result<()> {
-    let (before, after) = (totals::<Old>(old)?, totals::<New>(new)?);
+    let [was, is] = [old, new].map(|items| items.iter().map(|&(item, body)| (account, item, body)));
+    if count::<Old>(was, |old| New::REGISTERS.iter().any(|new| new.continues(old)))?
+        != count::<New>(is, is_carried::<Old>)?
+    {
+        return Err(format!("the conversion changes a carried register in account {account:?}").into());
+    }
+    let (before, after) = (totals::<Old>(old, &[])?, totals::<New>(new, given)?);
     if before == after {
         return Ok(());
     }
@@ -184,10 +233,28 @@ fn compare<Old: Layout, New: Layout>(
         .into())
 }
 
-/// The holdings of some items, by asset and bucket.
-fn totals<L: Layout>(items: &[(Item, &[u8])]) -> Result<BTreeMap<String, u128>> {
+/// Whether a conversion from `Old` must leave this register as it is.
+fn is_carried<Old: Layout>(register: &Register) -> bool {
+    register.is_empty_at_first() || Old::REGISTERS.iter().any(|old| register.continues(old))
+}
+
+/// What some records add to the `wanted` registers.
+fn count<'a, L: Layout>(
+    records: impl Iterator<Item = (&'a str, Item<'a>, &'a [u8])>,
+    wanted: impl Fn(&Register) -> bool,
+) -> Result<Counted> {
+    let mut counted = Counted::default();
+    for (account, item, body) in records {
+        let cells = crate::registers::cells::<L>(account, item, body)?;
+        counted.add(L::REGISTERS, Place { account, entry: item.entry }, &cells, &wanted)?;
+    }
+    Ok(counted)
+}
+
+/// The holdings of some items and `more`, by asset and bucket.
+fn totals<L: Layout>(items: &[(Item, &[u8])], more: &[u8]) -> Result<BTreeMap<String, u128>> {
     let outputs = items.iter().map(|&(item, body)| dispatch::holdings::<L>(item, body));
-    let output = outputs.collect::<Result<Vec<_>>>()?.concat();
+    let output = outputs.chain([Ok(more.to_vec())]).collect::<Result<Vec<_>>>()?.concat();
     let mut rest = output.as_slice();
     let mut totals = BTreeMap::new();
     while !rest.is_empty() {
@@ -219,6 +286,10 @@ impl Storage for Items {
 
     fn next_key(&self, account: &str, after: &[u8]) -> Option<Vec<u8>> {
         self.next(account, after).map(|(key, _)| key)
+    }
+
+    fn register(&self, request: abi::Request) -> Option<Vec<u8>> {
+        self.2.borrow_mut().answer(request)
     }
 
     fn block(&self) -> abi::Block {

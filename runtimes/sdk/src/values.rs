@@ -120,6 +120,13 @@ fn read_wide(mut value: u128, reader: &mut impl Read) -> io::Result<Integer> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct PublicKey(pub [u8; 32]);
 
+impl AsRef<[u8]> for PublicKey {
+    #[inline(always)]
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
 impl BorshDeserialize for PublicKey {
     #[inline(always)]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {

@@ -77,6 +77,7 @@ fn the_encodings_are_pinned() {
         converts_from: Some(3),
         audits_previous: true,
         folds: false,
+        is_located: false,
     };
     assert_eq!(manifest.encode(), [b"\x01\x03\x02\x01\x03\0ab".as_slice(), &[0; 30]].concat()[..]);
 

@@ -120,8 +120,14 @@ fn generate(recipe: &[u8]) -> Option<Vec<u8>> {
     let code = wasm_smith::Module::new(config, &mut Unstructured::new(recipe)).ok()?.to_bytes();
     let mut module = Module::new();
     Fitting::default().parse_core_module(&mut module, Parser::new(0), &code).ok()?;
-    let manifest =
-        Manifest { name: "fuzz", layout: 1, converts_from: None, audits_previous: false, folds: false };
+    let manifest = Manifest {
+        name: "fuzz",
+        layout: 1,
+        converts_from: None,
+        audits_previous: false,
+        folds: false,
+        is_located: false,
+    };
     module.section(&CustomSection { name: MANIFEST_SECTION.into(), data: manifest.encode().to_vec().into() });
     Some(module.finish())
 }

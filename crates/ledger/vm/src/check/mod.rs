@@ -274,7 +274,7 @@ impl<'a> Outline<'a> {
                 abi::MANIFEST_SECTION
             ));
         };
-        let Some(abi::Manifest { name, layout, converts_from, audits_previous, folds }) =
+        let Some(abi::Manifest { name, layout, converts_from, audits_previous, folds, is_located: false }) =
             abi::Manifest::decode(section)
         else {
             return refuse(&format!("the manifest is malformed, or not for ABI version {}", abi::VERSION));

@@ -59,6 +59,7 @@ fn add_manifest(code: &mut Vec<u8>) {
         converts_from: None,
         audits_previous: false,
         folds: false,
+        is_located: false,
     };
     CustomSection { name: stepwise_abi::MANIFEST_SECTION.into(), data: manifest.encode()[..].into() }
         .append_to(code);

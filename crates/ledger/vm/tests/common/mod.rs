@@ -15,6 +15,7 @@ pub const MANIFEST: stepwise_abi::Manifest = stepwise_abi::Manifest {
     converts_from: Some(1),
     audits_previous: false,
     folds: false,
+    is_located: false,
 };
 
 pub const IMPORTS: &str = r#"
