@@ -68,6 +68,14 @@ pub enum Rejection {
     /// The signer is not a member.
     #[error("{0} is not a member key")]
     NotMember(PublicKey),
+    /// The key was revoked, or never added.
+    #[error("the key {key} does not sign for the member {member}")]
+    NotItsKey {
+        /// The key that signed.
+        key: PublicKey,
+        /// The signer.
+        member: PublicKey,
+    },
     /// The signature does not hold.
     #[error("the signature does not match the signer, the chain id and the content")]
     BadSignature,

@@ -6,10 +6,10 @@ use crate::{
     OpenMotion, Pause, Pending, Reports, Scheduled, System,
     caution::check_cancellation,
     ledger::Stored,
-    records::Changes,
+    records::{self, Changes},
 };
 use stepwise_types::{
-    Genesis, Hash, Height, PublicKey,
+    Genesis, Hash, Height, KeyChange, PublicKey,
     governance::{
         Action, Approval, Authorization, Ceiling, Decision, Message, Mode, Motion, ProtocolChange, Readiness,
         Upgrade,
@@ -35,6 +35,7 @@ pub(crate) enum Checked<'m> {
     Demand(&'m str),
     Urge(&'m str),
     Correction(u64),
+    Keys(&'m KeyChange),
 }
 
 impl Governance<'_> {
@@ -64,6 +65,10 @@ impl Governance<'_> {
             }
             Message::Urge(account) => {
                 system.check_demand(stored, account, true)?.map(|()| Checked::Urge(account))
+            }
+            Message::Keys(change) => {
+                let is_member = records::is_member(stored.tree, &change.to.member)?;
+                system.check_key_change(self.chain_id, change, is_member).map(|()| Checked::Keys(change))
             }
         })
     }
@@ -111,6 +116,7 @@ impl Governance<'_> {
                 Some((reports, _)) => reports.add(report),
                 None => system.pending.as_mut().expect(PENDING).reports.add(report),
             },
+            Checked::Keys(change) => system.keyring.set(changes, &change.to),
             Checked::Correction(index) => system.count_correction(index, call_failure),
             Checked::Urge(account) => {
                 system.open_migration_mut().expect("it was checked against the migration").jobs.urge(account);
@@ -211,6 +217,10 @@ impl Governance<'_> {
                 keys.iter().for_each(|key| changes.member(key, true));
             }
             Action::RemoveMembers(keys) => keys.iter().for_each(|key| changes.member(key, false)),
+            Action::MemberKeys(keys) => {
+                system.check_keys(keys)?;
+                system.keyring.set(changes, keys);
+            }
             // It has run already, so only `guard` may refuse it.
             Action::Call(_) => {}
         }
@@ -281,7 +291,7 @@ fn guard(system: &System, action: &Action) -> Result<(), String> {
     if system.rules().guards_corrections { system.spares_correction(action) } else { Ok(()) }
 }
 
-fn can_be_member(system: &System, key: &PublicKey) -> bool {
+pub(crate) fn can_be_member(system: &System, key: &PublicKey) -> bool {
     key.is_sound() && !system.epoch.operators.contains(key) && !system.epoch.has_validator(key)
 }
 
@@ -291,6 +301,7 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::Correct(_) | Action::StopCorrection => system.rules().corrects_conversions,
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
+        Action::MemberKeys(_) => system.rules().has_signing_keys,
         Action::Withdraw(_) => system.rules().names_cancelled_change,
         Action::Upgrade(Upgrade { mode: Mode::Provisional | Mode::Return, .. }) | Action::Confirm(_) => {
             system.rules().returns

@@ -1,6 +1,6 @@
 //! The keys of the system range, and typed access to them.
 
-use crate::{Fault, Parked, Protocols, System, fold::Bookmark};
+use crate::{Fault, Keyring, Parked, Protocols, SigningKeys, System, fold::Bookmark};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
@@ -18,6 +18,7 @@ const PROTOCOL: &[u8] = b"protocol";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const MEMBER: &[u8] = b"member/";
+const SIGNING_KEYS: &[u8] = b"keys/";
 const DECISION: &[u8] = b"decision/";
 const PARKED: &[u8] = b"parked/";
 const JOBS: &[u8] = b"jobs-v1";
@@ -92,6 +93,10 @@ impl Changes {
         self.0.insert([MEMBER, &key.0].concat(), is_member.then(Vec::new));
     }
 
+    pub fn signing_keys(&mut self, member: &PublicKey, keys: &SigningKeys) {
+        self.0.insert([SIGNING_KEYS, &member.0].concat(), Some(encode(keys)));
+    }
+
     pub fn decision(&mut self, decision: &Decision) {
         self.0.insert(decision_key(decision.number), Some(encode(decision)));
     }
@@ -138,6 +143,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
     }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
+    system.keyring = keyring(tree)?;
     let motions = joined(tree, MOTIONS)?;
     if !motions.is_empty() {
         system.ballots.open = decode(&motions)?;
@@ -182,6 +188,16 @@ pub(crate) fn code(tree: &Tree, hash: &Hash) -> Result<Option<Bytes>, Fault> {
 
 pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
     under(tree, MEMBER, &[]).map(|record| decode(&record?.0)).collect()
+}
+
+pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &[MEMBER, &key.0].concat())?.is_some())
+}
+
+fn keyring(tree: &Tree) -> Result<Keyring, Fault> {
+    let entries =
+        under(tree, SIGNING_KEYS, &[]).map(|it| it.and_then(|(id, keys)| Ok((decode(&id)?, decode(&keys)?))));
+    Ok(Keyring(Arc::new(entries.collect::<Result<_, _>>()?)))
 }
 
 /// A decision, with its refusal in words.

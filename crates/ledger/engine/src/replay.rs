@@ -71,11 +71,10 @@ impl Replay {
         let mut preparer = Preparer::new(runtime, stored);
 
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
-        for message in block
-            .body
-            .governance
-            .iter()
-            .filter(|message| !matches!(message, Message::Demand(_) | Message::Urge(_)))
+        for message in
+            block.body.governance.iter().filter(|message| {
+                !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Keys(_))
+            })
         {
             let checked =
                 governance.check(&self.system, &stored, message)?.map_err(|error| differs(&error))?;

@@ -150,7 +150,7 @@ pub(crate) fn all_submitted_signed(chain_id: &Hash, transactions: &[Transaction]
 
 /// A batch pays once for each distinct key, so one signer's transactions go together.
 fn by_signer(transaction: &Transaction) -> u64 {
-    u64::from_be_bytes(transaction.signer.0.as_chunks().0[0])
+    u64::from_be_bytes(transaction.signing_key().0.as_chunks().0[0])
 }
 
 fn in_batches<'a>(
@@ -183,7 +183,8 @@ fn has_wide_lanes() -> bool {
 fn is_signed(chain_id: &Hash, batch: &[&Transaction], is_wide: bool) -> bool {
     let signed = Vec::from_iter(batch.iter().map(|transaction| transaction.signed_bytes(chain_id)));
     let (mut wide, mut narrow) = (Vec::new(), None::<Verifier>);
-    for (Transaction { signer, signature, .. }, bytes) in batch.iter().zip(&signed) {
+    for (transaction, bytes) in batch.iter().zip(&signed) {
+        let (signer, signature) = (transaction.signing_key(), &transaction.signature);
         let Some(parts) = framed(bytes).filter(|_| is_wide) else {
             let key = VerificationKeyBytes::from(signer.0);
             narrow.get_or_insert_default().queue((key, signature.0.into(), bytes));

@@ -61,6 +61,7 @@ impl State {
             correction_follows: None,
             epoch: Arc::new(Epoch::first(genesis)),
             next_epoch: None,
+            keyring: Default::default(),
         };
         system.adopt(genesis.params.protocol)?;
         let mut changes = Changes::clearing(&tree)?;
@@ -68,6 +69,7 @@ impl State {
         changes.genesis(genesis);
         changes.code(code);
         genesis.members.iter().for_each(|key| changes.member(key, true));
+        genesis.member_keys.iter().for_each(|keys| system.keyring.set(&mut changes, keys));
         let tree = changes.apply(&tree)?;
         let header = Header {
             height: 0,
@@ -206,9 +208,14 @@ impl State {
         &self.system.v2.holds
     }
 
-    /// The keys that may sign transactions, in order.
+    /// The members' ids, in order.
     pub fn members(&self) -> &[PublicKey] {
         &self.members
+    }
+
+    /// Whether this is a member's id.
+    pub fn is_member(&self, id: &PublicKey) -> bool {
+        self.members.binary_search_by_key(&halves(id), halves).is_ok()
     }
 
     /// The parked items, in key order, with their reasons in words.
@@ -323,6 +330,7 @@ impl State {
             return Ok(Err(refusal));
         }
         let harmless = crate::caution::caution(&self.system, |number| self.decision(number), message)?;
+        let harmless = harmless.and(self.check_keyed_member(message)?);
         Ok(harmless.and(self.check_hold(message)?).and_then(|()| self.check_admission(message)))
     }
 
@@ -354,10 +362,8 @@ impl State {
             Err(Rejection::Expired { next })
         } else if transaction.expires > next + EXPIRY_WINDOW {
             Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
-        } else if self.members.binary_search_by_key(&halves(&transaction.signer), halves).is_err() {
-            Err(Rejection::NotMember(transaction.signer))
         } else {
-            Ok(())
+            self.check_signer(transaction)
         }
     }
 

@@ -1,6 +1,6 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Holds, Jobs, Migration, Reports, Scheduled, WayBack};
+use crate::{Ballots, Cursor, Holds, Jobs, Keyring, Migration, Reports, Scheduled, WayBack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use stepwise_types::{
@@ -46,6 +46,9 @@ pub struct System {
     /// The next epoch, once it is locked in. Its record is there from then on.
     #[borsh(skip)]
     pub next_epoch: Option<Arc<Epoch>>,
+    /// The members' keys. Each member that has changed them has a record of its own.
+    #[borsh(skip)]
+    pub keyring: Keyring,
 }
 
 /// The part of [`System`] that protocol 2 added.

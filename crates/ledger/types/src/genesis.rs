@@ -1,9 +1,13 @@
 //! The document that founds a chain.
 
-use crate::{Hash, Header, Protocol, PublicKey, encode};
+use crate::{Hash, Header, MemberKeys, Protocol, PublicKey, encode};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io::{self, Read},
+    time::Duration,
+};
 use utoipa::ToSchema;
 
 /// Everything that fixes height 0, apart from the accounts and code that it names by hash.
@@ -14,7 +18,7 @@ pub struct Genesis {
     pub ledger_root: Hash,
     /// The first runtime.
     pub code_hash: Hash,
-    /// The keys that may sign transactions.
+    /// The members, which may send transactions.
     pub members: Vec<PublicKey>,
     /// The keys that govern. Empty in a genesis folder that no network has adopted.
     pub operators: Vec<PublicKey>,
@@ -22,6 +26,24 @@ pub struct Genesis {
     pub validators: Vec<Validator>,
     /// Timing and limits.
     pub params: Params,
+    /// The keys of those members that changed them on the chain before this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[borsh(serialize_with = "write_unless_empty", deserialize_with = "read_if_any")]
+    pub member_keys: Vec<MemberKeys>,
+}
+
+/// An empty list takes no bytes, so older chains keep their ids.
+fn write_unless_empty(list: &[MemberKeys], writer: &mut impl io::Write) -> io::Result<()> {
+    if list.is_empty() { Ok(()) } else { BorshSerialize::serialize(list, writer) }
+}
+
+fn read_if_any(reader: &mut impl Read) -> io::Result<Vec<MemberKeys>> {
+    let mut rest = Vec::new();
+    if reader.read_to_end(&mut rest)? == 0 {
+        return Ok(Vec::new());
+    }
+    let list = Some(borsh::from_slice::<Vec<_>>(&rest)?).filter(|list| !list.is_empty());
+    list.ok_or_else(|| io::Error::other("an empty list of members' keys is never written out"))
 }
 
 /// A validator's public keys.
@@ -99,7 +121,16 @@ impl Genesis {
             }
         }
         let params = &self.params;
-        params.protocol.rules().map_err(|lack| GenesisError(lack.to_string()))?;
+        let rules = params.protocol.rules().map_err(|lack| GenesisError(lack.to_string()))?;
+        if !self.member_keys.is_empty() && !rules.has_signing_keys {
+            return fail(&format!(
+                "members have changed their keys, which {} does not know",
+                params.protocol
+            ));
+        }
+        if let Some(unsound) = self.member_keys.iter().find(|it| !it.are_sound()) {
+            return fail(&format!("the member {} has too many keys, or an unusable one", unsound.member));
+        }
         if params.budget_ms == 0 || params.budget_ms > params.block_time_ms {
             return fail("the budget must be above zero and at most the block time");
         }

@@ -1,7 +1,10 @@
 //! What operators and validators send to change the rules.
 
 use crate::correction::{Correction, CorrectionCall};
-use crate::{Hash, Height, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature, encode};
+use crate::{
+    Hash, Height, KeyChange, MemberKeys, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature,
+    encode,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -28,6 +31,8 @@ pub enum Message {
     /// were only demanded. No node takes one from a client or a peer.
     #[serde(skip_deserializing)]
     Urge(String),
+    /// A member's own change of its keys. It is no transaction, so no hold, overload or module can delay it.
+    Keys(KeyChange),
 }
 
 impl Message {
@@ -89,6 +94,8 @@ pub enum Action {
     Withdraw(Authorization),
     /// Makes the provisional upgrade that was enacted at this height final.
     Confirm(Height),
+    /// Replaces all of a member's keys, whatever the member or a thief has made of them meanwhile.
+    MemberKeys(MemberKeys),
 }
 
 /// What operators can authorize for a height. One of each can be pending.
@@ -159,12 +166,14 @@ pub enum Subject {
     Addition(PublicKey),
     /// Letting calls run, held or not. No motion is on this subject alone: see [`Action::subjects`].
     Calls,
+    /// This member's keys.
+    Keys(PublicKey),
 }
 
 impl Subject {
     /// Whether it is one of so many that its decision must in time be forgotten.
     pub fn is_single(&self) -> bool {
-        matches!(self, Self::Only(_) | Self::Addition(_))
+        matches!(self, Self::Only(_) | Self::Addition(_) | Self::Keys(_))
     }
 }
 
@@ -176,6 +185,7 @@ impl Action {
             Self::Protocol(_) => Subject::Protocol,
             Self::Roster(_) => Subject::Roster,
             Self::Cancel => Subject::Cancel,
+            Self::MemberKeys(terms) => Subject::Keys(terms.member),
             Self::Withdraw(target) => Subject::Withdrawal(target.change),
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
@@ -239,6 +249,7 @@ impl Action {
                 kind.is_none() || other.is_none() || kind == other
             }
             (_, Self::Pause | Self::Resume | Self::Pace(_) | Self::BlockWeight(_))
+            | (Self::MemberKeys(_), Self::MemberKeys(_))
             | (Self::StopCorrection, Self::Correct(_))
             | (Self::Correct(_), Self::StopCorrection) => {
                 self.subject() == earlier.subject() && self != earlier

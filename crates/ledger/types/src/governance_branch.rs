@@ -24,6 +24,7 @@ impl Message {
         match (self, branch) {
             (Self::Approval(approval), Some(branch)) => approval.is_signed_on(branch),
             (Self::Readiness(report), Some(branch)) => report.is_signed_on(branch),
+            (Self::Keys(change), _) => change.branch.as_ref() == branch,
             _ => self.branch_signature().is_none(),
         }
     }
@@ -49,6 +50,7 @@ impl BorshSerialize for Message {
             (Self::Urge(account), _) => (5u8, account).serialize(writer),
             (Self::Approval(approval), Some(signature)) => (6u8, approval, signature).serialize(writer),
             (Self::Readiness(report), Some(signature)) => (7u8, report, signature).serialize(writer),
+            (Self::Keys(change), _) => (8u8, change).serialize(writer),
         }
     }
 }
@@ -70,6 +72,7 @@ impl BorshDeserialize for Message {
             }
             7 => read(reader)
                 .map(|(vote, it)| Self::Readiness(Readiness { branch_signature: Some(it), ..vote })),
+            8 => read(reader).map(Self::Keys),
             tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("no message has the tag {tag}"))),
         }
     }

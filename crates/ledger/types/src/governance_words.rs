@@ -66,6 +66,13 @@ impl fmt::Display for Action {
             Self::BlockWeight(weight) => format!("limit a block's weight to {weight}"),
             Self::AddMembers(keys) => format!("add the members {}", list(keys)),
             Self::RemoveMembers(keys) => format!("remove the members {}", list(keys)),
+            Self::MemberKeys(terms) if terms.keys.is_empty() => {
+                format!("revoke every key of the member {}", terms.member)
+            }
+            Self::MemberKeys(terms) => {
+                let keys = list(&Vec::from_iter(terms.keys.iter().copied()));
+                format!("let only these keys sign for the member {}: {keys}", terms.member)
+            }
             Self::Call(call) => format!("run this call as the operators: {call}"),
         })
     }

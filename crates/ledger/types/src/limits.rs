@@ -30,6 +30,9 @@ pub const MAX_MOTION_BYTES: usize = 8 << 10;
 /// The undecided motions that one operator may have approved.
 pub const MAX_OPEN_APPROVALS: usize = 8;
 
+/// The keys that may sign for one member at a time.
+pub const MAX_MEMBER_KEYS: usize = 16;
+
 /// A change of roster rests on what validators have reported in this many blocks before its lock height.
 pub const ROLL_CALL_BLOCKS: u64 = 20;
 

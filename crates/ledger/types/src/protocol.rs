@@ -275,7 +275,7 @@ impl Protocol {
 
     pub(crate) fn read_last(reader: &mut impl io::Read) -> io::Result<Self> {
         let mut rest = Vec::new();
-        reader.read_to_end(&mut rest)?;
+        io::Read::read_to_end(&mut io::Read::take(reader, 4 + 32), &mut rest)?;
         if rest.is_empty() {
             return Ok(Self::FIRST);
         }

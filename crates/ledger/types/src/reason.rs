@@ -29,6 +29,7 @@ reasons! {
     LockedIn = "the upgrade was locked in at height {}",
     LightBlock = "the block weight must be at least {}, which is four steps",
     UnusableMember = "{} is not a usable key, or is an operator's or a validator's",
+    ManyKeys = "a member may have at most {} keys",
     Pending = "an upgrade at height {} is pending",
     OlderLayout = "layout {} is older than the current {}",
     MigrationOpen = "the layout cannot change while a migration is open",

@@ -3,15 +3,20 @@
 use crate::{Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::io::{self, Read};
 use utoipa::ToSchema;
 
 const DOMAIN: &[u8] = b"stepwise-tx-v1";
 
+/// In the binary form, this bit of the call's length says that a key follows the signature. No call is that long, so
+/// a transaction without one keeps the bytes that it was released with.
+const HAS_KEY: u32 = 1 << 31;
+
 /// A signed call. Its JSON form is the body of `POST /v1/transactions`.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
-    /// The member key that signed.
+    /// The member's id, which is its first key.
     pub signer: PublicKey,
     /// The last height at which it may run.
     pub expires: Height,
@@ -21,15 +26,42 @@ pub struct Transaction {
     pub call: String,
     /// Covers [`Transaction::signed_bytes`].
     pub signature: Signature,
+    /// The member's key that signed, if that is not its first. The id does not cover it, so the same content under
+    /// another of the member's keys is the same transaction.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublicKey>,
 }
 
 impl Transaction {
     /// Makes and signs a transaction.
     pub fn sign(chain_id: &Hash, key: &SecretKey, expires: Height, nonce: Nonce, call: String) -> Self {
-        let mut transaction =
-            Self { signer: key.public(), expires, nonce, call, signature: Signature::default() };
-        transaction.signature = key.sign(&transaction.signed_bytes(chain_id));
-        transaction
+        Self::unsigned(key.public(), expires, nonce, call).signed_by(chain_id, key)
+    }
+
+    /// A transaction whose signature does not hold yet.
+    pub fn unsigned(signer: PublicKey, expires: Height, nonce: Nonce, call: String) -> Self {
+        Self { signer, expires, nonce, call, signature: Signature::default(), key: None }
+    }
+
+    /// The same transaction, signed by one of its member's keys.
+    pub fn signed_by(self, chain_id: &Hash, key: &SecretKey) -> Self {
+        let signature = key.sign(&self.signed_bytes(chain_id));
+        self.with_signature(key.public(), signature)
+    }
+
+    /// The same transaction, with a signature that `key` made elsewhere.
+    pub fn with_signature(self, key: PublicKey, signature: Signature) -> Self {
+        Self { signature, key: (key != self.signer).then_some(key), ..self }
+    }
+
+    /// The key under which the signature must hold.
+    pub fn signing_key(&self) -> &PublicKey {
+        self.key.as_ref().unwrap_or(&self.signer)
+    }
+
+    /// The key that the binary form states. A client may name the first key too, but no block does.
+    fn later_key(&self) -> Option<&PublicKey> {
+        self.key.as_ref().filter(|key| **key != self.signer)
     }
 
     /// The bytes that the signature and the id cover.
@@ -45,12 +77,42 @@ impl Transaction {
 
     /// Whether the signature holds.
     pub fn is_signed(&self, chain_id: &Hash) -> bool {
-        self.signer.signed(&self.signed_bytes(chain_id), &self.signature)
+        self.signing_key().signed(&self.signed_bytes(chain_id), &self.signature)
     }
 
     /// The bytes that it takes in a block.
     pub fn encoded_size(&self) -> usize {
-        32 + 8 + 16 + 4 + self.call.len() + 64
+        32 + 8 + 16 + 4 + self.call.len() + 64 + self.later_key().map_or(0, size_of_val)
+    }
+}
+
+impl BorshSerialize for Transaction {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let length = u32::try_from(self.call.len()).map_err(io::Error::other)?;
+        let flags = self.later_key().map_or(0, |_| HAS_KEY);
+        BorshSerialize::serialize(&(self.signer, self.expires, self.nonce, length | flags), writer)?;
+        writer.write_all(self.call.as_bytes())?;
+        writer.write_all(&self.signature.0)?;
+        self.later_key().map_or(Ok(()), |key| writer.write_all(&key.0))
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        fn read<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<T> {
+            T::deserialize_reader(reader)
+        }
+        let (signer, expires, nonce, marked): (_, _, _, u32) = read(reader)?;
+        let length = (marked & !HAS_KEY).to_le_bytes();
+        let (call, signature) = (read(&mut length.chain(&mut *reader))?, read(reader)?);
+        let key = (marked & HAS_KEY != 0).then(|| read(reader)).transpose()?;
+        if key == Some(signer) {
+            return Err(io::Error::new(
+                io::ErrorKind::InvalidData,
+                "a member's first key is never written out",
+            ));
+        }
+        Ok(Self { signer, expires, nonce, call, signature, key })
     }
 }
 

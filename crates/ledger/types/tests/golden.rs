@@ -35,6 +35,7 @@ fn genesis() -> Genesis {
             epoch_blocks: 1000,
             protocol: stepwise_types::Protocol::FIRST,
         },
+        member_keys: Vec::new(),
     }
 }
 

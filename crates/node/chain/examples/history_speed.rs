@@ -20,8 +20,8 @@ const BLOCKS_IN_A_DAY: usize = 14_400;
 
 /// A block with transactions of 227 bytes, which makes 4.5 MB at the full count.
 fn block(transactions: usize) -> Result<(Block, Vec<Receipt>)> {
-    let (signer, nonce, signature) = Default::default();
-    let transaction = Transaction { signer, expires: 0, nonce, call: "x".repeat(103), signature };
+    let (signer, nonce) = Default::default();
+    let transaction = Transaction::unsigned(signer, 0, nonce, "x".repeat(103));
     let receipt = Receipt { id: Hash::default(), expires: 0, outcome: Outcome::Succeeded };
     let header: Header = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..])?;
     let body = Body { governance: Vec::new(), transactions: vec![transaction; transactions] };

@@ -93,6 +93,8 @@ pub struct Charter {
     code_hash: Hash,
     params: Params,
     members: Vec<PublicKey>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    member_keys: Vec<stepwise_types::MemberKeys>,
     /// One for each operator.
     pub cards: Vec<Card>,
 }
@@ -102,13 +104,14 @@ impl Charter {
     /// document of a genesis folder.
     pub fn new(accounts: &Genesis, params: Params, mut cards: Vec<Card>) -> Self {
         cards.sort_by_key(|card| card.name.to_lowercase());
-        let Genesis { ledger_root, code_hash, members, .. } = accounts.clone();
+        let Genesis { ledger_root, code_hash, members, member_keys, .. } = accounts.clone();
         Self {
             format: CharterFormat::V1,
             ledger_root,
             code_hash,
             params: params.adopting(accounts),
             members,
+            member_keys,
             cards,
         }
     }
@@ -131,6 +134,7 @@ impl Charter {
             operators: self.cards.iter().map(|card| card.operator).collect(),
             validators: self.cards.iter().map(|card| card.validator.clone()).collect(),
             params: self.params,
+            member_keys: self.member_keys.clone(),
         };
         genesis.check().map_err(fault)?;
         Committee::new(&genesis).map_err(fault)?;
@@ -208,6 +212,7 @@ mod tests {
             operators: vec![],
             validators: vec![],
             params,
+            member_keys: Vec::new(),
         };
         let charter = Charter::new(&accounts, params, cards);
         let genesis = charter.check(&roster).map_err(|error| error.to_string());

@@ -104,7 +104,7 @@ fn rejected(rejection: Rejection) -> Problem {
         Rejection::TooLarge => Cause::TooLarge,
         Rejection::Expired { .. } => Cause::Expired,
         Rejection::TooEarly { .. } => Cause::ExpiryTooFar,
-        Rejection::NotMember(_) => Cause::NotMember,
+        Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
         Rejection::Malformed(_) => Cause::BadCall,
     };

@@ -39,6 +39,7 @@ impl Machine {
             operators: Vec::new(),
             validators: Vec::new(),
             params,
+            member_keys: Vec::new(),
         };
         let Config { api, listen, .. } = Config::default();
         let site = |it| Site {

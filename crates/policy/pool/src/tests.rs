@@ -33,13 +33,12 @@ fn key(member: u16) -> PublicKey {
 }
 
 fn signed(member: u16, number: u64, expires: Height, bytes: usize) -> Arc<Checked> {
-    let transaction = Transaction {
-        signer: key(member),
+    let transaction = Transaction::unsigned(
+        key(member),
         expires,
-        nonce: Nonce(u128::from(number).to_be_bytes()),
-        call: " ".repeat(bytes),
-        signature: Default::default(),
-    };
+        Nonce(u128::from(number).to_be_bytes()),
+        " ".repeat(bytes),
+    );
     Checked::vouched(&Hash::default(), transaction).into()
 }
 

@@ -178,8 +178,15 @@ impl Check {
         let charter: Charter = read_json(&self.charter, "a charter")?;
         let genesis = check_against(&charter, &self.roster)?;
         if let Some(dir) = &self.genesis {
-            let founding =
-                |it: &Genesis| (it.ledger_root, it.code_hash, it.members.clone(), it.params.epoch_blocks);
+            let founding = |it: &Genesis| {
+                (
+                    it.ledger_root,
+                    it.code_hash,
+                    it.members.clone(),
+                    it.member_keys.clone(),
+                    it.params.epoch_blocks,
+                )
+            };
             let differs = format!("the charter has other accounts, code or members than {}", dir.display());
             let accounts = open_genesis(dir)?;
             ensure!(founding(accounts.genesis()) == founding(&genesis), fault(differs));

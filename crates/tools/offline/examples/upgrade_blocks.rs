@@ -16,7 +16,7 @@ use stepwise_engine::{Runtimes, Stager, State, Worked};
 use stepwise_offline::traffic::{SAMPLE_ACCOUNTS, Traffic};
 use stepwise_state::{Disk, OsDisk, Store};
 use stepwise_types::{
-    Nonce, Params, Protocol, Signature, Transaction,
+    Nonce, Params, Protocol, Transaction,
     governance::{self, Ceiling},
 };
 
@@ -168,8 +168,7 @@ fn runnable_calls(state: &State, traffic: &mut Traffic, count: usize) -> Result<
         let (signer, call) = (traffic.accounts()[call.sender()].owner, call.to_json(traffic.accounts()));
         if state.awaited_by(&[&call])?[0].is_none() {
             let nonce = Nonce((calls.len() as u128).to_be_bytes());
-            let (expires, signature) = (state.height() + 50, Signature::default());
-            calls.push(Transaction { signer, expires, nonce, call, signature });
+            calls.push(Transaction::unsigned(signer, state.height() + 50, nonce, call));
         }
     }
     Ok(calls)

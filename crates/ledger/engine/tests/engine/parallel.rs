@@ -10,7 +10,7 @@ use std::{
 use stepwise_engine::{Draft, Proposal, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{MemDisk, Store};
-use stepwise_types::{Genesis, Hash, Nonce, Params, Signature, Transaction, governance::Action};
+use stepwise_types::{Genesis, Hash, Nonce, Params, Transaction, governance::Action};
 
 /// A runtime whose calls are programs: a byte of length, the hints as `prepare` gives them, and then steps of
 /// five bytes. A step is a letter, and an id and a sub-key of up to one byte, each after its length. All that
@@ -98,13 +98,7 @@ fn program(wrong: f64) -> impl Strategy<Value = String> {
 
 fn unsigned(state: &State, nonce: usize, call: &str) -> Transaction {
     let (expires, nonce) = (state.height() + 9, Nonce((nonce as u128).to_be_bytes()));
-    Transaction {
-        signer: member().public(),
-        expires,
-        nonce,
-        call: call.into(),
-        signature: Signature::default(),
-    }
+    Transaction::unsigned(member().public(), expires, nonce, call.into())
 }
 
 /// Proposes on each number of threads, and has a follower run the block. Every 50th call is offered twice.

@@ -1,7 +1,7 @@
 //! Answers about transactions, queries and blocks.
 
 use super::{Problem, Work};
-use crate::{Hash, Header, Height, Nonce, Outcome, Progress, PublicKey, Seal, Signature, Transaction};
+use crate::{Hash, Header, Height, Nonce, Outcome, Progress, PublicKey, Seal, Transaction};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -10,24 +10,32 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Unsigned {
-    /// The member key that signs.
+    /// The member's id.
     pub signer: PublicKey,
     /// The last height at which it may run.
     pub expires: Height,
     /// JSON text, which only the runtime interprets.
     pub call: String,
+    /// The member's key that signs, if that is not its first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<PublicKey>,
 }
 
 impl Unsigned {
     /// The parts of a transaction that anybody may see.
     pub fn of(transaction: &Transaction) -> Self {
-        Self { signer: transaction.signer, expires: transaction.expires, call: transaction.call.clone() }
+        Self {
+            signer: transaction.signer,
+            expires: transaction.expires,
+            call: transaction.call.clone(),
+            key: transaction.key,
+        }
     }
 
     /// A transaction with these parts, whose signature does not hold.
     pub fn with_blanks(self) -> Transaction {
-        let Self { signer, expires, call } = self;
-        Transaction { signer, expires, nonce: Nonce::default(), call, signature: Signature::default() }
+        let Self { signer, expires, call, key } = self;
+        Transaction { key, ..Transaction::unsigned(signer, expires, Nonce::default(), call) }
     }
 }
 

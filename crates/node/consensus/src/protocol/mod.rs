@@ -27,6 +27,7 @@ pub mod tests {
                 protocol: stepwise_types::Protocol::FIRST,
                 ..Params::for_devnet(Duration::from_secs(6), 1)
             },
+            member_keys: Vec::new(),
         };
         (keys, genesis)
     }

@@ -14,8 +14,7 @@ use stepwise_consensus::{
 use stepwise_host::Host;
 use stepwise_signer::{Mark, MemoryWitness, Witness, WitnessError};
 use stepwise_types::{
-    Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Signature,
-    Transaction, encode,
+    Block, Body, Genesis, Hash, Header, Height, Nonce, Params, Progress, PublicKey, Seal, Transaction, encode,
 };
 
 /// Keys in the order in which their holders lead.
@@ -43,6 +42,7 @@ pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
             epoch_blocks: 1 << 40,
             protocol: stepwise_types::Protocol::FIRST,
         },
+        member_keys: Vec::new(),
     }
 }
 
@@ -308,13 +308,12 @@ impl App for Toy {
                 return None;
             }
             self.host.sleep(behaviour.work).await;
-            let transaction = Transaction {
-                signer: self.keys.identity.public(),
-                expires: 0,
-                nonce: Nonce(self.host.random()),
-                call: "x".repeat(behaviour.body_bytes),
-                signature: Signature::default(),
-            };
+            let transaction = Transaction::unsigned(
+                self.keys.identity.public(),
+                0,
+                Nonce(self.host.random()),
+                "x".repeat(behaviour.body_bytes),
+            );
             let body = Body { governance: Vec::new(), transactions: vec![transaction] };
             let header = Header {
                 height: parent.height + 1,

@@ -20,6 +20,10 @@ use stepwise_types::{
 /// The messages that one operator or validator may have waiting. Only one upload is ever valid.
 const PER_SIGNER: usize = 2 * MAX_OPEN_APPROVALS;
 
+/// The changes of keys that may wait, of one member and of all. A block has room for the operators' messages beside them.
+const KEY_CHANGES_PER_MEMBER: usize = 2;
+const KEY_CHANGES: usize = 256;
+
 /// The messages forwarded together.
 pub const MESSAGE_BATCH: usize = 64;
 
@@ -70,7 +74,13 @@ impl Waiting {
     }
 
     fn is_full_for(&self, message: &Message) -> bool {
-        let most = if matches!(message, Message::Correction(_)) { WINDOW as usize } else { PER_SIGNER };
+        let key_changes = || self.held.values().filter(|it| matches!(it.message, Message::Keys(_))).count();
+        let most = match message {
+            Message::Correction(_) => WINDOW as usize,
+            Message::Keys(_) if key_changes() >= KEY_CHANGES => 0,
+            Message::Keys(_) => KEY_CHANGES_PER_MEMBER,
+            _ => PER_SIGNER,
+        };
         self.held.values().filter(|held| share(&held.message) == share(message)).count() >= most
     }
 
@@ -93,6 +103,7 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
     let signer = match message {
         Message::Approval(approval) => Some(approval.operator),
         Message::Readiness(readiness) => Some(readiness.validator),
+        Message::Keys(change) => Some(change.to.member),
         Message::Upload(_) | Message::Demand(_) | Message::Urge(_) | Message::Correction(_) => None,
     };
     (discriminant(message), signer)

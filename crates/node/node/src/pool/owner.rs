@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use stepwise_engine::{Checked, Fault, Migration, State, weight};
 use stepwise_pool::{BlockSize, Queue, Volume};
 use stepwise_types::{
-    PublicKey, Receipt,
+    Receipt,
     api::{MemberQueue, PoolStatus, PoolTotals, SHOWN_MEMBERS},
 };
 use tokio::sync::Notify;
@@ -83,13 +83,19 @@ impl Owner {
         let expired = gone.iter().filter(|it| it.expires <= state.height() && !just_ran.contains(&it.id()));
         let expired = Vec::from_iter(expired.map(|checked| checked.id()));
 
-        // What a removed member has sent would stay at the front, and keep all behind it out of blocks.
-        let is_removed = |signer: &PublicKey| state.members().binary_search(signer).is_err();
-        if self.queue.signers().any(is_removed) {
-            gone.extend(self.queue.remove(state.height(), |checked| is_removed(&checked.signer)));
-        }
+        gone.extend(self.drop_unauthorized(&state));
         self.statuses.lock().settled(&gone, &expired);
         self.follow(state, calls);
+    }
+
+    /// What a removed member or a revoked key has signed would stay at the front, and keep all behind it out of blocks.
+    fn drop_unauthorized(&mut self, state: &State) -> Vec<Arc<Checked>> {
+        let has_same_keys =
+            self.state.as_ref().is_some_and(|last| last.system().keyring == state.system().keyring);
+        if has_same_keys && self.queue.signers().all(|signer| state.is_member(signer)) {
+            return Vec::new();
+        }
+        self.queue.remove(state.height(), |checked| state.check_signer(checked).is_err())
     }
 
     /// Finds the waiting transactions that need an item which cannot be converted, before they make their members late.
@@ -132,7 +138,8 @@ impl Owner {
     pub(super) fn jump(&mut self, state: State, volumes: &[Volume], calls: usize) {
         self.queue.recall(volumes);
         self.messages.finalized(&state);
-        let gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
+        let mut gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
+        gone.extend(self.drop_unauthorized(&state));
         self.statuses.lock().settled(&gone, &[]);
         self.follow(state, calls);
     }

@@ -19,7 +19,16 @@ fn founders() -> Committee {
     let (ledger_root, code_hash, members, operators) = Default::default();
     let validators = (0..7).map(|index| keys(index).validator()).collect();
     let params = Params::for_devnet(Duration::from_secs(6), 1);
-    Committee::new(&Genesis { ledger_root, code_hash, members, operators, validators, params }).unwrap()
+    Committee::new(&Genesis {
+        ledger_root,
+        code_hash,
+        members,
+        operators,
+        validators,
+        params,
+        member_keys: Vec::new(),
+    })
+    .unwrap()
 }
 
 fn epoch_after(term: &Committee, last: Height) -> Committee {

@@ -388,7 +388,15 @@ fn until_a_block_shows_what_calls_cost_a_pool_counts_on_less() {
 fn a_restarted_node_warms_its_caches_before_a_block_that_is_larger_than_it_would_report() {
     let (hash, params) = (Hash::default(), Params::for_devnet(3 * BUDGET, 2));
     let (members, operators, validators) = Default::default();
-    let genesis = Genesis { ledger_root: hash, code_hash: hash, members, operators, validators, params };
+    let genesis = Genesis {
+        ledger_root: hash,
+        code_hash: hash,
+        members,
+        operators,
+        validators,
+        params,
+        member_keys: Vec::new(),
+    };
     let mut producer = Producer::new(&genesis, None);
     let fitting = producer.pace().capacity(&[]).transactions as usize;
     assert!(producer.needs_warmth(fitting + 1) && !producer.needs_warmth(fitting));

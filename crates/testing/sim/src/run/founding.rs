@@ -59,6 +59,7 @@ impl Founding {
             operators: operators.iter().map(SecretKey::public).collect(),
             validators: validators[..scenario.founders].iter().map(Keys::validator).collect(),
             params: scenario.params,
+            member_keys: Vec::new(),
         };
         operators.push(SecretKey::from_seed(genesis.chain_id().0));
         let state = State::genesis(runtimes(), tree, &genesis, V1)?;

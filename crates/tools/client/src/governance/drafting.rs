@@ -240,7 +240,7 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
         Action::Correct(terms) => {
             correction.is_some_and(|it| it.terms == *terms && it.is_running() && it.failure.is_none())
         }
-        Action::Call(_) | Action::Cancel | Action::Withdraw(_) => false,
+        Action::Call(_) | Action::Cancel | Action::Withdraw(_) | Action::MemberKeys(_) => false,
         Action::BlockWeight(_)
         | Action::Hold(_)
         | Action::Lift(_)

@@ -19,7 +19,7 @@ use crate::{
 use serde::Serialize;
 use std::collections::BTreeMap;
 use stepwise_engine::{State, Traced};
-use stepwise_types::{Hash, Nonce, Outcome, Signature, Transaction, reason::in_words};
+use stepwise_types::{Hash, Nonce, Outcome, Transaction, reason::in_words};
 
 /// What a script's lines did under the new code.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -52,13 +52,7 @@ pub struct Endings {
 pub fn transaction(step: &Step) -> Option<Transaction> {
     let Action::Call(signer, call) = &step.action else { return None };
     let nonce = Nonce(Hash::of_parts(&[b"script", &step.line.to_be_bytes()]).0.as_chunks().0[0]);
-    Some(Transaction {
-        signer: *signer,
-        expires: 0,
-        nonce,
-        call: call.clone(),
-        signature: Signature::default(),
-    })
+    Some(Transaction::unsigned(*signer, 0, nonce, call.clone()))
 }
 
 /// Whether a state's code knows every name in a line.

@@ -21,7 +21,7 @@ use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
 use stepwise_engine::{State, item};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Genesis, Hash, Params, PublicKey};
+use stepwise_types::{Genesis, Hash, MemberKeys, Params, PublicKey};
 use stepwise_vm::{Instance, Runtime};
 
 /// A part ends inside an account only at this size.
@@ -194,13 +194,18 @@ pub fn found<R: Send>(
         ledger_root: tree.ledger_root(),
         code_hash: runtime.hash(),
     };
-    finish(writer, tree, members, MARROW_V1)?;
+    finish_with(writer, tree, (members, Vec::new()), MARROW_V1, unadopted_params())?;
     Ok(founded)
 }
 
-/// Makes `tree` height 0 of a chain that no network has adopted yet.
-pub fn finish(writer: Writer, tree: Tree, members: Vec<PublicKey>, code: &[u8]) -> Result<(), Error> {
-    finish_with(writer, tree, members, code, unadopted_params())
+/// Makes `tree` height 0 of a chain that no network has adopted yet, with the members of `from`.
+pub fn finish(writer: Writer, tree: Tree, from: &State, code: &[u8]) -> Result<(), Error> {
+    finish_with(writer, tree, members_of(from), code, unadopted_params())
+}
+
+/// The members with their keys, so that no revoked key signs again on the new chain.
+fn members_of(state: &State) -> (Vec<PublicKey>, Vec<MemberKeys>) {
+    (state.members().to_vec(), state.system().keyring.changed())
 }
 
 /// Every release can open a folder with these. The network that adopts it sets its own terms.
@@ -211,11 +216,14 @@ fn unadopted_params() -> Params {
 fn finish_with(
     writer: Writer,
     tree: Tree,
-    mut members: Vec<PublicKey>,
+    (mut members, member_keys): (Vec<PublicKey>, Vec<MemberKeys>),
     code: &[u8],
-    params: Params,
+    mut params: Params,
 ) -> Result<(), Error> {
     members.sort_unstable();
+    if !member_keys.is_empty() {
+        params.protocol = stepwise_types::Protocol::newest();
+    }
     let genesis = Genesis {
         ledger_root: tree.ledger_root(),
         code_hash: Hash::of(code),
@@ -223,6 +231,7 @@ fn finish_with(
         operators: Vec::new(),
         validators: Vec::new(),
         params,
+        member_keys,
     };
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }

@@ -134,7 +134,7 @@ pub fn from_snapshot(
         dropped,
     };
     let params = super::unadopted_params().succeeding(state.header());
-    super::finish_with(writer, tree, state.members().to_vec(), repair.unwrap_or(&enacted), params)?;
+    super::finish_with(writer, tree, super::members_of(state), repair.unwrap_or(&enacted), params)?;
     folder.keep()?;
     Ok(report)
 }

@@ -72,7 +72,7 @@ pub fn migrate(
     );
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
-        genesis::finish(writer, tree, state.members().to_vec(), code)?;
+        genesis::finish(writer, tree, state, code)?;
         folder.keep()?;
     }
     Ok(Migrated {

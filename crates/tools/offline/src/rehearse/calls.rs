@@ -12,9 +12,7 @@ use crate::{
 use rayon::prelude::*;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_engine::{State, all_signed};
-use stepwise_types::{
-    Hash, Height, Nonce, PublicKey, SecretKey, Signature, Transaction, limits::EXPIRY_WINDOW,
-};
+use stepwise_types::{Hash, Height, Nonce, PublicKey, SecretKey, Transaction, limits::EXPIRY_WINDOW};
 
 /// The sample takes whole blocks until it has this many calls, which is about one block of standard traffic.
 const SAMPLE_CALLS: usize = 18_000;
@@ -113,7 +111,7 @@ impl Calls {
             let nonce = Hash::of_parts(&[&self.salt.0, &self.sent.to_be_bytes()]).0;
             let (nonce, expires) =
                 (Nonce(*nonce.first_chunk().expect("a hash is longer")), height + EXPIRY_WINDOW / 2);
-            Transaction { signer, expires, nonce, call, signature: Signature::default() }
+            Transaction::unsigned(signer, expires, nonce, call)
         };
         let calls = Vec::from_iter(calls.into_iter().map(unsigned));
         if self.sample.calls.len() < SAMPLE_CALLS {

@@ -1,0 +1,31 @@
+//! Answers about a member.
+
+use crate::{Hash, Height, KeyChange, MemberKeys, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use utoipa::ToSchema;
+
+/// The answer of `GET /v1/members/ID`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Member {
+    /// The chain.
+    pub chain_id: Hash,
+    /// The finalized block whose state this is.
+    pub height: Height,
+    /// The member's id.
+    pub member: PublicKey,
+    /// The keys that sign for it in the next block.
+    pub keys: BTreeSet<PublicKey>,
+    /// The sequence number that its next change of keys must carry.
+    pub sequence: u64,
+    /// After an accepted loss, the hash of its recovery. A change of keys must sign that too.
+    pub branch: Option<Hash>,
+}
+
+impl Member {
+    /// The next change, which `key` has yet to sign.
+    pub fn change(&self, keys: BTreeSet<PublicKey>, key: PublicKey) -> KeyChange {
+        let Self { member, sequence, branch, .. } = *self;
+        KeyChange { to: MemberKeys { member, keys }, sequence, branch, key, signature: Signature::default() }
+    }
+}
