@@ -13,6 +13,7 @@ mod disks;
 mod epochs;
 mod error;
 mod history;
+mod history_archive;
 mod snapshot;
 mod sync;
 
@@ -20,6 +21,7 @@ pub use data::{Data, Dispute, Options};
 pub use disks::{Disks, Storage};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
+pub use history_archive::Objects;
 pub use snapshot::{Archived, Snapshot, Writer};
 pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};
 pub use sync::{

@@ -1,0 +1,5 @@
+//! Final blocks in sealed files, which outlast a node's own history.
+
+mod objects;
+
+pub use objects::Objects;
