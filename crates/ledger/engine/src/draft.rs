@@ -13,7 +13,7 @@ use crate::{
 };
 use std::{iter, sync::Arc};
 use stepwise_state::{Seal, Store};
-use stepwise_types::{Block, Body, Hash, Header, Receipt, Transaction, governance::Message};
+use stepwise_types::{Block, Body, Hash, Header, Receipts, Transaction, governance::Message};
 use stepwise_vm::Runtime;
 
 /// The work on a block that depends on its parent alone: enactment and the sweep.
@@ -35,8 +35,8 @@ pub struct Draft {
 pub struct Applied {
     /// The state after it, which nothing has made durable yet.
     pub state: State,
-    /// One for each transaction, in order.
-    pub receipts: Vec<Receipt>,
+    /// One for each transaction, in order, and the postings.
+    pub receipts: Receipts,
     /// The sweep's part of the header's weight.
     pub sweep_weight: u64,
     /// About how many bytes its calls add to the roots and the commit. For pacing only.

@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use std::{collections::HashSet, iter};
 use stepwise_state::{Range, Seal};
 use stepwise_types::{
-    Body, Hash, Header, Outcome, Receipt, Transaction, encode,
+    Body, Hash, Header, Outcome, Receipt, Receipts, Transaction, encode,
     governance::Message,
     limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES},
     receipts_hash,
@@ -270,6 +270,7 @@ impl<'a> Execution<'a> {
         let written_bytes = self.written_bytes();
         let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
+        let receipts = Receipts { list: receipts, postings: calls.journal.take() };
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
         let written = written?;

@@ -9,7 +9,9 @@ use crate::{
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::Tree;
-use stepwise_types::{Block, Genesis, Hash, Outcome, Phase, Receipt, governance::Message, receipts_hash};
+use stepwise_types::{
+    Block, Genesis, Hash, Outcome, Phase, Receipt, Receipts, governance::Message, receipts_hash,
+};
 use stepwise_vm::{Runtime, Signer};
 
 /// Accounts that know no cursor, sweep or weight limit.
@@ -102,6 +104,7 @@ impl Replay {
                 receipts.push(Receipt { id, expires, outcome: ran.map_err(|deferred| differs(&deferred))? });
             }
         }
+        let receipts = Receipts { list: receipts, postings: calls.journal.take() };
         if receipts_hash(&receipts) != block.header.receipts_hash {
             return Err(differs(&"its receipts differ from those of the offline reference"));
         }

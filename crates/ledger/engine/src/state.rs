@@ -16,7 +16,7 @@ use bytes::Bytes;
 use std::sync::Arc;
 use stepwise_state::{Range, Tree};
 use stepwise_types::{
-    Block, Body, Epoch, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Rules,
+    Block, Body, Epoch, Genesis, Hash, Header, Height, Params, Progress, PublicKey, Receipt, Receipts, Rules,
     Transaction,
     governance::{Decision, Message},
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES},
@@ -77,7 +77,7 @@ impl State {
             time_ms: 0,
             sweep_steps: 0,
             body_hash: Body::default().hash(),
-            receipts_hash: receipts_hash(&[]),
+            receipts_hash: receipts_hash(&Receipts::default()),
             system_root: tree.root(Range::System),
             ledger_root: genesis.ledger_root,
             code_hash: genesis.code_hash,
@@ -93,7 +93,7 @@ impl State {
         runtimes: Runtimes,
         tree: Tree,
         header: Header,
-        window: impl IntoIterator<Item = (Height, Vec<Receipt>)>,
+        window: impl IntoIterator<Item = (Height, Receipts)>,
     ) -> Result<Self, Fault> {
         if (tree.root(Range::System), tree.ledger_root()) != (header.system_root, header.ledger_root) {
             return Err(Fault::Inconsistent(format!(

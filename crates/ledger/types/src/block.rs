@@ -23,7 +23,7 @@ pub struct Header {
     pub sweep_steps: u32,
     /// See [`Body::hash`].
     pub body_hash: Hash,
-    /// See [`receipts_hash`].
+    /// See [`receipts_hash`](crate::receipts_hash).
     pub receipts_hash: Hash,
     /// The root of the system state after the block.
     pub system_root: Hash,
@@ -131,16 +131,6 @@ pub struct Receipt {
     pub expires: Height,
     /// How it ended.
     pub outcome: Outcome,
-}
-
-/// Covers a block's receipts, in order.
-pub fn receipts_hash(receipts: &[Receipt]) -> Hash {
-    encoded_receipts_hash(&encode_large(&receipts))
-}
-
-/// [`receipts_hash`] of encoded receipts.
-pub fn encoded_receipts_hash(bytes: &[u8]) -> Hash {
-    Hash::of_parts(&[b"stepwise-receipts-v1", bytes])
 }
 
 /// Proof that two-thirds of the validators finalized a header. The consensus crate makes and checks

@@ -19,16 +19,15 @@ pub mod lag;
 pub mod limits;
 mod member_keys;
 mod names;
+pub mod postings;
 mod progress;
 mod protocol;
 pub mod reason;
+mod receipts;
 mod transaction;
 mod upgrade;
 
-pub use block::{
-    Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, encoded_receipts_hash, receipts_hash,
-    state_root,
-};
+pub use block::{Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, state_root};
 pub use bytes::{Hash, HexError, Nonce, NonceTag, PublicKey, Signature};
 pub use epoch::{Epoch, Newcomer, RosterChange};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
@@ -37,6 +36,7 @@ pub use member_keys::{KeyChange, MemberKeys};
 pub use names::Names;
 pub use progress::{Phase, Progress};
 pub use protocol::{Protocol, Rules, Unsupported};
+pub use receipts::{Receipts, encoded_receipts_hash, receipts_hash};
 pub use transaction::{Transaction, Void};
 
 /// A block's position in the chain. Genesis is 0.

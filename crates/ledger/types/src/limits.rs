@@ -21,6 +21,9 @@ pub const MAX_GOVERNANCE_BYTES: usize = 3 << 20;
 /// The governance messages in one block.
 pub const MAX_GOVERNANCE_MESSAGES: usize = 2048;
 
+/// The encoded size of a block's postings. A transfer's take about 20 bytes, and no call's over 2 MiB.
+pub const MAX_POSTINGS_BYTES: usize = 16 << 20;
+
 /// The encoded size of a whole block.
 pub const MAX_BLOCK_BYTES: usize = MAX_TRANSACTIONS_BYTES + MAX_GOVERNANCE_BYTES + 1024;
 

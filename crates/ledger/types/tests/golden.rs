@@ -74,7 +74,7 @@ fn hashes_of_every_encoded_form_are_pinned() {
         time_ms: 2,
         sweep_steps: 3,
         body_hash: Body { governance, transactions: vec![transaction(1)] }.hash(),
-        receipts_hash: receipts_hash(&receipts),
+        receipts_hash: receipts_hash(&receipts.to_vec().into()),
         system_root: hash(6),
         ledger_root: hash(7),
         code_hash: hash(8),

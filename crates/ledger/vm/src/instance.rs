@@ -94,8 +94,8 @@ impl Instance {
         Ok(Metered { gas, result: result.map(WriteSet::owned) })
     }
 
-    /// The same without copying the writes. If it `checks_totals` and the module's buckets are known, the call
-    /// also fails unless it keeps the total of each asset that it does not declare. The gas includes that check.
+    /// The same without copying the writes. If it `checks_totals`, the writes have their holdings, and where the module's
+    /// buckets are known the call fails unless it keeps the total of each asset that it does not declare. The gas includes that check.
     pub fn execute_in_place(
         &mut self,
         signer: Signer,
@@ -115,7 +115,7 @@ impl Instance {
             output[..output.len().min(MAX_DECLARED_BYTES)].clone_into(declared);
             Ok(())
         })?;
-        if checks_totals && ran.result.is_ok() && self.runtime.buckets().is_some() {
+        if checks_totals && ran.result.is_ok() {
             let Metered { gas, result } = self.check_totals(&mut made, ledger)?;
             ran = Metered { gas: ran.gas + gas, result };
         }

@@ -76,7 +76,7 @@ impl Runtime {
     }
 
     /// How its buckets add up, if the host can check its totals.
-    pub(crate) fn buckets(&self) -> Option<&[Bucket]> {
+    pub fn buckets(&self) -> Option<&[Bucket]> {
         self.0.buckets.as_deref()
     }
 

@@ -30,7 +30,8 @@ impl Instance {
         call: &str,
         ledger: &mut dyn Ledger,
     ) -> Result<Metered<Writes>, Stop> {
-        let Metered { gas, result } = self.execute_in_place(signer, call, ledger, true)?;
+        let Metered { gas, result } =
+            self.execute_in_place(signer, call, ledger, self.runtime().buckets().is_some())?;
         Ok(Metered { gas, result: result.map(WriteSet::owned) })
     }
 
@@ -44,7 +45,7 @@ impl Instance {
         let Metered { gas, result } = self.audit(writes, ledger, &mut held)?;
         writes.held = held;
         let sides = &writes.held.sides;
-        let buckets = self.runtime().buckets().unwrap_or_default();
+        let Some(buckets) = self.runtime().buckets() else { return Ok(Metered { gas, result }) };
         let result = result.and_then(|()| {
             if only_moves([&sides[0], &sides[1]]) == Some(true) {
                 return Ok(());

@@ -10,7 +10,7 @@ use std::{
 };
 use stepwise_chain::{History, Retention};
 use stepwise_state::{Disk, OsDisk};
-use stepwise_types::{Block, Body, Hash, Header, Outcome, Receipt, Seal, Transaction, encode};
+use stepwise_types::{Block, Body, Hash, Header, Outcome, Receipt, Receipts, Seal, Transaction, encode};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -19,16 +19,16 @@ const TRANSACTIONS: usize = 19_800;
 const BLOCKS_IN_A_DAY: usize = 14_400;
 
 /// A block with transactions of 227 bytes, which makes 4.5 MB at the full count.
-fn block(transactions: usize) -> Result<(Block, Vec<Receipt>)> {
+fn block(transactions: usize) -> Result<(Block, Receipts)> {
     let (signer, nonce) = Default::default();
     let transaction = Transaction::unsigned(signer, 0, nonce, "x".repeat(103));
     let receipt = Receipt { id: Hash::default(), expires: 0, outcome: Outcome::Succeeded };
     let header: Header = borsh::BorshDeserialize::deserialize(&mut &[0; 512][..])?;
     let body = Body { governance: Vec::new(), transactions: vec![transaction; transactions] };
-    Ok((Block { header, body }, vec![receipt; transactions]))
+    Ok((Block { header, body }, vec![receipt; transactions].into()))
 }
 
-fn append_next(history: &History, block: &mut Block, receipts: &[Receipt]) -> Result {
+fn append_next(history: &History, block: &mut Block, receipts: &Receipts) -> Result {
     block.header.parent = block.header.hash();
     block.header.height += 1;
     Ok(history.append(block, receipts, Some(&Seal(vec![0; 167])))?)

@@ -11,7 +11,7 @@ use stepwise_node::{Halt, TransactionStatus};
 use stepwise_signer::Place;
 use stepwise_timekeeper::{Chain, Charge, Log, Verdict};
 use stepwise_trust::Recovery;
-use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipt};
+use stepwise_types::{Block, Hash, Header, Height, Layout, PublicKey, Receipts};
 
 /// How often each kind of fault, lie or event occurred.
 pub type Counts = BTreeMap<&'static str, u64>;
@@ -85,7 +85,7 @@ pub struct Final {
     /// The state after it.
     pub state: State,
     /// Its receipts.
-    pub receipts: Vec<Receipt>,
+    pub receipts: Receipts,
     /// The items of the old layout that a scan finds after it.
     pub old_items: u64,
     /// The accounts whose headers are among them.

@@ -277,7 +277,7 @@ impl Chain {
         let tree = lose_a_cent(proposal.applied.state.tree());
         let header = &mut proposal.block.header;
         header.ledger_root = tree.ledger_root();
-        let window = (1..=header.height).map(|height| (height, Vec::new()));
+        let window = (1..=header.height).map(|height| (height, Default::default()));
         let state = State::open(crate::runtimes(), tree, header.clone(), window).unwrap();
         proposal.applied = Applied { state, ..proposal.applied };
         self.commit(proposal, true);

@@ -28,6 +28,7 @@ use std::{
         },
     },
 };
+use stepwise_types::postings::CallPostings;
 use stepwise_vm::{Abort, Block, Failure, Metered, PlaceRef, Stop};
 
 /// A round starts no further call once each thread has had this much gas: about 5 ms of ordinary code. So
@@ -74,6 +75,7 @@ struct Guess {
     uses: SmallVec<[Use; 2]>,
     /// Absent if it needed more than those.
     ran: Option<Metered<()>>,
+    postings: CallPostings,
 }
 
 /// What a call did with one item.
@@ -94,6 +96,7 @@ pub(super) struct Right<'g> {
     pub gas: u64,
     pub result: Result<SmallVec<[Write<'g>; 4]>, &'g Failure>,
     pub version: Version,
+    pub postings: &'g CallPostings,
 }
 
 impl Ahead {
@@ -143,7 +146,7 @@ impl Ahead {
         ledger: &mut Ledger<'_>,
     ) -> Option<Right<'g>> {
         let Turn { items, guess, .. } = &self.turns[index];
-        let Guess { uses, ran } = guess.get().expect("a round runs the call whose turn it is");
+        let Guess { uses, ran, postings } = guess.get().expect("a round runs the call whose turn it is");
         let Metered { gas, result } = ran.as_ref()?;
         if !items.iter().zip(uses).all(|(item, used)| ledger.version(item.spot.slot) == used.read) {
             return None;
@@ -155,7 +158,7 @@ impl Ahead {
             Some(Write { spot: item.spot, sub_key, body })
         });
         let version = self.first_version + index as Version;
-        Some(Right { gas: *gas, result: result.as_ref().map(|()| writes.collect()), version })
+        Some(Right { gas: *gas, result: result.as_ref().map(|()| writes.collect()), version, postings })
     }
 
     /// Makes the guess at call `index` unless it is there. Each must be asked for in its turn, when `ledger` has all earlier calls' writes.
@@ -252,15 +255,17 @@ impl Round<'_> {
         let (call, items) = (&self.calls[index as usize], &self.ahead.turns[index as usize].items);
         let mut uses: SmallVec<[Use; 2]> = items.iter().map(|item| self.start(item)).collect();
         if items.iter().any(|item| self.ledger.is_blocked(item.spot.slot)) {
-            return Ok(Guess { uses, ran: None });
+            return Ok(Guess { uses, ran: None, postings: CallPostings::default() });
         }
         let seen = |(item, used): (&Item, &Use)| {
             let guessed = used.source.and_then(|source| self.used(source).written.as_ref());
             (item.name(call), guessed.map_or_else(|| self.ledger.body(item.spot.slot), Option::as_deref))
         };
         let mut view = View { items: items.iter().zip(&uses).map(seen).collect(), block: self.ledger.block };
+        let mut postings = CallPostings::default();
         let ran = match executor.execute(call, &mut view) {
             Ok(Metered { gas, result }) => {
+                postings = call.postings(&result);
                 let mut writes = result.iter().flat_map(|writes| writes.iter());
                 let is_named = writes.all(|(place, body)| {
                     let position = view.position(place);
@@ -272,7 +277,7 @@ impl Round<'_> {
             Err(Stop::Aborted) => None,
             Err(Stop::Fault(fault)) => return Err(fault.into()),
         };
-        Ok(Guess { uses, ran })
+        Ok(Guess { uses, ran, postings })
     }
 
     /// The item as the earlier calls will probably leave it.

@@ -30,7 +30,9 @@ impl<'a> Logic<'a> {
         Ok(Executor {
             runtime,
             instance: runtime.instance()?,
-            checks_totals: rules.checks_totals && may_check,
+            // Postings need the holdings even of a module whose totals cannot be checked.
+            checks_totals: rules.commits_postings
+                || rules.checks_totals && may_check && runtime.buckets().is_some(),
             reverter: inverse.as_ref().map(Inverse::reverter).transpose()?,
         })
     }

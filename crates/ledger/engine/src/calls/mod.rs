@@ -1,6 +1,7 @@
 //! Runs a block's calls, and weighs them. The result is that of running them one by one, in order.
 
 mod ahead;
+mod journal;
 mod logic;
 mod prepare;
 
@@ -15,11 +16,12 @@ use crate::{
     weight,
 };
 use ahead::{Ahead, Right};
+use journal::Journal;
 use logic::Executor;
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Outcome, Transaction};
+use stepwise_types::{Outcome, Transaction, postings::CallPostings};
 use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -40,6 +42,7 @@ pub(crate) struct Calls<'a> {
     pub awaited: BTreeSet<String>,
     /// The calls that have succeeded, for a tool that asks.
     pub trace: Option<Vec<Traced>>,
+    pub journal: Journal,
 }
 
 /// What a call that succeeded wrote.
@@ -84,6 +87,7 @@ type Ran = Result<Outcome, Deferred>;
 impl<'a> Calls<'a> {
     pub fn new(logic: Logic<'a>, stored: Stored<'a>, block: Block, room: u64) -> Result<Self, Fault> {
         Ok(Self {
+            journal: Journal::new(logic.rules),
             logic,
             ledger: Ledger::new(stored, block),
             weight: 0,
@@ -134,10 +138,16 @@ impl<'a> Calls<'a> {
     pub fn run(&mut self, batch: &mut Loaded<'_>) -> Result<Ran, Fault> {
         let index = batch.advance(self)?;
         let call = &batch.calls[index];
-        if let Some(Right { gas, result, version }) =
+        if let Some(Right { gas, result, version, postings }) =
             batch.ahead.as_ref().and_then(|it| it.right(index, call, &mut self.ledger))
         {
-            return Ok(self.settle(call, gas, result.as_deref().map_err(|failure| *failure), version));
+            return Ok(self.settle(
+                call,
+                gas,
+                result.as_deref().map_err(|failure| *failure),
+                postings,
+                version,
+            ));
         }
         self.run_now(call)
     }
@@ -182,12 +192,13 @@ impl<'a> Calls<'a> {
         }
         let ran = executor.execute(call, &mut self.ledger);
         let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
+        let postings = call.postings(&result);
         let result = match result {
             Ok(writes) => Ok(self.ledger.locate(writes)?),
             Err(failure) => Err(failure),
         };
         let version = self.ledger.new_versions(1);
-        Ok(self.settle(call, gas, result.as_deref(), version))
+        Ok(self.settle(call, gas, result.as_deref(), &postings, version))
     }
 
     /// Puts a call that has run into the block, if it fits. The ledger has charged it for what it touched.
@@ -196,6 +207,7 @@ impl<'a> Calls<'a> {
         call: &Prepared<'_>,
         gas: u64,
         result: Result<&[Write<'_>], &Failure>,
+        postings: &CallPostings,
         version: Version,
     ) -> Ran {
         let rules = self.logic.rules;
@@ -207,7 +219,7 @@ impl<'a> Calls<'a> {
             + weight::CALL_BYTE * call.call.len() as u64
             + weight::of_gas(call.gas + gas)
             + self.ledger.weight(writes);
-        if weight > self.room - self.weight {
+        if weight > self.room - self.weight || !self.journal.fits(call.signer, call.call, postings) {
             self.ledger.discard();
             return Err(Deferred::TooHeavy(weight));
         }
@@ -219,6 +231,7 @@ impl<'a> Calls<'a> {
             let operators_call = (call.signer == Signer::Operators).then(|| call.call.to_owned());
             trace.push(Traced { operators_call, writes: writes.iter().map(named).collect() });
         }
+        self.journal.push(call.signer, call.call, &outcome, postings);
         self.ledger.keep(writes, version);
         self.weight += weight;
         Ok(outcome)

@@ -126,3 +126,12 @@ pub struct FeedPage {
     /// The node's latest block.
     pub height: Height,
 }
+
+/// The member that a header's exported row names as its `owner`.
+pub fn row_owner(row: &str) -> Option<PublicKey> {
+    #[derive(Deserialize)]
+    struct Row {
+        owner: PublicKey,
+    }
+    serde_json::from_str::<Row>(row).ok().map(|row| row.owner)
+}

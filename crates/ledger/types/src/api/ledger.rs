@@ -192,6 +192,10 @@ pub struct BlockResults {
     pub height: Height,
     /// Its transactions, in the order in which they ran.
     pub results: Vec<TransactionStatus>,
+    /// Its postings in hex, as `receipts_hash` covers them. The feed gives them as JSON.
+    #[serde(default)]
+    #[schema(value_type = String)]
+    pub postings: crate::postings::Postings,
     /// Whether the node is syncing, stale or halted. The block may then be one that a recovery gave up.
     #[serde(default)]
     pub stale: bool,

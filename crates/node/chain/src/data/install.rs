@@ -151,7 +151,7 @@ impl Data {
         if founding {
             let state = snapshot.found_in(&store, self.runtimes(), &self.0.genesis)?;
             commit_state(&store, &state)?;
-            self.0.history.append_header(state.header(), &[], None)?;
+            self.0.history.append_header(state.header(), &Default::default(), None)?;
         } else {
             self.0.history.copy_window(snapshot.history(), snapshot.state().height())?;
         }

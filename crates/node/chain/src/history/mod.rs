@@ -29,7 +29,7 @@ use std::sync::{
 };
 use stepwise_state::Disk;
 use stepwise_types::{
-    Block, Hash, Header, Height, Receipt, Seal, encode, encode_large, encoded_body_hash,
+    Block, Hash, Header, Height, Receipts, Seal, encode, encode_large, encoded_body_hash,
     encoded_receipts_hash, limits::EXPIRY_WINDOW,
 };
 
@@ -267,7 +267,7 @@ impl History {
     }
 
     /// The receipts at `height`.
-    pub fn receipts(&self, height: Height) -> Result<Option<Vec<Receipt>>> {
+    pub fn receipts(&self, height: Height) -> Result<Option<Receipts>> {
         self.encoded_receipts(height)?.map(|bytes| decode(&bytes, height)).transpose()
     }
 
@@ -344,12 +344,12 @@ impl History {
     }
 
     /// Adds the next block, durably.
-    pub fn append(&self, block: &Block, receipts: &[Receipt], seal: Option<&Seal>) -> Result<()> {
+    pub fn append(&self, block: &Block, receipts: &Receipts, seal: Option<&Seal>) -> Result<()> {
         self.write(&block.header, Some(&encode_large(&block.body)), receipts, seal, Durability::Now)
     }
 
     /// Adds the next block without its body. Such blocks come before all whole ones.
-    pub fn append_header(&self, header: &Header, receipts: &[Receipt], seal: Option<&Seal>) -> Result<()> {
+    pub fn append_header(&self, header: &Header, receipts: &Receipts, seal: Option<&Seal>) -> Result<()> {
         self.write(header, None, receipts, seal, Durability::Now)
     }
 
@@ -358,7 +358,7 @@ impl History {
         &self,
         header: &Header,
         body: Option<&[u8]>,
-        receipts: &[Receipt],
+        receipts: &Receipts,
         seal: Option<&Seal>,
     ) -> Result<()> {
         self.write(header, body, receipts, seal, Durability::Later)
@@ -389,7 +389,7 @@ impl History {
         &self,
         header: &Header,
         body: Option<&[u8]>,
-        receipts: &[Receipt],
+        receipts: &Receipts,
         seal: Option<&Seal>,
         durability: Durability,
     ) -> Result<()> {

@@ -5,7 +5,7 @@ use crate::{Error, Result};
 use std::ops::RangeInclusive;
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::Tree;
-use stepwise_types::{Header, Height, Receipt, Seal, limits::EXPIRY_WINDOW, receipts_hash};
+use stepwise_types::{Header, Height, Receipts, Seal, limits::EXPIRY_WINDOW, receipts_hash};
 
 /// The blocks whose headers and receipts go with the state at `height`.
 pub fn window_of(height: Height) -> RangeInclusive<Height> {
@@ -50,7 +50,7 @@ impl History {
     }
 
     /// All of a block but its body, where its absence would be damage.
-    pub(crate) fn result(&self, height: Height) -> Result<(Header, Option<Seal>, Vec<Receipt>)> {
+    pub(crate) fn result(&self, height: Height) -> Result<(Header, Option<Seal>, Receipts)> {
         match (self.header_and_seal(height)?, self.receipts(height)?) {
             (Some((header, seal)), Some(receipts)) => Ok((header, seal, receipts)),
             _ => Err(Error::Damaged(format!("the history lacks block {height}"))),

@@ -23,7 +23,7 @@ use std::{
 };
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::Store;
-use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipt};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipts};
 
 const MANIFEST: &str = "snapshot.json";
 const FORMAT: u32 = 1;
@@ -174,7 +174,7 @@ impl Snapshot {
     }
 
     /// Runs the next block on its state, in memory only, and gives the receipts. No seal shows that block to be final.
-    pub fn run(&mut self, block: &Block) -> Result<Vec<Receipt>> {
+    pub fn run(&mut self, block: &Block) -> Result<Receipts> {
         let Applied { state, receipts, .. } =
             self.state.draft()?.apply(block).map_err(|error| match error {
                 ApplyError::Fault(fault) => fault.into(),

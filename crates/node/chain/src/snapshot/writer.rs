@@ -99,7 +99,7 @@ impl Writer {
             return Err(Error::Refused("a state after height 0 needs the blocks before it".into()));
         }
         commit_state(&self.store, state)?;
-        self.folder.history.append_header(state.header(), &[], None)?;
+        self.folder.history.append_header(state.header(), &Default::default(), None)?;
         self.folder.finish(state)
     }
 

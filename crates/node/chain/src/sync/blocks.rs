@@ -13,7 +13,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use std::time::Duration;
-use stepwise_types::{Block, Header, Height, Receipt, Seal};
+use stepwise_types::{Block, Header, Height, Receipts, Seal};
 
 /// The blocks that are fetched ahead of the one being used.
 const PREFETCHED_BLOCKS: usize = 4;
@@ -168,7 +168,7 @@ impl Peers {
     }
 
     /// The receipts of a finalized block.
-    pub async fn receipts(&self, header: &Header) -> Result<Vec<Receipt>> {
+    pub async fn receipts(&self, header: &Header) -> Result<Receipts> {
         self.part(Part::Receipts, header).await
     }
 

@@ -153,7 +153,7 @@ impl Peers {
                 return Ok(());
             }
             history.set_aside()?;
-            history.append_header(state.header(), &[], None)
+            history.append_header(state.header(), &Default::default(), None)
         };
         self.blocking(found).await
     }

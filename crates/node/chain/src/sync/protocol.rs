@@ -6,7 +6,7 @@ use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
 use stepwise_trust::{Relation, Sealed};
 use stepwise_types::{
     Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
-    limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_TRANSACTIONS_BYTES},
+    limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_POSTINGS_BYTES, MAX_TRANSACTIONS_BYTES},
 };
 
 /// The largest encoded [`Request`].
@@ -40,7 +40,7 @@ impl Part {
         const RECEIPT: usize = 45 + MAX_ERROR_BYTES;
         match self {
             Self::Body => MAX_BLOCK_BYTES,
-            Self::Receipts => (MAX_TRANSACTIONS_BYTES / TRANSACTION + 1) * RECEIPT,
+            Self::Receipts => (MAX_TRANSACTIONS_BYTES / TRANSACTION + 1) * RECEIPT + MAX_POSTINGS_BYTES,
         }
     }
 

@@ -7,7 +7,7 @@ use super::{Part, Peers};
 use crate::Result;
 use futures::{StreamExt, future::try_join, stream};
 use std::time::Duration;
-use stepwise_types::{Body, Header, Receipt, encode};
+use stepwise_types::{Body, Header, Receipts, encode};
 
 /// The blocks are held in memory, and the node waits for them, so both size and time are bounded.
 const RECALL_BYTES: usize = 64 << 20;
@@ -21,7 +21,7 @@ pub(super) struct Recalled {
     pub header: Header,
     /// The encoded body. Height 0 has none.
     pub body: Option<Vec<u8>>,
-    pub receipts: Vec<Receipt>,
+    pub receipts: Receipts,
 }
 
 impl Peers {
@@ -47,7 +47,7 @@ impl Peers {
             let mut fetched = fetches.buffered(PARALLEL_BLOCKS).boxed();
             while let Some(block) = fetched.next().await.transpose()? {
                 bytes += size_of::<Recalled>() + block.body.as_ref().map_or(0, Vec::len);
-                bytes += size_of_val(&*block.receipts);
+                bytes += size_of_val(&*block.receipts) + block.receipts.postings.0.len();
                 oldest = block.header.clone();
                 blocks.push(block);
                 if bytes >= RECALL_BYTES {
@@ -60,7 +60,7 @@ impl Peers {
 
     pub(super) async fn recall_one(&self, header: Header) -> Result<Recalled> {
         if header.height == 0 {
-            return Ok(Recalled { header, body: None, receipts: Vec::new() });
+            return Ok(Recalled { header, body: None, receipts: Receipts::default() });
         }
         let (body, receipts) =
             try_join(self.part::<Body>(Part::Body, &header), self.receipts(&header)).await?;

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use stepwise_chain::{Error, History, Retention};
 use stepwise_state::{Disk, MemDisk};
 use stepwise_types::{
-    Block, Body, Hash, Header, Height, Outcome, Progress, Receipt, Seal, governance::Message,
+    Block, Body, Hash, Header, Height, Outcome, Progress, Receipt, Receipts, Seal, governance::Message,
     limits::EXPIRY_WINDOW, receipts_hash,
 };
 
-type Entry = (Block, Vec<Receipt>, Option<Seal>);
+type Entry = (Block, Receipts, Option<Seal>);
 
 /// Files of 2,000 bytes.
 const SMALL: Retention = Retention { max_bytes: 32_000, min_blocks: 4 };
@@ -19,7 +19,8 @@ pub fn entries(count: u64, bytes: usize) -> Vec<Entry> {
     let entry = |height: Height| {
         let body =
             Body { governance: vec![Message::Upload(vec![height as u8; bytes])], transactions: vec![] };
-        let receipts = vec![Receipt { id: body.hash(), expires: height, outcome: Outcome::Succeeded }];
+        let receipts =
+            Receipts::from(vec![Receipt { id: body.hash(), expires: height, outcome: Outcome::Succeeded }]);
         let header = Header {
             height,
             parent,

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use stepwise_chain::{History, Request};
 use stepwise_trust::Relation;
 use stepwise_types::{
-    Height, Outcome, Receipt,
+    Height, Outcome, Receipts,
     api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, SealedHeader, Shown, TransactionStatus},
     encode,
     limits::EXPIRY_WINDOW,
@@ -69,9 +69,9 @@ pub async fn results(
     let history = reach(&app, height, wait).await?;
     let stale = app.node.serving().is_err();
     // A full block's answer has tens of megabytes, and writing it would stall this thread's other clients.
-    let answer = move |receipts: Vec<Receipt>| {
-        let results = receipts.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
-        Json(BlockResults { height, results: results.collect(), stale }).into_response()
+    let answer = move |Receipts { list, postings }| {
+        let results = list.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
+        Json(BlockResults { height, results: results.collect(), postings, stale }).into_response()
     };
     let read = move || history.receipts(height).map(|receipts| receipts.map(answer));
     app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))

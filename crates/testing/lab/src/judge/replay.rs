@@ -123,9 +123,9 @@ impl Judge {
                 reads.attempt(Attempt { number, node, floor, request, answer }, names, report);
             }
             Event::Status { node, floor, id, answer, .. } => writes.status(node, floor, id, answer, report),
-            Event::Order { header, results, foreign, .. } => {
+            Event::Order { header, results, foreign, postings, .. } => {
                 foreign.iter().for_each(|transaction| writes.add(&start.chain_id, transaction, None, names));
-                writes.order(&header, results, report);
+                writes.order(&header, results, postings, report);
             }
             _ => {}
         }

@@ -14,8 +14,8 @@ use crate::{
 };
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 use stepwise_types::{
-    Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Transaction, api::Cause,
-    limits::PROMISED_EXPIRY, reason::in_words, receipts_hash,
+    Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Receipts, Transaction, api::Cause,
+    limits::PROMISED_EXPIRY, postings::Postings, reason::in_words, receipts_hash,
 };
 
 /// The transactions that are not settled yet.
@@ -149,7 +149,13 @@ impl Writes {
     }
 
     /// Takes a block's results, if they are the ones that its header commits to.
-    pub fn order(&mut self, header: &Header, results: Vec<(Hash, Option<String>)>, report: &mut Report) {
+    pub fn order(
+        &mut self,
+        header: &Header,
+        results: Vec<(Hash, Option<String>)>,
+        postings: Postings,
+        report: &mut Report,
+    ) {
         let (mut order, mut receipts) = (Vec::new(), Vec::new());
         for (id, error) in results {
             let Some(write) = self.find(&id, report) else { return };
@@ -157,7 +163,7 @@ impl Writes {
             let outcome = error.map_or(Outcome::Succeeded, Outcome::Failed);
             receipts.push(Receipt { id, expires: write.expires, outcome });
         }
-        if receipts_hash(&receipts) != header.receipts_hash {
+        if receipts_hash(&Receipts { list: receipts, postings }) != header.receipts_hash {
             report.fail(
                 Check::Answers,
                 format!("the results of block {} do not match its header", header.height),

@@ -22,7 +22,7 @@ use stepwise_client::{Client, Error};
 use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Phase,
-    api::{Cause, Condition, Stage},
+    api::{BlockResults, Cause, Condition, Stage},
     correction::Correcting,
     quorum,
 };
@@ -215,7 +215,7 @@ async fn record_block(
 ) -> Result<()> {
     let client = &session.nodes[node].client();
     let header = client.block(height, POLL).await?.header;
-    let results = client.results(height, Duration::ZERO).await?.results;
+    let BlockResults { results, postings, .. } = client.results(height, Duration::ZERO).await?;
     record_governance(session, client, &header, followed).await?;
     let strangers: HashSet<Hash> = {
         let open = session.open.lock();
@@ -240,7 +240,7 @@ async fn record_block(
     drop(open);
     let results =
         results.into_iter().map(|result| (result.id, result.coded_error.or(result.error))).collect();
-    session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign });
+    session.recorder.add(Event::Order { node, header: Box::new(header), results, foreign, postings });
     if !ours.is_empty() {
         session.requests.spawn(probe(session.clone(), ours[rand::random_range(0..ours.len())].clone()));
     }

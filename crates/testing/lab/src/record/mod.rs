@@ -15,6 +15,7 @@ use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Params, Transaction,
     governance::{Decision, Upgrade},
+    postings::Postings,
 };
 
 /// The version of the format, in the first event. Format 1 has no checksum.
@@ -57,6 +58,8 @@ pub enum Event {
         header: Box<Header>,
         results: Vec<(Hash, Option<String>)>,
         foreign: Vec<Transaction>,
+        #[serde(default, skip_serializing_if = "Postings::is_empty")]
+        postings: Postings,
     },
     /// A motion that the operators decided.
     Decided(Box<Decision>),

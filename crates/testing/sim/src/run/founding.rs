@@ -65,7 +65,7 @@ impl Founding {
         let state = State::genesis(runtimes(), tree, &genesis, V1)?;
         store.commit(state.tree(), &encode(state.header()))?;
         let history = History::open(Arc::new(folders.history.clone()), scenario.retention)?;
-        history.append_header(state.header(), &[], None)?;
+        history.append_header(state.header(), &Default::default(), None)?;
         Ok(Self { genesis, validators, operators, members, books, state, folders })
     }
 

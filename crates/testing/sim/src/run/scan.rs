@@ -4,11 +4,11 @@ use crate::Final;
 use std::{collections::BTreeSet, time::Duration};
 use stepwise_engine::{Cursor, QueryError, State, item::Item};
 use stepwise_state::Range;
-use stepwise_types::{Block, Receipt};
+use stepwise_types::{Block, Receipts};
 
 const SOUND: &str = "the engine wrote it, on a disk without faults";
 
-pub fn scanned(parent: &State, block: &Block, receipts: Vec<Receipt>, state: &State) -> Final {
+pub fn scanned(parent: &State, block: &Block, receipts: Receipts, state: &State) -> Final {
     let (layout, old_accounts, passed) = (state.system().layout, BTreeSet::new(), passed(parent, state));
     let block = block.clone();
     let mut entry = Final {

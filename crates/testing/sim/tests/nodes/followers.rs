@@ -123,7 +123,7 @@ fn seal_a_wrong_block(cluster: &mut Cluster) -> Height {
     let loss = vec![(account_key("a7").0.to_vec(), None)];
     let (mut block, tree) = (right.block, right.applied.state.tree().apply(Range::Headers, loss).unwrap());
     block.header.ledger_root = tree.ledger_root();
-    let window = (1..=block.header.height).map(|height| (height, Vec::new()));
+    let window = (1..=block.header.height).map(|height| (height, Default::default()));
     let state = State::open(runtimes, tree, block.header.clone(), window).unwrap();
     let seal = Committee::new(&cluster.genesis).unwrap().seal(&keys(), &block.header).unwrap();
     data.commit(&block, &Applied { state, ..right.applied }, Some(&seal)).unwrap();

@@ -77,7 +77,7 @@ fn a_transaction_that_is_lost_repeated_or_denied() {
     catches("once", |record| {
         let Final { block, receipts, .. } = busy_block(record);
         block.body.transactions.push(block.body.transactions[0].clone());
-        receipts.push(receipts[0].clone());
+        receipts.list.push(receipts[0].clone());
     });
     for status in [TransactionStatus::Expired, TransactionStatus::Unknown, TransactionStatus::Pending] {
         catches("once", |record| {
@@ -140,7 +140,7 @@ fn a_wrong_read_outcome_or_refusal() {
         answer(record, is_balance).said = Said::Parked(question, 0);
     });
     catches("answers", |record| {
-        let outcome = &mut busy_block(record).receipts[0].outcome;
+        let outcome = &mut busy_block(record).receipts.list[0].outcome;
         *outcome =
             if *outcome == Outcome::Succeeded { Outcome::Failed(String::new()) } else { Outcome::Succeeded };
     });

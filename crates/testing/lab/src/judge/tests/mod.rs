@@ -175,7 +175,13 @@ impl Run {
             }
             let results = block.results.iter().map(|(it, error)| (it.id(&CHAIN), error.map(str::to_owned)));
             let foreign = block.results.iter().map(|(transaction, _)| transaction.clone()).collect();
-            events.push(Event::Order { node: 0, header, results: results.collect(), foreign });
+            events.push(Event::Order {
+                node: 0,
+                header,
+                results: results.collect(),
+                foreign,
+                postings: Default::default(),
+            });
         }
         events.extend(self.extra.clone());
         events.push(Event::End { at: 0, height: 5 });
@@ -208,7 +214,7 @@ fn header(height: Height, parent: Hash, block: &Block) -> Header {
         time_ms: height * 3000,
         sweep_steps: 0,
         body_hash: Hash::default(),
-        receipts_hash: receipts_hash(&block.results.iter().map(receipt).collect::<Vec<_>>()),
+        receipts_hash: receipts_hash(&block.results.iter().map(receipt).collect::<Vec<_>>().into()),
         system_root: Hash::default(),
         ledger_root: Hash([height as u8; 32]),
         code_hash: block.code,

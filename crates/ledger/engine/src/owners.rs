@@ -1,0 +1,53 @@
+//! Whose account something is, under any module: the member that the `owner` of its header's row names.
+
+use crate::{
+    Conversion, Fault, State,
+    item::{Item, account_key},
+    ledger::{Halted, Ledger},
+};
+use stepwise_state::Range;
+use stepwise_types::{PublicKey, api::row_owner};
+use stepwise_vm::{Block, Instance, Ledger as _, PlaceRef};
+
+/// Looks up owners in one state.
+pub struct Owners<'a> {
+    state: &'a State,
+    conversion: Option<Conversion>,
+    instance: Instance,
+}
+
+impl State {
+    /// The member that owns an account. Nobody owns one that is absent, or whose row names no key as its `owner`.
+    pub fn owner_of(&self, account: &str) -> Result<Option<PublicKey>, Fault> {
+        self.owners()?.of(account)
+    }
+
+    /// The same for many accounts.
+    pub fn owners(&self) -> Result<Owners<'_>, Fault> {
+        Ok(Owners { state: self, conversion: self.conversion()?, instance: self.runtime()?.instance()? })
+    }
+}
+
+impl Owners<'_> {
+    /// See [`State::owner_of`]. An account that cannot be converted yet keeps its old owner.
+    pub fn of(&mut self, account: &str) -> Result<Option<PublicKey>, Fault> {
+        let (state, key) = (self.state, account_key(account));
+        let Some(value) = state.tree.get(Range::Headers, &key.0)? else { return Ok(None) };
+        let header = Item::parse(Range::Headers, &key.0, &value)?;
+        let owner = |instance: &mut Instance, body: &[u8]| {
+            Ok(instance.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
+        };
+        let Some(migration) = state.system.open_migration().filter(|_| header.layout != state.system.layout)
+        else {
+            return owner(&mut self.instance, header.body);
+        };
+        let mut ledger = Ledger::new(state.stored(self.conversion.as_ref()), Block::default());
+        if let Ok(converted) = ledger.get(PlaceRef { account, entry: None }) {
+            return converted.map_or(Ok(None), |body| owner(&mut self.instance, &body));
+        }
+        match ledger.halted() {
+            Halted::Fault(fault) => Err(fault),
+            _ => owner(&mut state.compiled(&migration.old_code)?.instance()?, header.body),
+        }
+    }
+}
