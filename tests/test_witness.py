@@ -237,13 +237,7 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
     assert not any(fetch(f"{api}/readyz") for api in apis)
 
 
-@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
-def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, machines):
-    height, changed = goes_on(devnet.apis), devnet.homes[:2]
-    machines.cut_power(*changed)
-    for config in (home / "config.toml" for home in changed):
-        config.write_text(config.read_text().replace("witness =", "# witness ="))
-    machines.start(*changed)
+def accept_loss(devnet):
     nodes, chain = (
         ",".join(devnet.apis),
         json.loads((devnet.folder / "net/devnet.json").read_text())["chain_id"],
@@ -252,11 +246,49 @@ def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, 
     eventually("a draft", lambda: attempt(*draft, cwd=devnet.folder).returncode == 0)
     devnet.run("recover", "sign", "draft", "--key=net/operators", "--out=signed", "--accept-loss")
     devnet.run("recover", "apply", "signed", "--node", nodes)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, machines):
+    height, changed = goes_on(devnet.apis), devnet.homes[:2]
+    machines.cut_power(*changed)
+    for config in (home / "config.toml" for home in changed):
+        config.write_text(config.read_text().replace("witness =", "# witness ="))
+    machines.start(*changed)
+    accept_loss(devnet)
     for api in devnet.apis[:2]:
         waits(api, "stepwise node release")
     for home in changed:
         assert machines.node("release", home).returncode == 0
     goes_on(devnet.apis, height)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_homes_made_from_their_keys_get_no_mark_from_a_recovery_until_their_operators_say_so(
+    devnet, machines
+):
+    goes_on(devnet.apis)
+    devnet.run("devnet", "down", "--dir=net")
+    lost = shutil.ignore_patterns("witness.json", "consensus")
+    new = [shutil.copytree(home, devnet.folder / home.name, ignore=lost) for home in devnet.homes]
+    for home in new:
+        machines.reboot(home)
+    machines.start(*new)
+    accept_loss(devnet)
+    for index, (old, home) in enumerate(zip(devnet.homes[:3], new)):
+        for api in devnet.apis[index:]:
+            waits(api, "--last-witness-is-gone")
+        assert not any(fetch(f"{api}/readyz") for api in devnet.apis)
+        assert machines.node("release", old).returncode == 0
+        assert machines.node("release", home, "--last-witness-is-gone").returncode == 0
+    goes_on(devnet.apis)
+
+    for home in new:
+        stop(home)
+    machines.start(*devnet.homes)
+    for api in devnet.apis[:3]:
+        waits(api, "stepwise node vouch")
+    assert not any(fetch(f"{api}/readyz") for api in devnet.apis)
 
 
 def test_all_resume_although_their_stored_join_numbers_are_damaged(devnet):

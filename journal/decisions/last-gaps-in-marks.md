@@ -58,3 +58,20 @@ A model that wrote none of these tests compared them with their earlier forms in
 | Homes left behind | **Weaker.** The old test had homes that knew of no earlier witness. The new one tells them of it, and erases the old marks before the old homes start, so its last assertion cannot fail for the old reason. Its two new assertions are sound. But a home that is made again from its keys can still fork as the old test showed, and no test records that now. The fingerprint test shows that two machines differ, not that a moved home names its witness. `crates/node/witness/src/tests.rs` has the check on a moved home |
 | The step back to 0.6.0 | As strict for the case that it names, since the real 0.6.0 exits before it can vote. It is narrower than the old test, which covered unmarked votes from any source. Nothing now tests 0.6.0 on an emptied home or an old backup while the mark lives on |
 After that reading, the first test came back unchanged as `known_issue_old_homes_that_no_new_home_knows_of_seal_no_rival_block`.
+
+## Closing it
+
+The fault was a default: a home that knew nothing of its mark took that to mean that no witness held it.
+
+| Option | Verdict |
+|---|---|
+| Have the old homes notice | They look exactly like validators that were all killed, which must resume with no person |
+| Put the word into the signed recovery | Whoever drafts it cannot know the other operators' machines |
+| Demand a word from every validator without a mark | It also covers a backup from before a move. But every recovery after a power cut would ask for it, and operators would give it by habit |
+| **Demand a word unless the home shows that the mark came to its present witness, or was released by another** | One command for each home that is made again. A home left behind by a move had the same gap, and now waits too |
+
+Nobody gets to the fork now without saying something untrue, or restoring a backup from before a move on the machine that it left. Both are limit B.
+
+| Test | Demanded before | Demands now |
+|---|---|---|
+| `known_issue_old_homes_that_no_new_home_knows_of_seal_no_rival_block` | No rival block, with simulated homes that have no doubt of their mark | It is unchanged, under the name `a_quorums_false_word_that_the_old_witnesses_are_gone_forks_the_chain`. The simulator has no `witness.json`, so `test_homes_made_from_their_keys_get_no_mark_from_a_recovery_until_their_operators_say_so` takes the same steps with real processes, and demands silence |

@@ -34,7 +34,7 @@ pub trait Witness: Send + Sync {
         false
     }
 
-    /// Says so, with the remedy, if another witness had the home's mark last and may still hold it.
+    /// Says so, with the remedy, if another witness may still hold the validator's mark.
     fn unreleased(&self) -> Option<String> {
         None
     }

@@ -4,7 +4,7 @@ use crate::{
     Memory, first,
     remote::Remote,
     slot::{Owner, Slot, Swap, bounds_votes, is_unused},
-    trail::{Holder, Trail, bar_unwitnessed_votes},
+    trail::{Holder, NO_TRAIL, Trail, bar_unwitnessed_votes},
     unusable,
     wire::{Answer, Claim, Deed},
     word::Word,
@@ -135,14 +135,24 @@ impl Custody {
         }
     }
 
-    /// Notes in the home that an earlier witness has let go of the mark: by its receipt, or else because it is gone.
+    /// Notes in the home that no other witness holds the mark: by the last one's receipt, or else on an operator's word.
     pub async fn note_released(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
         self.holds_mark().await?;
-        let Some(trail) = self.earlier(&*self.state.lock().await) else { return Ok(()) };
+        let state = self.state.lock().await;
+        let Some(remedy) = self.doubt(&state) else { return Ok(()) };
         if receipt.is_some() {
-            trail.check_receipt(receipt)?;
+            self.earlier(&state).ok_or_else(|| unusable(remedy))?.check_receipt(receipt)?;
         }
-        trail.release(&self.home).map(drop)
+        Trail::begin(self.holder(&state)).write(&self.home).map(drop)
+    }
+
+    /// Says what to do, unless the home shows that the mark came to this witness, or that the last one let go of it.
+    fn doubt(&self, state: &State) -> Option<String> {
+        match &state.trail {
+            Some(trail) if trail.is_released != trail.holder.is(&self.holder(state)) => None,
+            Some(trail) if !trail.is_released => Some(trail.remedy()),
+            _ => Some(NO_TRAIL.to_owned()),
+        }
     }
 
     /// Whether the last witness is another than the settings name, so that no running node uses it.
@@ -263,11 +273,11 @@ impl Witness for Custody {
                 self.lacks_mark.store(false, SeqCst);
                 state.carried = None;
             }
-            if self.earlier(state).is_some() {
+            if self.doubt(state).is_some() {
                 // `node release` may have run since.
                 state.trail = Trail::read(&self.home)?;
             }
-            *self.unreleased.lock() = self.earlier(state).map(|trail| trail.remedy());
+            *self.unreleased.lock() = self.doubt(state);
             Ok(mark)
         })
     }

@@ -193,6 +193,26 @@ async fn only_an_unused_mark_follows_to_another_witness_and_a_release_stops_the_
 }
 
 #[tokio::test]
+async fn a_home_that_was_remade_or_left_behind_doubts_where_its_mark_is_until_it_is_told() {
+    for is_remade in [true, false] {
+        let (machine, elsewhere) = (Machine::new(), Machine::new());
+        let home = machine.found();
+        advance(&machine.run(&home), 1).await;
+        let rebooted = elsewhere.run(&home);
+        assert!(lacks_mark(&rebooted).await && rebooted.unreleased().is_none());
+        let receipt = machine.run(&home).release().await.unwrap();
+        if is_remade {
+            fs::remove_file(home.dir().join("witness.json")).unwrap();
+        }
+        let running = elsewhere.run(&home);
+        assert!(elsewhere.run(&home).note_released(Some(&receipt)).await.is_err());
+        assert!(lacks_mark(&running).await && running.unreleased().unwrap().contains("is-gone"));
+        elsewhere.run(&home).note_released(None).await.unwrap();
+        assert!(lacks_mark(&running).await && running.unreleased().is_none());
+    }
+}
+
+#[tokio::test]
 async fn a_word_for_a_stopped_home_serves_once_and_not_for_a_backup() {
     let (maker, rebooted) = (Machine::new(), Machine::new());
     let home = maker.found();

@@ -16,6 +16,11 @@ const BAR: &str = "consensus/birthmarks";
 const BAR_TEXT: &str =
     "This file keeps 0.6.0 from voting. To go back to it, first run `stepwise node release`.\n";
 
+/// The remedy for a home that was made again from its keys, or left behind by a move.
+pub const NO_TRAIL: &str = "this home does not know where the validator's mark was last kept, and another home may \
+    still be able to vote with it. Run `stepwise node release` on that home, or make sure that its witness's machine \
+    has rebooted or is gone for good. Then run `stepwise node release --last-witness-is-gone` here";
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trail {
     pub holder: Holder,

@@ -24,7 +24,7 @@ pub struct LastWitness {
     /// What `node release` printed, for a home that has moved or changed its witness
     #[arg(long, value_name = "HEX")]
     receipt: Option<String>,
-    /// Say instead that the machine which last held the mark has rebooted since, or no longer exists
+    /// Say instead that the machine which last held the mark has released it, has rebooted since, or no longer exists
     #[arg(long)]
     last_witness_is_gone: bool,
 }

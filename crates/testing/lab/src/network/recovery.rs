@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
     time::Duration,
 };
+use stepwise_admin::marks::{self, LastWitness};
 use stepwise_client::{Client, Nodes};
 use stepwise_home::{Home, running_pid};
 use stepwise_trust::{Ending, RecoveryFile};
@@ -65,6 +66,9 @@ impl Devnet {
         }
         ports::renew(&self.dir)?;
         self.start_witnesses(program, Lifetime::Detached).await?;
+        for node in &self.nodes {
+            marks::release(&Home::open(&node.home)?, &LastWitness::GONE).await?;
+        }
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
         self.save()?;
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);
