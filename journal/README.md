@@ -324,6 +324,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [void-motion-says-try-again.md](bugs/governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 | [drafts-before-protocol-3.md](bugs/governance/drafts-before-protocol-3.md) | Commands drafted upgrades and corrections under protocols that do not guard them |
 | [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
+| [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
 
 ### Import
 

@@ -41,6 +41,14 @@ impl System {
         self.v4.way_back.as_ref().filter(|way| way.is_open)
     }
 
+    /// The height of the pending upgrade, if enacting it closes the way back. Of a repair that is known once it is uploaded.
+    pub fn way_back_closes_at(&self) -> Option<Height> {
+        let pending = self.pending.as_ref().filter(|it| it.upgrade.mode != Mode::Return)?;
+        let (way, mut next) = (self.provisional()?, self.clone());
+        next.lead_way_back(&pending.upgrade, pending.converts_from);
+        next.provisional().is_none_or(|it| it.enacted_at != way.enacted_at).then_some(pending.upgrade.height)
+    }
+
     /// The inverse that every written record must pass, while the upgrade is provisional.
     pub(crate) fn inverse(
         &self,

@@ -193,6 +193,7 @@ pub fn provisional(state: &State) -> Option<api::Provisional> {
         enactment_height: way.enacted_at,
         old_code_hash: way.old_code,
         old_layout: way.old_layout,
+        closes_at_height: state.system().way_back_closes_at(),
         notice_blocks: state.params().repair_notice_blocks,
     })
 }

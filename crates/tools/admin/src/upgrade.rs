@@ -24,16 +24,26 @@ pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Res
         ensure!(manifest.reverts || manifest.converts_from.is_none(), stepwise_vm::NO_INVERSE);
     }
     ensure!(manifest.buckets.is_some() || !chain.rules.in_force().checks_totals, stepwise_vm::UNCHECKED);
-    // An open migration may have finished by the time that the approvals are in.
-    Chain { layout: chain.layout, is_migrating: false, is_provisional: false, repaired: None }
-        .effect(manifest)
-        .map(drop)
-        .map_err(anyhow::Error::msg)
+    // Only the records show what a repair converts, and the chain takes it either way.
+    let is_migrating = is_migrating(chain) && manifest.layout != chain.layout;
+    Chain { is_migrating, ..outline(chain) }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
 }
 
-/// What the operators must know before they sign, if enacting the module would confirm the provisional upgrade.
-pub fn loss_of_way_back(status: &Status, manifest: &Manifest) -> Option<&'static str> {
-    Chain::of(status).loss_of_way_back(manifest)
+fn is_migrating(chain: &Governance) -> bool {
+    chain.migration.enactment_height.is_some() && chain.migration.finish_height.is_none()
+}
+
+fn outline(chain: &Governance) -> Chain {
+    let (is_migrating, is_provisional) = (is_migrating(chain), chain.provisional.is_some());
+    Chain { layout: chain.layout, is_migrating, is_provisional, repaired: None }
+}
+
+/// The height of the provisional upgrade that enacting `action` would make final. Of a repair, only its module tells.
+pub fn way_back_closed_by(chain: &Governance, action: &Action, module: Option<&Manifest>) -> Option<Height> {
+    let Action::Upgrade(terms) = action else { return None };
+    let closes =
+        terms.layout > chain.layout || module.is_some_and(|it| outline(chain).loss_of_way_back(it).is_some());
+    chain.provisional.filter(|_| closes && terms.mode != Mode::Return).map(|it| it.enactment_height)
 }
 
 /// The terms of a return from the provisional upgrade, given their height.
@@ -68,19 +78,38 @@ fn provisional(chain: &Governance) -> Result<Provisional> {
     let why = match &chain.pending {
         Some(pending) if pending.terms.mode == Mode::Provisional => {
             "the pending one has not begun, and `stepwise upgrade cancel` withdraws it until it locks in"
+                .to_owned()
         }
-        _ if chain.migration.is_return => "the chain has returned from the last one",
-        _ => "only one that was proposed with --provisional is, until it is confirmed",
+        _ if chain.migration.is_return => "the chain has returned from the last one".to_owned(),
+        _ => why_final(chain),
     };
     chain.provisional.with_context(|| format!("no upgrade is provisional: {why}"))
+}
+
+/// What has closed the way back, as far as the latest decisions tell.
+fn why_final(chain: &Governance) -> String {
+    let Some(enacted) = chain.migration.enactment_height else {
+        return "only one that was proposed with --provisional is, until it is confirmed".to_owned();
+    };
+    let mut carried_out = chain.decisions.iter().filter(|it| it.refusal.is_none());
+    let fate = carried_out.find_map(|decision| match decision.motion.action {
+        Action::Confirm(height) if height == enacted => {
+            Some(format!("was confirmed at height {}", decision.height))
+        }
+        Action::Upgrade(Upgrade { height, mode, .. }) if height == enacted => Some(match mode {
+            Mode::Provisional => "was made final by a repair without an inverse".to_owned(),
+            _ => "was proposed without --provisional, and closed the way back from any before it".to_owned(),
+        }),
+        _ => None,
+    });
+    format!("the change of layout at height {enacted} {}", fate.as_deref().unwrap_or("is final"))
 }
 
 /// Says so if an upgrade's height leaves the validators too little time to try it on every item.
 pub fn short_notice(chain: &Governance, action: &Action) -> Option<String> {
     let Action::Upgrade(terms) = action else { return None };
     let (left, needed) = (terms.height.saturating_sub(chain.height), chain.trial_notice_blocks);
-    let is_migrating = chain.migration.enactment_height.is_some() && chain.migration.finish_height.is_none();
-    (terms.gets_full_trial(is_migrating) && left < needed).then(|| {
+    (terms.gets_full_trial(is_migrating(chain)) && left < needed).then(|| {
         format!(
             "the notice is too short for a full trial: that takes about {needed} blocks from the upload, and height {} is \
              {left} away. Validators will report on what they have covered by then",

@@ -89,6 +89,8 @@ pub struct Provisional {
     pub old_layout: Layout,
     /// The least number of blocks from a decision to its return.
     pub notice_blocks: u64,
+    /// The height of the pending upgrade, if enacting it closes the way back.
+    pub closes_at_height: Option<Height>,
 }
 
 impl fmt::Display for Provisional {
@@ -97,7 +99,10 @@ impl fmt::Display for Provisional {
         write!(
             f,
             "since height {enactment_height}; a return brings back code {old_code_hash} (layout {old_layout})"
-        )
+        )?;
+        self.closes_at_height.map_or(Ok(()), |height| {
+            write!(f, "; the pending upgrade CLOSES THE WAY BACK at height {height}")
+        })
     }
 }
 

@@ -33,10 +33,11 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
             .then("Unless that is meant, `stepwise upgrade cancel` withdraws it until its lock height.")
     });
     let provisional = status.provisional.map(|it| {
+        let until = it.closes_at_height.map(|height| format!(", but the pending upgrade closes the way back at height {height}"));
         Kind::Provisional
             .because(format!(
-                "The upgrade of height {} can be undone. Calls that layout {} cannot hold fail until it is confirmed.",
-                it.enactment_height, it.old_layout
+                "The upgrade of height {} can be undone{}. Calls that layout {} cannot hold fail until it is confirmed.",
+                it.enactment_height, until.unwrap_or_default(), it.old_layout
             ))
             .then("`stepwise upgrade confirm` keeps it, and `stepwise upgrade return` undoes it.")
     });

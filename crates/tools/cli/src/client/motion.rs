@@ -11,7 +11,7 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::{check_is_proposed, loss_of_way_back, running_module, short_notice};
+use stepwise_admin::upgrade::{check_is_proposed, running_module, short_notice, way_back_closed_by};
 use stepwise_author::Report;
 use stepwise_client::{
     governance::{self, Plan, Proposal, Tally, Wish},
@@ -21,15 +21,17 @@ use stepwise_types::{
     api::Governance,
     governance::{Action, Approval, Mode},
 };
+use stepwise_vm::Manifest;
 
 pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
     read_json(path, "a proposal")
 }
 
-/// Everything that an approval signs.
+/// Everything that an approval signs, and what the drafter warns of.
 pub fn proposal_text(proposal: &Proposal) -> String {
     let branch = proposal.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
-    text::motion(&proposal.motion) + &branch.unwrap_or_default()
+    let warning = proposal.closes_way_back_from.map(|height| format!("\n{}", text::closes_way_back(height)));
+    text::motion(&proposal.motion) + &branch.unwrap_or_default() + &warning.unwrap_or_default()
 }
 
 /// What to do with a new motion.
@@ -49,6 +51,9 @@ pub struct Draft {
     yes: bool,
     #[command(flatten)]
     pub connection: Connection,
+    /// The module that the motion names.
+    #[arg(skip)]
+    pub module: Option<Manifest>,
 }
 
 impl Draft {
@@ -80,7 +85,8 @@ impl Draft {
             }
         };
         short_notice(&chain, &motion.action).into_iter().for_each(note);
-        let proposal = Proposal { motion, branch: chain.branch };
+        let closes_way_back_from = way_back_closed_by(&chain, &motion.action, self.module.as_ref());
+        let proposal = Proposal { motion, branch: chain.branch, closes_way_back_from };
         if let Some(path) = &self.out {
             write_json(path, &proposal)?;
             eprintln!(
@@ -121,17 +127,23 @@ pub struct Approve {
 
 impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let proposal = read_proposal(&self.proposal)?;
+        let mut proposal = read_proposal(&self.proposal)?;
         let is_new_code =
             matches!(proposal.motion.action, Action::Upgrade(terms) if terms.mode != Mode::Return);
-        if let Some(path) = &self.code {
-            let mut module = read_module(path)?;
+        let mut module = self.code.as_deref().map(read_module).transpose()?;
+        if let Some(module) = &mut module {
             check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;
             if is_new_code {
-                self.replaced.compare(&mut module, self.out.is_none().then_some(&self.connection)).await?;
+                self.replaced.compare(module, self.out.is_none().then_some(&self.connection)).await?;
             }
         } else if is_new_code {
             note("give --code to see what this upgrade changes");
+        }
+        if is_new_code && self.out.is_none() {
+            let chain = governance::view(&self.connection.for_reading()?).await?;
+            proposal.closes_way_back_from =
+                way_back_closed_by(&chain, &proposal.motion.action, module.as_ref().map(|it| &it.manifest))
+                    .or(proposal.closes_way_back_from);
         }
         let approvals = sign(&proposal, &self.key, self.yes)?;
         let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
@@ -161,11 +173,7 @@ impl Replaced {
     pub async fn compare(&self, new: &mut Report, connection: Option<&Connection>) -> anyhow::Result<()> {
         let old = match (&self.against, connection) {
             (Some(path), _) => Some(read_code(path)?),
-            (None, Some(connection)) => {
-                let (status, running) = running_module(&connection.for_reading()?).await?;
-                loss_of_way_back(&status, &new.manifest).into_iter().for_each(note);
-                running
-            }
+            (None, Some(connection)) => running_module(&connection.for_reading()?).await?.1,
             (None, None) => None,
         };
         new.review(old.as_deref())?;

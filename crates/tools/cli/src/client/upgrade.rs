@@ -227,11 +227,12 @@ pub struct Propose {
 }
 
 impl Propose {
-    async fn run(self, output: Output) -> anyhow::Result<()> {
+    async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
         self.replaced.compare(&mut module, Some(&self.draft.connection)).await?;
         module.examples_hold()?;
         let (code_hash, manifest) = (module.code_hash, module.manifest);
+        self.draft.module = Some(manifest.clone());
         let choose = |chain: &Governance| {
             let mode = Mode::forward(self.provisional);
             check_follows(chain, &manifest, mode)?;

@@ -2,9 +2,10 @@
 
 use indicatif::HumanCount;
 use std::fmt::Display;
+use stepwise_admin::upgrade::way_back_closed_by;
 use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
-    Names, Phase, PublicKey,
+    Height, Names, Phase, PublicKey,
     api::{
         Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, ReadyState, Scheduled,
         Stage, ValidatorReadiness,
@@ -70,6 +71,14 @@ pub fn motion(motion: &Motion) -> String {
         row("motion hash", motion.hash()),
     ]
     .join("\n")
+}
+
+/// The warning beside a motion that makes the provisional upgrade of this height final.
+pub fn closes_way_back(height: Height) -> String {
+    row(
+        "WARNING",
+        format!("enacting this CLOSES THE WAY BACK from the provisional upgrade of height {height}"),
+    )
 }
 
 pub fn action(action: &Action) -> String {
@@ -155,6 +164,7 @@ pub fn governance(chain: &Governance) -> String {
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
         rows.push(row("open", format!("{}: {count} (motion {})", action(&open.motion.action), open.hash)));
+        rows.extend(way_back_closed_by(chain, &open.motion.action, None).map(closes_way_back));
         rows.push(operators("  signed by", &open.approved_by, &chain.names));
         let others = chain.operators.iter().filter(|key| !open.approved_by.contains(key));
         rows.push(operators("  not signed", others, &chain.names));

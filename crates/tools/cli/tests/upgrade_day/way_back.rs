@@ -89,3 +89,35 @@ fn marrow_goes_back_in_mid_migration_and_after_it_and_then_forward_for_good() {
         .map(|it| (count(&it["to"]), it["finish_height"].is_u64()));
     assert_eq!(Vec::from_iter(layouts), [(2, false), (1, true), (2, true), (1, true), (2, true)]);
 }
+
+#[test]
+fn a_new_layout_is_not_signed_in_mid_migration_and_afterwards_everyone_is_told_that_it_closes_the_way_back() {
+    let network = Network::up(200);
+    let fold = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../runtimes/dist/marrow-v3.wasm");
+    let (nodes, key) = (format!("--node {}", network.apis()), "--key net/operators");
+    let propose = format!("upgrade propose --code {fold} --height +100000 --out fold.json {nodes}");
+    enact(&network, "devnet upgrade --dir net --provisional --items-per-block 1");
+    assert!(refusal(&network, &propose).contains("A layout can change only after"));
+    network.run("devnet pace --dir net --items-per-block 1000");
+    finished(&network);
+
+    let warns = |line: &str| {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_stepwise"));
+        let ended = command.args(line.split(' ')).current_dir(network.path()).output().unwrap();
+        let text = String::from_utf8([ended.stdout, ended.stderr].concat()).unwrap();
+        assert!(ended.status.success(), "{line}: {text}");
+        text.contains("CLOSES THE WAY BACK")
+    };
+    assert!(!warns(&format!("upgrade status {nodes}")));
+    assert!(warns(&propose) && warns("upgrade show fold.json"));
+    assert!(warns(&format!("upgrade approve fold.json {key} --out signed.json")));
+    assert!(warns(&format!("upgrade approve fold.json {key} {nodes}")));
+    network.status_when(0, "the decision", |status| status.upgrade.is_some());
+    for command in ["status", "upgrade status"] {
+        assert!(warns(&format!("{command} --node {}", network.api(0))), "{command}");
+    }
+    network.run(&format!("upgrade cancel {key} {nodes}"));
+    network.run(&format!("devnet upgrade --dir net --code {fold}"));
+    network.status_when(0, "the fold", |status| status.layout == 3);
+    assert!(refusal(&network, "devnet return --dir net").contains("closed the way back"));
+}

@@ -22,6 +22,10 @@ pub struct Proposal {
     /// As in [`Governance::branch`], when it was drafted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub branch: Option<Hash>,
+    /// The height of the provisional upgrade that enacting it would make final, as its drafter saw the chain. It is
+    /// for operators who sign offline, and no approval covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closes_way_back_from: Option<Height>,
 }
 
 impl Proposal {

@@ -5,6 +5,36 @@ use serde_json::{Map, Value};
 /// The characters of a value that a finding shows.
 const SHOWN_CHARACTERS: usize = 120;
 
+/// Whether the ledger goes from the old code to the new one, or returns.
+///
+/// Either way the new code must keep what the old code's clients see. Only the words for a difference turn round.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Direction {
+    #[default]
+    Forward,
+    Return,
+}
+
+impl Direction {
+    /// The old and the new code's sides, in the order of time.
+    pub fn in_time<T>(self, [old, new]: [T; 2]) -> [T; 2] {
+        if self == Self::Forward { [old, new] } else { [new, old] }
+    }
+
+    /// What a kind of difference that the upgrade brings is called in this direction.
+    pub fn name_of(self, kind: &str) -> String {
+        let opposites = [
+            ["-added", "-gone"],
+            ["-gone", "-added"],
+            ["-answered", "-rejected"],
+            ["-rejected", "-answered"],
+        ];
+        let rename =
+            |pair: [&str; 2]| Some(format!("{}{}", kind.strip_suffix(pair[0])?, self.in_time(pair)[0]));
+        opposites.into_iter().find_map(rename).unwrap_or_else(|| kind.to_owned())
+    }
+}
+
 /// One way in which two answers or rows differ.
 pub struct Difference {
     /// The last part of the name that `--accept` takes, such as `.memo` or `-gone`.
@@ -27,12 +57,13 @@ impl Differences {
     }
 
     /// `null` stands for a record that does not exist.
-    pub fn between(was: &str, is: &str) -> Self {
-        if was == is {
+    pub fn between(old: &str, new: &str, direction: Direction) -> Self {
+        if old == new {
             return Self::default();
         }
         let object = |text| serde_json::from_str::<Map<String, Value>>(text).ok();
-        let (Some(old), Some(new)) = (object(was), object(is)) else {
+        let (Some(old), Some(new)) = (object(old), object(new)) else {
+            let [was, is] = direction.in_time([old, new]);
             let suffix = match (was, is) {
                 ("null", _) => "-added",
                 (_, "null") => "-gone",
@@ -42,7 +73,8 @@ impl Differences {
         };
         let describe = |(name, value): (&String, &Value)| {
             let now = new.get(name).map_or("missing".to_owned(), |value| shortened(&value.to_string()));
-            let reason = format!("`{name}` was {}, and is {now}", shortened(&value.to_string()));
+            let [was, is] = direction.in_time([shortened(&value.to_string()), now]);
+            let reason = format!("`{name}` was {was}, and is {is}");
             Difference { suffix: format!(".{name}"), reason }
         };
         let is_added = |(name, value): &(&String, &Value)| {

@@ -65,13 +65,14 @@ impl Comparison<'_> {
         let id = |row: &RawValue| hold_in(row.get()).map(str::to_owned);
         let other_holds = |reason| Differences::whole(".holds", reason);
         for (was, is) in old.holds.iter().zip(&new.holds).filter(|(was, is)| was.get() != is.get()) {
-            if let (Some(was), is) = (id(was), id(is).unwrap_or_default())
-                && was != is
+            if let (Some(old), new) = (id(was), id(is).unwrap_or_default())
+                && old != new
             {
+                let [was, is] = self.direction.in_time([old, new]);
                 return self.unaccepted("holds", other_holds(format!("has hold {is} where it had {was}")));
             }
             // Whoever accepts a change of a hold's field accepts it in the list too.
-            let mut breaking = Differences::between(was.get(), is.get()).breaking;
+            let mut breaking = Differences::between(was.get(), is.get(), self.direction).breaking;
             breaking.retain(|difference| {
                 !stepwise_inspect::accepts(self.accepted, &format!("hold{}", difference.suffix))
             });
@@ -81,7 +82,11 @@ impl Comparison<'_> {
             }
         }
         let common = old.holds.len().min(new.holds.len());
-        let reason = match [old, new].map(|page| page.holds.len() > common || page.next.is_some()) {
+        let reason = match self
+            .direction
+            .in_time([old, new])
+            .map(|page| page.holds.len() > common || page.next.is_some())
+        {
             [true, false] => "ends sooner than it did",
             [false, true] => "goes on where it ended",
             _ => return None,

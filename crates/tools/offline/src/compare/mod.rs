@@ -18,7 +18,7 @@ mod terms;
 mod writes;
 
 pub use calls::{Rules, Sides, account_in, with_large_accounts_converted};
-pub use differences::{Differences, shortened};
+pub use differences::{Differences, Direction, shortened};
 pub use invariants::Invariants;
 pub use modules::{NO_SCHEMA, Review};
 pub use terms::{Terms, code, description_of};
@@ -52,6 +52,7 @@ pub struct Change {
 #[derive(Default)]
 pub struct Comparison<'a> {
     accepted: &'a [String],
+    direction: Direction,
     /// The queries that both sides answered.
     pub checked: u64,
     /// Those that the new side refused.
@@ -78,6 +79,11 @@ impl<'a> Comparison<'a> {
     /// Differences of the `accepted` kinds are only counted.
     pub fn accepting(accepted: &'a [String]) -> Self {
         Self { accepted, ..Self::default() }
+    }
+
+    /// One on these terms.
+    pub fn on(terms: &'a Terms) -> Self {
+        Self { direction: terms.direction, ..Self::accepting(&terms.accepted) }
     }
 
     /// What could not be compared.
@@ -108,7 +114,7 @@ impl<'a> Comparison<'a> {
         accepted
     }
 
-    fn merge(&mut self, other: Self) {
+    fn merge(&mut self, other: Comparison<'_>) {
         self.checked += other.checked;
         self.refused += other.refused;
         self.records += other.records;
@@ -140,20 +146,21 @@ impl<'a> Comparison<'a> {
         first
     }
 
-    fn judge(&mut self, subject: &str, account: &str, item: impl Fn() -> String, was: Answer, is: Answer) {
-        self.refused += u64::from(is.is_none());
-        let (Some(was), Some(is)) = (was, is) else { return };
+    fn judge(&mut self, subject: &str, account: &str, item: impl Fn() -> String, old: Answer, new: Answer) {
+        self.refused += u64::from(new.is_none());
+        let (Some(old), Some(new)) = (old, new) else { return };
         self.checked += 1;
-        let differences = match (was, is) {
-            (Ok(was), Ok(is)) => Differences::between(&was, &is),
-            (Err(was), Err(is)) if is_same_error(&was, &is) => Differences::default(),
-            (Err(was), Err(is)) => {
+        let differences = match (&old, &new) {
+            (Ok(old), Ok(new)) => Differences::between(old, new, self.direction),
+            (Err(old), Err(new)) if is_same_error(old, new) => Differences::default(),
+            (Err(old), Err(new)) => {
+                let [was, is] = self.direction.in_time([old, new]);
                 Differences::whole("-error", format!("was rejected with {was:?}, and is with {is:?}"))
             }
-            (Ok(_), Err(reason)) => {
+            (Err(reason), _) | (_, Err(reason)) if self.direction.in_time([&old, &new])[0].is_ok() => {
                 Differences::whole("-rejected", format!("was answered, and is now rejected: {reason}"))
             }
-            (Err(reason), Ok(_)) => {
+            (Err(reason), _) | (_, Err(reason)) => {
                 Differences::whole("-answered", format!("is now answered, and was rejected: {reason}"))
             }
         };

@@ -84,11 +84,10 @@ impl Comparison<'_> {
                 answer(new, request)?,
             );
         }
-        let (accepted, meter) =
-            (self.accepted, Meter::new("comparing records", ledger_items(old.tree()), "items"));
+        let meter = Meter::new("comparing records", ledger_items(old.tree()), "items");
         let work = |accounts: Vec<Unit>| {
             let (mut found, mut readers, mut asked) =
-                (Self::accepting(accepted), pair.readers()?, HashSet::new());
+                (Comparison::on(terms), pair.readers()?, HashSet::new());
             for unit in &accounts {
                 found.same_account(&pair, unit, pair.open(&mut readers, unit)?, &mut asked)?;
             }
@@ -131,10 +130,10 @@ impl Comparison<'_> {
 
     /// Compares an account item by item.
     fn same_items(&mut self, pair: &Pair, account: &Unit, with_fields: bool) -> Result<(), Error> {
-        let (items, accepted) = (Vec::from_iter(account.stored()), self.accepted);
+        let items = Vec::from_iter(account.stored());
         let parts = items.par_chunks(PART_ITEMS).map(|part| {
             let (mut found, mut readers, mut asked) =
-                (Self::accepting(accepted), pair.readers()?, HashSet::new());
+                (Comparison::on(pair.terms), pair.readers()?, HashSet::new());
             for unit in part.iter().map(|(range, stored)| Unit::item(*range, (*stored).clone())) {
                 let mut sides = pair.open(&mut readers, &unit)?;
                 found.same_rows(pair, &mut sides, &mut asked)?;
@@ -270,7 +269,8 @@ impl Comparison<'_> {
                 None
             }
             (was, is) => {
-                let differences = Differences::between(was.unwrap_or("null"), is.unwrap_or("null"));
+                let differences =
+                    Differences::between(was.unwrap_or("null"), is.unwrap_or("null"), self.direction);
                 self.unaccepted(&format!("exported-{subject}"), differences)
             }
         };

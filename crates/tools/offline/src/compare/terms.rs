@@ -1,6 +1,6 @@
 //! What two modules say about themselves, and which of their differences are meant.
 
-use super::questions::Questions;
+use super::{Direction, questions::Questions};
 use crate::Error;
 use stepwise_engine::State;
 use stepwise_inspect::{Description, Upgrade};
@@ -35,6 +35,8 @@ pub fn description_of(state: &State) -> Result<Option<Description>, Error> {
 
 /// The terms on which two states are compared.
 pub struct Terms {
+    /// Which of the two comes first.
+    pub direction: Direction,
     /// The kinds of difference that the caller or the author accepts.
     pub accepted: Vec<String>,
     /// The new records' fields and invariants.
@@ -54,6 +56,7 @@ impl Terms {
         new: &State,
         layout: Option<&Description>,
         accepted: &[String],
+        direction: Direction,
     ) -> Result<Self, Error> {
         let (was, is) = (description_of(old)?, description_of(new)?.or_else(|| layout.cloned()));
         let converting = first_described(new, converters(new))?.or_else(|| is.clone());
@@ -64,7 +67,8 @@ impl Terms {
         let repair = between(&parked, &converting);
         let declared = upgrade.iter().chain(&repair).flat_map(Upgrade::accepted);
         Ok(Self {
-            accepted: accepted.iter().chain(declared).cloned().collect(),
+            direction,
+            accepted: accepted.iter().cloned().chain(declared.map(|kind| direction.name_of(kind))).collect(),
             questions: Questions::of(old, first_described(old, [&old.system().code_hash])?.as_ref())?,
             new: is,
             upgrade,

@@ -153,7 +153,8 @@ impl Comparison<'_> {
             else {
                 continue;
             };
-            let added = [&later, &first].map(|is| Differences::between(&was, is).added_fields);
+            let added =
+                [&later, &first].map(|is| Differences::between(&was, is, self.direction).added_fields);
             let answers = [later, first].map(|it| serde_json::from_str::<Value>(&it).unwrap_or_default());
             for field in
                 BTreeSet::from_iter(added.concat()).iter().filter(|it| answers[0][it] != answers[1][it])

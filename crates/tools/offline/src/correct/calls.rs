@@ -167,7 +167,8 @@ impl WrongRecords {
                 let Some(body) = body else { return Ok("null".to_owned()) };
                 Ok(exporter.export(account, key, body)?.result.unwrap_or_default())
             };
-            let differences = Differences::between(&row(bodies[0])?, &row(bodies[1])?).breaking;
+            let differences =
+                Differences::between(&row(bodies[0])?, &row(bodies[1])?, Default::default()).breaking;
             let subject = if key.is_some() { "entry" } else { "header" };
             for difference in &differences {
                 *self.changes.entry(format!("{subject}{}", difference.suffix)).or_default() += 1;

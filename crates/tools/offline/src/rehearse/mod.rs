@@ -133,7 +133,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let logic = Logic::of_next_block(&enacting(old)?)?;
     let sides = Sides { states: [old.unhindered(params)?, enacting(old)?], time_ms: old.header().time_ms };
     let enacted = sides.after_a_block()?.states;
-    let terms = Terms::between(&enacted[0], &enacted[1], None, &options.accepted)?;
+    let terms =
+        Terms::between(&enacted[0], &enacted[1], None, &options.accepted, compare::Direction::Forward)?;
     let mut review = Review::of(&compare::code(old, &old.system().code_hash)?, code)?;
     let script = read_script(options, &enacted)?;
     let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 2)?;

@@ -6,7 +6,7 @@
 use super::Audit;
 use crate::{
     Change, Error, Findings,
-    compare::{Comparison, Terms, description_of, show_changes},
+    compare::{Comparison, Direction, Terms, description_of, show_changes},
     correct::history::state_at,
     folder::Folder,
     remote::{Remote, Unusable},
@@ -108,13 +108,16 @@ impl Meaning {
     pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
         let converted = before.read_by(&modules.code, &modules.converters)?;
         let converters = modules.converters.iter().map(|code| Hash::of(code)).collect();
-        Ok(Self { converters, ..Self::between(before, &converted, modules.layout.as_ref(), accepted)? })
+        Ok(Self {
+            converters,
+            ..Self::between(before, &converted, modules.layout.as_ref(), accepted, Direction::Forward)?
+        })
     }
 
     /// `before` is the state of R-1, whose next block returns. The old code must answer for the reverted records as the
     /// new code does for these. A stored field that differs is one that the return loses, which its author may intend.
     pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
-        let mut meaning = Self::between(&before.as_enacted()?, before, None, accepted)?;
+        let mut meaning = Self::between(&before.as_enacted()?, before, None, accepted, Direction::Return)?;
         let is_field = |kind: &String, _: &mut _| {
             ["header", "entry", "setting"].iter().any(|it| kind.split('.').next() == Some(it))
         };
@@ -134,9 +137,10 @@ impl Meaning {
         new: &State,
         layout: Option<&Description>,
         accepted: &[String],
+        direction: Direction,
     ) -> Result<Self, Error> {
-        let terms = Terms::between(old, new, layout, accepted)?;
-        let mut comparison = Comparison::accepting(&terms.accepted);
+        let terms = Terms::between(old, new, layout, accepted, direction)?;
+        let mut comparison = Comparison::on(&terms);
         comparison.every_record(&terms, old, new)?;
         Ok(Self {
             code_hash: new.system().code_hash,

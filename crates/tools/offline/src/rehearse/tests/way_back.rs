@@ -34,4 +34,6 @@ fn a_conversion_that_does_not_come_back_and_an_inverse_that_garbles_a_new_record
             .unwrap();
     assert!(report.conversion.failing.listed[0].reason.contains("does not give back"), "{report}");
     assert!(report.problems.iter().any(|it| it.contains("answers that the return changes")), "{report}");
+    let garbled = &report.returned.as_ref().unwrap().meaning.different_rows.listed[0];
+    assert!(garbled.reason.starts_with(r#"`memo` was "rent", and is "#), "{report}");
 }
