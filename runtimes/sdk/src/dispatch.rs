@@ -61,9 +61,7 @@ pub(crate) const fn is_located<U: Upgrade>() -> bool {
 pub(crate) fn convert<U: Upgrade>(item: Item, old: &[u8], context: &mut Context) -> Result<Vec<u8>> {
     match (item.settings, item.entry) {
         (false, None) => encode_at::<CONVERT>(&U::convert_header_in(decode_at::<CONVERT, _>(old)?, context)?),
-        (false, Some(key)) => {
-            encode_at::<CONVERT>(&U::convert_entry_in(key, decode_at::<CONVERT, _>(old)?, context)?)
-        }
+        (false, Some(key)) => encode_at::<CONVERT>(&U::convert_entry(key, decode_at::<CONVERT, _>(old)?)?),
         (true, None) => Ok(Vec::new()),
         (true, Some(key)) => encode_at::<CONVERT>(&U::convert_setting(key, decode_at::<CONVERT, _>(old)?)?),
     }

@@ -134,20 +134,8 @@ pub trait Upgrade: Runtime {
         Self::convert_header(old)
     }
 
-    /// Converts an entry, which keeps its sub-key. Implement either this or [`Upgrade::convert_entry_in`].
-    fn convert_entry(_key: &[u8], _old: <Self::Previous as Layout>::Entry) -> Result<Entry<Self>> {
-        Err("the upgrade has neither `convert_entry` nor `convert_entry_in`".into())
-    }
-
-    /// Converts an entry, with the means to give money to a pot.
-    #[inline(always)]
-    fn convert_entry_in(
-        key: &[u8],
-        old: <Self::Previous as Layout>::Entry,
-        _context: &mut Context,
-    ) -> Result<Entry<Self>> {
-        Self::convert_entry(key, old)
-    }
+    /// Converts an entry, which keeps its sub-key.
+    fn convert_entry(key: &[u8], old: <Self::Previous as Layout>::Entry) -> Result<Entry<Self>>;
 
     /// Converts a setting, which keeps its key.
     fn convert_setting(key: &[u8], old: <Self::Previous as Layout>::Setting) -> Result<Setting<Self>>;

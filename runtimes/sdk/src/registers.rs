@@ -49,7 +49,7 @@ pub(crate) fn cells<L: Layout>(id: &str, item: Item, body: &[u8]) -> Result<Vec<
     Ok(cells.0)
 }
 
-/// What a conversion can know and do besides rewriting its record.
+/// What a header's conversion can know and do besides rewriting it.
 pub struct Context<'a> {
     pub(crate) id: &'a str,
     pub(crate) gifts: Vec<u8>,
@@ -59,9 +59,9 @@ impl<'a> Context<'a> {
     /// The id of the account whose header is being converted.
     ///
     /// # Panics
-    /// For an entry, or if the layout has no registers and [`Upgrade::READS_ID`](crate::Upgrade::READS_ID) is not set.
+    /// If the layout has no registers and [`Upgrade::READS_ID`](crate::Upgrade::READS_ID) is not set.
     pub fn id(&self) -> &'a str {
-        assert!(!self.id.is_empty(), "only a header's conversion has the id, and it needs `READS_ID`");
+        assert!(!self.id.is_empty(), "a conversion that reads the id must set `READS_ID`");
         self.id
     }
 

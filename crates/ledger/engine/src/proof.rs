@@ -5,10 +5,11 @@
 
 use crate::{Fault, QueryError, Runtimes, State};
 use std::sync::Arc;
-use stepwise_state::{Proof, Range, ledger_root};
+use stepwise_state::{Proof, Range, empty_root, ledger_root_of};
 use stepwise_types::{Genesis, Hash, Header, encode};
 
-/// The first byte of an encoded proof. The roots of the headers and the entries follow, then the nodes.
+/// The first byte of an encoded proof. The roots of the headers and the entries follow, then the nodes,
+/// and then the root of the cells if there are any.
 const VERSION: u8 = 1;
 
 impl State {
@@ -21,7 +22,11 @@ impl State {
         };
         let (answer, proof) = self.tree.prove(answer).map_err(Fault::from)?;
         let roots = [Range::Headers, Range::Entries].map(|range| self.tree.root(range));
-        Ok((answer?, encode(&(VERSION, roots, proof))))
+        let (mut encoded, cells) = (encode(&(VERSION, roots, proof)), self.tree.root(Range::Cells));
+        if cells != empty_root() {
+            encoded.extend(cells.0);
+        }
+        Ok((answer?, encoded))
     }
 
     /// Reads the modules even if they are compiled already, since a checker may have none.
@@ -44,14 +49,19 @@ pub fn check_query(
     request: &str,
     proof: &[u8],
 ) -> Result<String, String> {
-    let encoded = proof.strip_prefix(&[VERSION]).ok_or("the proof's format is unknown to this version")?;
+    let mut encoded =
+        proof.strip_prefix(&[VERSION]).ok_or("the proof's format is unknown to this version")?;
+    let malformed = |error| format!("the proof is malformed: {error}");
     let ([headers, entries], proof): ([Hash; 2], Proof) =
-        borsh::from_slice(encoded).map_err(|error| format!("the proof is malformed: {error}"))?;
-    if ledger_root(&headers, &entries) != header.ledger_root {
+        borsh::BorshDeserialize::deserialize(&mut encoded).map_err(malformed)?;
+    let cells =
+        if encoded.is_empty() { empty_root() } else { borsh::from_slice(encoded).map_err(malformed)? };
+    let roots = [headers, entries, header.system_root, cells];
+    if ledger_root_of(&roots) != header.ledger_root {
         return Err("the proof is of another ledger root".to_owned());
     }
     let answer = || {
-        let tree = proof.open([headers, entries, header.system_root]).map_err(Fault::from)?;
+        let tree = proof.open(roots).map_err(Fault::from)?;
         State::for_queries(runtimes.clone(), tree, header.clone(), genesis.clone(), genesis.chain_id())?
             .query(request)
     };

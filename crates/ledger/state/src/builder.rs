@@ -29,14 +29,14 @@ const EDGE: u16 = 0;
 ///
 /// Nothing is visible until the finished tree is committed.
 pub struct Builder {
-    ranges: [RangeBuilder; 3],
+    ranges: [RangeBuilder; Range::ALL.len()],
     /// The first failed write ends the build.
     output: Result<Output>,
 }
 
 /// Computes the roots of a set of items, and stores nothing.
 pub struct RootBuilder {
-    ranges: [RangeBuilder; 3],
+    ranges: [RangeBuilder; Range::ALL.len()],
 }
 
 impl Builder {
@@ -69,8 +69,8 @@ impl Builder {
     /// files that it does not use, and a later one would have to copy them through memory.
     pub fn finish(self) -> Result<Tree> {
         let mut output = self.output?;
-        let [headers, entries, system] = self.ranges.map(|builder| builder.finish(&mut output));
-        let tops = [headers?, entries?, system?];
+        let [headers, entries, system, cells] = self.ranges.map(|builder| builder.finish(&mut output));
+        let tops = [headers?, entries?, system?, cells?];
         output.write()?;
         output.store.adopt(std::mem::take(&mut output.segments), tops)
     }

@@ -1,6 +1,6 @@
 //! A forkable Merkle trie on an append-only store.
 //!
-//! A [`Tree`] is an immutable set of items in three [`Range`]s. Its roots depend on those items
+//! A [`Tree`] is an immutable set of items in four [`Range`]s. Its roots depend on those items
 //! alone. Every change makes a fork that lives in memory until [`Store::commit`] writes it.
 //!
 //! - `format` holds the rules that decide a root. They are consensus rules.
@@ -38,6 +38,7 @@ pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk, Unreadable};
 pub use fault::{Fault, Result};
 pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch};
+pub use format::{empty_root, ledger_halves, ledger_root_of};
 pub use proof::Proof;
 pub use store::{
     Store,

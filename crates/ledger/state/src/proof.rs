@@ -54,7 +54,7 @@ impl Tree {
 
 impl Proof {
     /// The tree with these roots, as far as the proof shows it. A read gives the truth or
-    /// [`Fault::Unproven`]. All three roots must be trusted: reads take what they lead to as well-formed.
+    /// [`Fault::Unproven`]. All the roots must be trusted: reads take what they lead to as well-formed.
     pub fn open(self, roots: Roots) -> Result<Tree> {
         let shown = Mutex::new(self.0.into_iter().map(|node| (node.hash(), node)).collect());
         Arc::new(Exhibits { shown, ..Exhibits::default() }).tree(roots)
@@ -84,7 +84,7 @@ impl Shown {
 
 impl Exhibits {
     fn tree(self: &Arc<Self>, roots: Roots) -> Result<Tree> {
-        let mut tops = [None, None, None];
+        let mut tops = Range::ALL.map(|_| None);
         for (top, root) in tops.iter_mut().zip(roots).filter(|(_, root)| *root != empty_root()) {
             *top = Some(self.link(self.show(&root)?.summary().ok_or(Fault::Unproven)?));
         }

@@ -27,7 +27,7 @@ const CHECK_BYTES: u64 = 4 << 20;
 /// A held tree keeps the disk space of the commit that it comes from.
 #[derive(Clone)]
 pub struct Tree {
-    pub(crate) tops: [Option<Link>; 3],
+    pub(crate) tops: [Option<Link>; Range::ALL.len()],
     /// Where each [`Round`](crate::trie::tidy::Round) of the cleaner goes on.
     pub(crate) cursors: [Cursor; 2],
     /// What the store's latest commit asks of the cleaner. It also tells whose tree this is.
@@ -117,9 +117,9 @@ impl Tree {
         Range::ALL.map(|range| self.root(range))
     }
 
-    /// The root of all accounts: their headers and their entries.
+    /// The root of all accounts: their headers, their entries and the cells.
     pub fn ledger_root(&self) -> Hash {
-        format::ledger_root(&self.root(Range::Headers), &self.root(Range::Entries))
+        format::ledger_root_of(&self.roots())
     }
 
     /// The size of one range.

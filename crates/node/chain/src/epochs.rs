@@ -36,9 +36,10 @@ pub(crate) fn through(known: &Epochs, state: &State, seal: Option<&Seal>) -> Res
 
 fn handover_after(last: &State, seal: &Seal) -> Result<Handover> {
     let number = last.epoch().number;
-    let (read, proof) = last.tree().prove(|view| view.get(Range::System, &epoch_key(number)))?;
+    let (read, proof) =
+        last.tree().cleared(Range::Cells).prove(|view| view.get(Range::System, &epoch_key(number)))?;
     read?;
-    let ledger = [Range::Headers, Range::Entries].map(|range| last.tree().root(range));
+    let ledger = stepwise_state::ledger_halves(&last.tree().roots());
     let last = Sealed { header: last.header().clone(), seal: seal.clone() };
     Ok(Handover::Epoch { number, last, proof, ledger })
 }

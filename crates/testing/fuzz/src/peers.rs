@@ -57,7 +57,7 @@ fn answer(request: &Request) -> Vec<u8> {
 }
 
 pub fn exchanges() -> Vec<Vec<u8>> {
-    let id = Importer::new(empty(), [Hash::default(); 3]).wanted(1).remove(0);
+    let id = Importer::new(empty(), [Hash::default(); _]).wanted(1).remove(0);
     let requests = [
         Request::Genesis,
         Request::Tip,

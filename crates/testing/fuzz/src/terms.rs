@@ -36,7 +36,7 @@ pub fn handover(input: &[u8]) {
     // No mutation finds a hash, so the input also serves as a page, under the root that it has.
     let proof: Proof = decode(&encode(&vec![(0u8, input)])).unwrap();
     let root = Hash::of_parts(&[&[0], input]);
-    drop(proof.clone().open([root; 3]));
+    drop(proof.clone().open([root; _]));
     let forged = Handover::Epoch { number, last, proof, ledger: [root, ledger[1]] };
     assert!(first.extended([&forged]).is_err());
 }

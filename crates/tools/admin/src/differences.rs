@@ -101,6 +101,7 @@ impl Line {
             Range::Headers => ("header", 0),
             Range::Entries => ("entry", ENTRY_PREFIX_BYTES),
             Range::System => ("system", 0),
+            Range::Cells => ("cell", 0),
         };
         Self {
             kind,

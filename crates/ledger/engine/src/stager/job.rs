@@ -101,7 +101,8 @@ impl StagedTurn {
         let Turn { tree, weight, visited, end, .. } =
             units.conversion.turn(tree, &header, from.clone(), limit, ready)?;
         let header = matches!(end, End::Converted).then_some(key);
-        let excerpt = tree.excerpt([Spans::under(header), Spans::under([key]), Spans::default()])?;
+        let excerpt =
+            tree.excerpt([Spans::under(header), Spans::under([key]), Spans::default(), Spans::default()])?;
         Ok(Self { from, weight, visited, end, excerpt, seal: Seal::default(), bytes: 0 })
     }
 

@@ -72,7 +72,8 @@ impl Stretch {
             let sums = end.1 - start.1;
             groups.push(Group { from: std::mem::replace(&mut start, end).0, sums, redone: 0 });
         }
-        let (keys, mut spans) = (Spans::between(&from, pass.next.as_deref()), <[Spans; 3]>::default());
+        let (keys, mut spans) =
+            (Spans::between(&from, pass.next.as_deref()), <[Spans; Range::ALL.len()]>::default());
         if unit == Unit::Account {
             // An entry's key starts with its header's. Jobs have the entries of large accounts.
             let large = pass.left.iter().filter(|left| left.why == Unfolded::Large);

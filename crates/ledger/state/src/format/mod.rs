@@ -28,7 +28,7 @@ pub const MAX_KEY_BYTES: usize = 128;
 /// The longest value.
 pub const MAX_VALUE_BYTES: usize = 4 << 20;
 
-/// One of the three separate tries in a tree.
+/// One of the separate tries in a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Range {
     /// One small item per account. Small pages keep a transfer cheap.
@@ -37,22 +37,25 @@ pub enum Range {
     Entries,
     /// Validators, code, and the progress of an upgrade.
     System,
+    /// What the host keeps across accounts: indexes, sums and pots. Most ledgers have none, and then no encoding mentions it.
+    Cells,
 }
 
 /// A key and its new value, or `None` to delete it.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
 
 /// The root of each range, in the order of [`Range::ALL`].
-pub type Roots = [Hash; 3];
+pub type Roots = [Hash; Range::ALL.len()];
 
 impl Range {
     /// Every range.
-    pub const ALL: [Self; 3] = [Self::Headers, Self::Entries, Self::System];
+    pub const ALL: [Self; 4] = [Self::Headers, Self::Entries, Self::System, Self::Cells];
 
     /// The most bytes of keys and values in a page of several items.
     pub const fn page_bytes(self) -> u64 {
         match self {
             Self::Headers => 1 << 10,
+            Self::Cells => 4 << 10,
             Self::Entries | Self::System => 16 << 10,
         }
     }
@@ -80,9 +83,21 @@ impl Add for Totals {
     }
 }
 
-/// The root of all accounts, from the roots of [`Range::Headers`] and [`Range::Entries`].
+/// The root of all accounts, from its [two halves](ledger_halves).
 pub fn ledger_root(headers: &Hash, entries: &Hash) -> Hash {
     Hash::of_parts(&[b"stepwise-ledger-v1", &headers.0, &entries.0])
+}
+
+/// The root of the headers, and that of the entries with the cells. Without cells, the second is the entries' own root.
+pub fn ledger_halves([headers, entries, _, cells]: &Roots) -> [Hash; 2] {
+    let joined = || Hash::of_parts(&[b"stepwise-cells-v1", &entries.0, &cells.0]);
+    [*headers, if *cells == empty_root() { *entries } else { joined() }]
+}
+
+/// The [`ledger_root`] of a tree with these roots.
+pub fn ledger_root_of(roots: &Roots) -> Hash {
+    let [headers, rest] = ledger_halves(roots);
+    ledger_root(&headers, &rest)
 }
 
 /// The root of a range without items.

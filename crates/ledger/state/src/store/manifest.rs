@@ -15,18 +15,24 @@ use super::{
     record::Location,
     segment::{Stream, Usage},
 };
-use crate::{Disk, Fault, Result, format::Summary, trie::tidy::Cursor};
+use crate::{Disk, Fault, Range, Result, format::Summary, trie::tidy::Cursor};
 
 /// The name of the file.
 pub const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"stepwise-state";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
+
+/// The format of a store without cells. Format 4 adds their top record at the end.
+const WITHOUT_CELLS: u16 = 3;
+
+type Tops = [Option<(Summary, Location)>; Range::ALL.len()];
 
 /// One commit.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
     /// The top record of each range that has items.
-    pub tops: [Option<(Summary, Location)>; 3],
+    #[borsh(serialize_with = "write_first_tops", deserialize_with = "read_first_tops")]
+    pub tops: Tops,
     /// The segments in use.
     pub segments: BTreeMap<u32, Usage>,
     /// The segment that each stream appends to.
@@ -46,7 +52,11 @@ pub struct Manifest {
 impl Manifest {
     /// Makes this the latest commit, atomically and durably.
     pub fn save(&self, disk: &dyn Disk) -> Result<()> {
-        let mut bytes = [MAGIC, &VERSION.to_le_bytes(), &stepwise_types::encode(self)].concat();
+        let cells = self.tops[Range::Cells as usize].as_ref().map(stepwise_types::encode);
+        let version = if cells.is_some() { VERSION } else { WITHOUT_CELLS };
+        let mut bytes =
+            [MAGIC, &version.to_le_bytes(), &stepwise_types::encode(self), &cells.unwrap_or_default()]
+                .concat();
         bytes.extend(Hash::of(&bytes).0);
         Ok(disk.replace(NAME, &bytes)?)
     }
@@ -67,7 +77,13 @@ impl Manifest {
                 parse(&[body, &stepwise_types::encode(&(Cursor::default(), BTreeSet::<u32>::new()))].concat())
             }
             // Format 2 has no deltas.
-            2 | VERSION => parse(body),
+            2 | WITHOUT_CELLS => parse(body),
+            VERSION => {
+                let (mut manifest, cells): (Self, _) =
+                    borsh::from_slice(body).map_err(|_| damaged("is malformed"))?;
+                manifest.tops[Range::Cells as usize] = Some(cells);
+                Ok(manifest)
+            }
             other => {
                 let message =
                     format!("the store has format {other}, and this program reads formats up to {VERSION}");
@@ -75,4 +91,13 @@ impl Manifest {
             }
         }
     }
+}
+
+fn write_first_tops([first @ .., _]: &Tops, writer: &mut impl io::Write) -> io::Result<()> {
+    first.serialize(writer)
+}
+
+fn read_first_tops(reader: &mut impl io::Read) -> io::Result<Tops> {
+    let [headers, entries, system] = BorshDeserialize::deserialize_reader(reader)?;
+    Ok([headers, entries, system, None])
 }

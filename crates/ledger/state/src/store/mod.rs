@@ -229,7 +229,11 @@ impl Store {
     }
 
     /// Takes over the segments of a finished build. The next commit keeps those that it uses.
-    pub(crate) fn adopt(&self, built: Segments, tops: [Option<(Summary, Location)>; 3]) -> Result<Tree> {
+    pub(crate) fn adopt(
+        &self,
+        built: Segments,
+        tops: [Option<(Summary, Location)>; Range::ALL.len()],
+    ) -> Result<Tree> {
         let tree = Tree { tops: stored_tops(tops, &built.files(&self.shared.cache)), ..self.empty() };
         self.write(|segments| {
             segments.all.extend(built.all);
@@ -298,7 +302,10 @@ fn open_segments(disk: &dyn Disk, manifest: &Manifest, writable: bool) -> Result
     Ok(segments)
 }
 
-fn stored_tops(tops: [Option<(Summary, Location)>; 3], files: &Arc<Files>) -> [Option<Link>; 3] {
+fn stored_tops(
+    tops: [Option<(Summary, Location)>; Range::ALL.len()],
+    files: &Arc<Files>,
+) -> [Option<Link>; Range::ALL.len()] {
     tops.map(|top| top.map(|(summary, location)| stored_top(summary, location, files.clone())))
 }
 

@@ -26,6 +26,7 @@ const BULK_PART: usize = 8;
 const fn max_bytes(range: Range) -> usize {
     match range {
         Range::Headers => 128,
+        Range::Cells => 256,
         Range::Entries | Range::System => 512,
     }
 }

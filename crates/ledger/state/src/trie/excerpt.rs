@@ -22,7 +22,7 @@ pub struct Excerpt {
     /// The items. Any outside the spans mean nothing.
     pub tree: Tree,
     /// For each range, the keys for which it speaks. One of them that `tree` lacks is absent.
-    pub spans: [Spans; 3],
+    pub spans: [Spans; Range::ALL.len()],
     /// The segments that have those pages.
     pub(crate) borrowed: BTreeMap<u32, Arc<dyn DiskFile>>,
 }
@@ -36,7 +36,7 @@ impl Excerpt {
 
 impl Tree {
     /// What this fork holds in `spans`, less the subtrees that are on disk. The fork has not changed those.
-    pub fn excerpt(&self, mut spans: [Spans; 3]) -> Result<Excerpt> {
+    pub fn excerpt(&self, mut spans: [Spans; Range::ALL.len()]) -> Result<Excerpt> {
         let mut tree = Self { tops: Default::default(), ..self.clone() };
         for (range, spans) in Range::ALL.into_iter().zip(&mut spans) {
             let (trie, mut own, mut stored) = (Trie::cold(range), Vec::new(), Vec::new());

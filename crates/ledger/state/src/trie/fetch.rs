@@ -151,6 +151,7 @@ impl Trie {
     pub(super) fn group_keys(self) -> usize {
         match self.range {
             Range::Headers => 128,
+            Range::Cells => 64,
             Range::Entries | Range::System => 32,
         }
     }

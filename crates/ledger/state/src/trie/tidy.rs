@@ -119,7 +119,10 @@ impl Tree {
         let mut tree = self.with_top(range, trie.splice(self.top(range).as_slice(), &grafts)?)?;
         tree.cursors[round as usize] = match walk.peek() {
             Some(next) => Cursor { range, key: next.summary.prefix.lowest().to_vec() },
-            None => Cursor { range: Range::ALL[(range as usize + 1) % Range::ALL.len()], key: Vec::new() },
+            None => {
+                let ranges = Range::ALL.len() - usize::from(self.top(Range::Cells).is_none());
+                Cursor { range: Range::ALL[(range as usize + 1).min(ranges) % ranges], key: Vec::new() }
+            }
         };
         Ok(tree)
     }

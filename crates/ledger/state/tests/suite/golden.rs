@@ -127,10 +127,26 @@ fn a_folder_of_format_1_opens_and_goes_on() {
 #[test]
 fn a_later_format_is_refused_and_not_taken_for_damage() {
     let disk = MemDisk::new();
-    let body = b"stepwise-state\x04\x00";
+    let body = b"stepwise-state\x05\x00";
     disk.replace("manifest", &[&body[..], &Hash::of(body).0].concat()).unwrap();
     let Err(fault @ Fault::Disk(_)) = Store::open(Arc::new(disk)) else {
         panic!("the format was not refused")
     };
-    assert!(fault.to_string().contains("format 4"));
+    assert!(fault.to_string().contains("format 5"));
+}
+
+#[test]
+fn cells_join_the_root_and_the_manifest_only_while_there_are_some() {
+    let (disk, store) = new_store();
+    let plain = sample(&store);
+    let tree = put(&plain, Range::Cells, [(vec![1], vec![2])]);
+    let [headers, entries, _, cells] = tree.roots();
+    let rest = Hash::of_parts(&[b"stepwise-cells-v1", &entries.0, &cells.0]);
+    assert_eq!(tree.ledger_root(), Hash::of_parts(&[b"stepwise-ledger-v1", &headers.0, &rest.0]));
+    for (tree, format) in [(tree.clone(), 4), (tree.cleared(Range::Cells), 3)] {
+        store.commit(&tree, b"").unwrap();
+        assert_eq!(disk.read("manifest").unwrap()[14], format);
+        assert_eq!(Store::open_read_only(Arc::new(disk.clone())).unwrap().latest().0.roots(), tree.roots());
+    }
+    assert_eq!(store.latest().0.ledger_root(), plain.ledger_root());
 }

@@ -58,7 +58,7 @@ pub fn value(random: &mut Random, range: Range) -> Vec<u8> {
 #[derive(Clone)]
 pub struct Version {
     pub tree: Tree,
-    pub items: [Items; 3],
+    pub items: [Items; Range::ALL.len()],
 }
 
 impl Version {
@@ -190,7 +190,7 @@ impl Version {
 
     /// One random edit of any kind.
     pub fn step(&self, random: &mut Random, inserts: usize) -> Self {
-        let range = Range::ALL[random.random_range(0..5) % 3];
+        let range = Range::ALL[random.random_range(0..6) % 4];
         match random.random_range(0..8) {
             0 => {
                 let from = if random.random() { key(random) } else { Vec::new() };

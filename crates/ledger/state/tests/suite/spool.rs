@@ -29,7 +29,7 @@ fn an_excerpt_gives_any_tree_its_items_and_needs_none_of_the_files_that_it_came_
         spool.write(&excerpt, 0).unwrap();
         spool.sync().unwrap();
 
-        let take = |onto: &Version, spans: &[Spans; 3]| {
+        let take = |onto: &Version, spans: &[Spans; Range::ALL.len()]| {
             let mut items = onto.items.clone();
             for ((items, taken), spans) in items.iter_mut().zip(&fork.items).zip(spans) {
                 items.retain(|key, _| !spans.contains(key));

@@ -67,8 +67,8 @@ impl Peers {
     /// `ours` with the system range of a finalized state at height `least` or later.
     pub async fn system_range(&self, ours: &Tree, least: Height) -> Result<Tree> {
         let lease = self.lease(None, least).await?;
-        let ([headers, entries, _], [.., system]) = (ours.roots(), lease.offer.roots);
-        let importer = Importer::new(ours.clone(), [headers, entries, system]);
+        let ([headers, entries, _, cells], [_, _, system, _]) = (ours.roots(), lease.offer.roots);
+        let importer = Importer::new(ours.clone(), [headers, entries, system, cells]);
         let theirs = self.import(&lease, importer, None, MAX_BYTES, &|_| {}).await?;
         if theirs.root(Range::System) != system {
             return Err(Error::Refused(format!("the peers' system state differs by over {MAX_BYTES} bytes")));
@@ -96,7 +96,9 @@ fn list(ours: &Tree, theirs: &Tree, limit: usize) -> Result<Vec<Difference>> {
         let difference = difference?;
         let key = difference.key;
         let account = match key.get(..32) {
-            Some(account_key) if range != Range::System => account_id([theirs, ours], account_key)?,
+            Some(account_key) if matches!(range, Range::Headers | Range::Entries) => {
+                account_id([theirs, ours], account_key)?
+            }
             _ => None,
         };
         Ok(Difference {

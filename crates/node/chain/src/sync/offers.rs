@@ -7,7 +7,7 @@ use super::{
 use crate::{Error, Result};
 use futures::future::join_all;
 use std::time::Duration;
-use stepwise_state::ledger_root;
+use stepwise_state::ledger_root_of;
 use stepwise_types::Height;
 
 /// The most peers that are asked for a lease at once. Over 180 ms, Linux's default TCP window lets each
@@ -130,8 +130,7 @@ impl Peers {
             other => return Err(Miss::of(other, 0)),
         };
         const LIE: &str = "it offered a state that was not finalized";
-        let [headers, entries, system] = &offer.roots;
-        let ledger = ledger_root(headers, entries);
+        let (ledger, [_, _, system, _]) = (ledger_root_of(&offer.roots), &offer.roots);
         match &offer.sealed {
             None if ledger == self.genesis().ledger_root => {}
             Some(sealed) if (ledger, *system) == (sealed.header.ledger_root, sealed.header.system_root) => {

@@ -2,7 +2,7 @@
 
 use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots};
+use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots, empty_root};
 use stepwise_trust::{Relation, Sealed};
 use stepwise_types::{
     Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
@@ -58,8 +58,20 @@ impl Part {
 pub struct Offer {
     /// Its block. At height 0 there is none, and the genesis document vouches for the accounts.
     pub sealed: Option<Sealed>,
-    /// The root of each range.
+    /// The root of each range. That of the cells ends the message, and is left out if there are none.
+    #[borsh(serialize_with = "write_roots", deserialize_with = "read_roots")]
     pub roots: Roots,
+}
+
+fn write_roots([first @ .., cells]: &Roots, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    first.serialize(writer)?;
+    if *cells == empty_root() { Ok(()) } else { cells.serialize(writer) }
+}
+
+fn read_roots(reader: &mut impl std::io::Read) -> std::io::Result<Roots> {
+    let ([headers, entries, system], mut rest) = (<[_; 3]>::deserialize_reader(reader)?, Vec::new());
+    reader.read_to_end(&mut rest)?;
+    Ok([headers, entries, system, if rest.is_empty() { empty_root() } else { borsh::from_slice(&rest)? }])
 }
 
 impl Offer {

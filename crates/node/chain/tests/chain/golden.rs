@@ -52,7 +52,10 @@ fn snapshot_folder() {
 #[test]
 fn requests() {
     let empty = Store::create(Arc::new(MemDisk::new())).unwrap().empty();
-    let id = Importer::new(empty, [Hash([1; 32]); 3]).wanted(1).remove(0);
+    let id =
+        Importer::new(empty, [Hash([1; 32]), Hash([1; 32]), Hash([1; 32]), stepwise_state::empty_root()])
+            .wanted(1)
+            .remove(0);
     let requests = [
         (Request::Genesis, "00"),
         (Request::FirstCode, "01"),
@@ -81,7 +84,10 @@ fn responses() {
         hex::encode(encode(&Request::Show(sealed.clone().into()))),
         format!("0c{header_hex}0100000009")
     );
-    let offer = Offer { sealed: None, roots: [Hash([1; 32]); 3] };
+    let offer = Offer {
+        sealed: None,
+        roots: [Hash([1; 32]), Hash([1; 32]), Hash([1; 32]), stepwise_state::empty_root()],
+    };
     let responses = [
         (Response::Unavailable, "00".to_owned()),
         (Response::Behind, "01".to_owned()),

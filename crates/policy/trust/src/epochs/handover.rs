@@ -3,7 +3,7 @@
 use crate::{Error, Result, Sealed, SignedRecovery, Term};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_engine::epoch_key;
-use stepwise_state::{Proof, Range, ledger_root};
+use stepwise_state::{Proof, Range, empty_root, ledger_root};
 use stepwise_types::{Epoch, Hash, Header};
 
 /// Begins a term. Variants are only ever appended.
@@ -17,7 +17,7 @@ pub enum Handover {
         last: Sealed,
         /// Shows the new epoch's record in that block's state.
         proof: Proof,
-        /// The roots of the headers and the entries, without which a proof does not open.
+        /// The [halves](stepwise_state::ledger_halves) of that block's ledger root.
         ledger: [Hash; 2],
     },
     /// The operators let a stopped chain go on.
@@ -64,7 +64,8 @@ pub(super) fn proven_epoch(number: u64, last: &Header, proof: &Proof, ledger: &[
     if ledger_root(&ledger[0], &ledger[1]) != last.ledger_root {
         return Err(Error(format!("a handover's roots are not those of block {}", last.height)));
     }
-    let tree = proof.clone().open([ledger[0], ledger[1], last.system_root]);
+    let roots = Range::ALL.map(|range| if range == Range::System { last.system_root } else { empty_root() });
+    let tree = proof.clone().open(roots);
     let record = tree.and_then(|tree| tree.get(Range::System, &epoch_key(number))).ok().flatten();
     let epoch = record.and_then(|bytes| borsh::from_slice::<Epoch>(&bytes).ok());
     let follows =

@@ -16,7 +16,7 @@ use crate::{
 use serde::Serialize;
 use std::cmp::Reverse;
 use stepwise_engine::{Conversion, Converter, LIGHT_WEIGHT, RUN_ITEMS, item::Item};
-use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root};
+use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root_of};
 use stepwise_types::{Hash, Layout};
 use stepwise_vm::{Instance, Record, Runtime};
 
@@ -307,6 +307,5 @@ pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
         money.merge(&sums);
         items.feed(|range, key, value| hasher.push(range, key, value))
     })?;
-    let [headers, entries, _] = hasher.finish();
-    Ok((ledger_root(&headers, &entries), money))
+    Ok((ledger_root_of(&hasher.finish()), money))
 }
