@@ -1,6 +1,7 @@
 """Payments, reads and the feed."""
 
 import json
+import math
 import re
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,8 +16,6 @@ from .seen import NOTHING_SEEN
 from .signing import Key, Transaction
 
 LIFETIME_BLOCKS = 50
-# A transaction can run no earlier than this many blocks before it expires.
-WINDOW_BLOCKS = 100
 RESEND_BLOCKS = 3
 MAX_CALL_BYTES = 128 << 10
 FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far")}
@@ -72,10 +71,18 @@ class Client:
         self._nodes.forget_lost_heights(self._deadline())
         return self._ask_current(STATUS, Status.parse, self._deadline())
 
-    def sign(self, key: Key, call: str) -> Transaction:
-        """Makes a new payment, and sends nothing. Store it, then `settle` it."""
-        height, _, tag = self._nodes.tip(self._deadline())
-        return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS, nonce_tag=tag)
+    def sign(self, key: Key, call: str, *, life: float | None = None) -> Transaction:
+        """Makes a new payment, and sends nothing. Store it, then `settle` it.
+
+        It may run for 50 blocks, or for `life` seconds if that is longer. A `life` needs protocol 4.
+        """
+        height, block_seconds, tag = self._nodes.tip(self._deadline())
+        if life is None:
+            return key.sign(call, self.chain_id, height + LIFETIME_BLOCKS, nonce_tag=tag)
+        if (change := self.status().body.get("block_time_change")) and not change["ending"]:
+            block_seconds = min(block_seconds, max(change["to"]["block_time_ms"], 1) / 1000)
+        blocks = max(math.ceil(life / block_seconds), LIFETIME_BLOCKS)
+        return key.sign(call, self.chain_id, height + blocks, nonce_tag=tag, starts=height)
 
     def settle(self, transaction: Transaction, *, never_sent: bool = False, timeout: float = 600) -> Outcome:
         """Sends a transaction until its outcome is final, or gives Unknown. It is safe to repeat.
@@ -197,6 +204,8 @@ class Client:
         if not transaction.is_signed:
             return Rejected(PROBLEM + "bad-signature", "the signature does not hold")
         unsigned = {"signer": transaction.signer, "expires": transaction.expires, "call": transaction.call}
+        if transaction.starts is not None:
+            unsigned["starts"] = transaction.starts
         request = Request("/v1/check", {"min_height": height}, json.dumps(unsigned))
         passed = flawed = 0
         for answer in self._nodes.each(request, lambda _: None, deadline):
@@ -209,20 +218,25 @@ class Client:
 
     def _confirmed(self, transaction: Transaction, wait: float, deadline: float) -> Outcome | None:
         """Gives the final status that the witnesses share, unless the first node has none after `wait`."""
+        # A long-lived one that ran long ago is only in the state.
+        stored = Request("/v1/outcome", body=transaction.to_json())
+        if transaction.starts is not None and (outcome := self._shared(transaction, stored, deadline)):
+            return outcome
+        return self._shared(transaction, Request(f"/v1/transactions/{transaction.id}", wait=wait), deadline)
 
+    def _shared(self, transaction: Transaction, request: Request, deadline: float) -> Outcome | None:
         def parse(body: Json) -> Outcome | None:
             if body["id"] != transaction.id:
                 raise ValueError(f"it is about {body['id']}")
             return self._outcome(body)
 
-        request = Request(f"/v1/transactions/{transaction.id}", wait=wait)
         said: list[Outcome] = []
         for outcome in self._nodes.each(request, parse, deadline, _forbids_signing_afresh):
             if outcome and not isinstance(outcome, Refused):
                 said.append(outcome)
                 if said.count(outcome) >= self._nodes.deciding:
                     return outcome
-            elif wait and not said:
+            elif request.wait and not said:
                 break
         return None
 
@@ -243,7 +257,7 @@ class Client:
 
         # A block that few nodes have may wait for one that is down, so those come last.
         doubtful = []
-        for height in range(max(transaction.expires - WINDOW_BLOCKS, 1), transaction.expires + 1):
+        for height in transaction.life:
             request = Request(f"/v1/blocks/{height}/results")
             said = []
             for answer in self._nodes.each(

@@ -2,7 +2,7 @@
 
 use stepwise_types::{
     Header, Height, PublicKey,
-    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES, MAX_LIFE_BLOCKS},
 };
 
 /// A failure of this node rather than of its input. It is never a result: the node must stop.
@@ -65,6 +65,18 @@ pub enum Rejection {
         /// The latest expiry that the next block takes.
         latest: Height,
     },
+    /// It is long-lived, and its life has not begun.
+    #[error("the next block is {next}, before its start")]
+    NotStarted {
+        /// The next block.
+        next: Height,
+    },
+    /// It is long-lived, and no block could run it.
+    #[error("the expiry must be from 0 to {MAX_LIFE_BLOCKS} blocks after the start")]
+    BadLife,
+    /// It is long-lived, and the chain's protocol has no such format.
+    #[error("a transaction can name a start only from protocol 4 on")]
+    NoLongLives,
     /// The signer is not a member.
     #[error("{0} is not a member key")]
     NotMember(PublicKey),

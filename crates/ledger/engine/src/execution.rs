@@ -80,12 +80,12 @@ impl<'t> Checked<'t> {
             .map(|transaction| {
                 let id = transaction.id(parent.chain_id());
                 let fate = match parent.check_envelope(transaction) {
-                    Ok(()) if parent.has_run(&id, transaction.expires) => Err(LeftOut::Repeated),
+                    Ok(()) if parent.try_has_run(&id, transaction)? => Err(LeftOut::Repeated),
                     checked => checked.map_err(LeftOut::Rejected),
                 };
-                (id, fate)
+                Ok((id, fate))
             })
-            .collect();
+            .collect::<Result<_, Fault>>()?;
         let texts = Vec::from_iter(batch.iter().map(|transaction| transaction.call.as_str()));
         for ((_, fate), is_held) in fates.iter_mut().zip(held(parent.holds(), preparer.runtime, &texts)?) {
             if is_held && fate.is_ok() {
@@ -287,6 +287,7 @@ impl<'a> Execution<'a> {
             }
             migration.settle(height);
         }
+        crate::long_lived::record(&mut changes, &written.tree, height, &body.transactions, &receipts)?;
         system.ballots.expire(height);
         system.pass_deadline(height);
         changes.system(&written.tree, &system)?;

@@ -9,7 +9,7 @@ use crate::{
     records::{self, Changes},
 };
 use stepwise_types::{
-    Genesis, Hash, Height, KeyChange, PublicKey,
+    Genesis, Hash, Height, KeyChange, Params, PublicKey,
     governance::{
         Action, Approval, Authorization, Ceiling, Decision, Message, Mode, Motion, ProtocolChange, Readiness,
         Upgrade,
@@ -143,7 +143,10 @@ impl Governance<'_> {
             return Err(Invalid("the signature does not match the validator and the report".into()));
         }
         let protocol = system.protocols.pending().filter(|change| change.sequence == report.sequence);
-        if let Some(reports) = protocol.map(|it| &it.reports).or(roster.map(|it| &it.reports)) {
+        let timing = system.timing.pending().filter(|change| change.sequence == report.sequence);
+        if let Some(reports) =
+            protocol.map(|it| &it.reports).or(timing.map(|it| &it.reports)).or(roster.map(|it| &it.reports))
+        {
             return reports.check(report);
         }
         let pending = match &system.pending {
@@ -186,6 +189,11 @@ impl Governance<'_> {
                 system.v2.roster_change =
                     Some(self.schedule(system, pending, terms.clone(), terms.height, number)?);
             }
+            Action::BlockTime(terms) => {
+                let change = self.schedule(system, system.timing.pending(), *terms, terms.height, number)?;
+                system.allows_block_time(&self.params(system), terms)?;
+                system.timing.change = Some(change);
+            }
             Action::Cancel => self.cancel(system, system.latest_authorization(motion.sequence))?,
             Action::Withdraw(target) => {
                 let pending = system.authorizations().find(|(it, _)| it == target);
@@ -204,7 +212,7 @@ impl Governance<'_> {
                 system.open_migration_mut().ok_or(Reason::NoMigration)?.ceiling = moving(ceiling)?
             }
             Action::BlockWeight(weight) => {
-                let least = self.genesis.params.step_weight.saturating_mul(4);
+                let least = self.params(system).step_weight.saturating_mul(4);
                 if *weight < least {
                     return Err(Reason::LightBlock.with(&[&least]));
                 }
@@ -233,7 +241,8 @@ impl Governance<'_> {
         }
         system.allows(upgrade)?;
         let is_return = upgrade.mode == Mode::Return;
-        let deadline = self.deadline(upgrade.height, is_return || system.open_migration().is_some())?;
+        let deadline =
+            self.deadline(system, upgrade.height, is_return || system.open_migration().is_some())?;
         moving(&upgrade.ceiling)?;
         Ok(Pending {
             upgrade: *upgrade,
@@ -258,19 +267,23 @@ impl Governance<'_> {
             return Err(Reason::ChangePending.with(&[&pending.height]));
         }
         let is_repair = system.open_migration().is_some() && !system.rules().keeps_full_notice;
-        let deadline = self.deadline(height, is_repair)?;
+        let deadline = self.deadline(system, height, is_repair)?;
         Ok(Scheduled { to, height, sequence, deadline, reports: Reports::default(), ending: None })
     }
 
+    fn params(&self, system: &System) -> Params {
+        system.timing.params(&self.genesis.params)
+    }
+
     /// The block at which a change for `height` locks in, if that leaves enough notice.
-    fn deadline(&self, height: Height, is_repair: bool) -> Result<Height, String> {
-        let params = &self.genesis.params;
+    fn deadline(&self, system: &System, height: Height, is_repair: bool) -> Result<Height, String> {
+        let params = &self.params(system);
         let notice = if is_repair { params.repair_notice_blocks } else { params.notice_blocks };
-        let earliest = self.height.saturating_add(notice);
+        let earliest = system.timing.height_after(params, self.height, notice);
         if height < earliest {
-            return Err(Reason::ShortNotice.with(&[&notice, &earliest]));
+            return Err(Reason::ShortNotice.with(&[&(earliest - self.height), &earliest]));
         }
-        Ok(height - params.lead_blocks)
+        Ok(system.timing.height_before(params, height, params.lead_blocks))
     }
 
     fn cancel(&self, system: &mut System, target: Option<(Authorization, Height)>) -> Result<(), String> {
@@ -302,6 +315,7 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
         Action::MemberKeys(_) => system.rules().has_signing_keys,
+        Action::BlockTime(_) => system.rules().changes_block_time,
         Action::Withdraw(_) => system.rules().names_cancelled_change,
         Action::Upgrade(Upgrade { mode: Mode::Provisional | Mode::Return, .. }) | Action::Confirm(_) => {
             system.rules().returns

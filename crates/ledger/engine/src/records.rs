@@ -5,7 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Epoch, Genesis, Hash, PublicKey, encode, governance::Decision, reason::in_words};
+use stepwise_types::{
+    Epoch, Genesis, Hash, Height, Outcome, PublicKey, Receipt, encode, governance::Decision, reason::in_words,
+};
 
 /// The key of the [`System`] record. Its name carries the version of all records here.
 const SYSTEM: &[u8] = b"system-v1";
@@ -15,6 +17,8 @@ const EPOCH: &[u8] = b"epoch/";
 const SUBJECTS: &[u8] = b"subjects";
 const MOTIONS: &[u8] = b"motions/";
 const PROTOCOL: &[u8] = b"protocol";
+const TIMING: &[u8] = b"timing";
+const OUTCOME: &[u8] = b"transaction/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const MEMBER: &[u8] = b"member/";
@@ -53,6 +57,7 @@ impl Changes {
         let record = if rest.v4 == Default::default() { encode(&rest) } else { encode(&(&rest, &rest.v4)) };
         self.0.insert(SYSTEM.to_vec(), Some(record));
         self.unless_default(PROTOCOL, &system.protocols);
+        self.unless_default(TIMING, &system.timing);
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
         self.unless_default(CORRECTION_FOLLOWS, &system.correction_follows);
@@ -114,9 +119,35 @@ impl Changes {
         self.0.insert([PARKED, item_key].concat(), parked.map(encode));
     }
 
+    /// Keeps a receipt of block `height` at least `through` that later one.
+    pub fn outcome(&mut self, through: Height, height: Height, receipt: &Receipt) {
+        self.0.insert(outcome_key(through, &receipt.id), Some(encode(&(height, &receipt.outcome))));
+    }
+
+    /// Deletes at `most` so many of the outcomes that need not be kept through `height`.
+    pub fn forget_outcomes(&mut self, tree: &Tree, height: Height, most: usize) -> Result<(), Fault> {
+        for record in under(tree, OUTCOME, &[]).take(most) {
+            let key = record?.0;
+            if key[..] >= height.to_be_bytes()[..] {
+                break;
+            }
+            self.0.insert([OUTCOME, &key].concat(), None);
+        }
+        Ok(())
+    }
+
     pub fn apply(self, tree: &Tree) -> Result<Tree, Fault> {
         Ok(tree.apply(Range::System, self.0.into_iter().collect())?)
     }
+}
+
+fn outcome_key(through: Height, id: &Hash) -> Vec<u8> {
+    [OUTCOME, &through.to_be_bytes(), &id.0].concat()
+}
+
+/// The block and the outcome that [`Changes::outcome`] has kept.
+pub(crate) fn outcome(tree: &Tree, through: Height, id: &Hash) -> Result<Option<(Height, Outcome)>, Fault> {
+    record(tree, &outcome_key(through, id))
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.
@@ -138,6 +169,7 @@ fn protocols(tree: &Tree) -> Result<Protocols, Fault> {
 pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     let (protocols, mut system) = (protocols(tree)?, system_for_queries(tree)?);
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
+    system.timing = record(tree, TIMING)?.unwrap_or_default();
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();

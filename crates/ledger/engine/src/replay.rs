@@ -60,7 +60,7 @@ impl Replay {
         if runtime.hash() != block.header.code_hash {
             return Err(differs(&"its header names other code"));
         }
-        self.system.enact(height, 1).map_err(Fault::from)?;
+        self.system.enact(&self.genesis.params, height, 1).map_err(Fault::from)?;
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };

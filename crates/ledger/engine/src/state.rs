@@ -33,9 +33,11 @@ pub struct State {
     pub(crate) tree: Tree,
     header: Arc<Header>,
     pub(crate) system: Arc<System>,
+    /// The terms of the next block.
+    pub(crate) params: Arc<Params>,
     /// Sorted.
     members: Arc<[PublicKey]>,
-    recent: Arc<Recent>,
+    pub(crate) recent: Arc<Recent>,
     pub(crate) giants: Arc<KnownGiants>,
 }
 
@@ -56,6 +58,7 @@ impl State {
             ended: None,
             migration: None,
             protocols: Default::default(),
+            timing: Default::default(),
             v2: Default::default(),
             v4: Default::default(),
             correction_follows: None,
@@ -111,10 +114,12 @@ impl State {
             return Err(Fault::Inconsistent(format!("the receipts of block {height} are missing")));
         }
         let genesis = records::genesis(&tree)?;
+        let system = records::system(&tree, &genesis)?;
         Ok(Self {
             runtimes,
             chain_id: genesis.chain_id(),
-            system: Arc::new(records::system(&tree, &genesis)?),
+            params: Arc::new(system.params_after(&genesis.params, header.height)),
+            system: Arc::new(system),
             genesis: Arc::new(genesis),
             members: records::members(&tree)?,
             tree,
@@ -134,7 +139,8 @@ impl State {
     ) -> Result<Self, Fault> {
         let (system, header) = (Arc::new(records::system_for_queries(&tree)?), Arc::new(header));
         let (members, recent, giants) = Default::default();
-        Ok(Self { runtimes, chain_id, genesis, tree, header, system, members, recent, giants })
+        let params = Arc::new(genesis.params);
+        Ok(Self { runtimes, chain_id, genesis, params, tree, header, system, members, recent, giants })
     }
 
     pub(crate) fn child(
@@ -148,8 +154,9 @@ impl State {
         recent.add(header.height, receipts);
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
         let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
+        let params = Arc::new(system.params_after(&self.genesis.params, header.height));
         let (header, system, recent) = (Arc::new(header), Arc::new(system), Arc::new(recent));
-        Ok(Self { tree, header, system, members, recent, giants: Arc::default(), ..self.clone() })
+        Ok(Self { tree, header, system, params, members, recent, giants: Arc::default(), ..self.clone() })
     }
 
     /// All stored items.
@@ -177,9 +184,9 @@ impl State {
         &self.genesis
     }
 
-    /// The chain's timing and first limits.
+    /// The terms of the next block. A motion may have set another block weight and protocol: see [`Self::system`].
     pub fn params(&self) -> &Params {
-        &self.genesis.params
+        &self.params
     }
 
     /// The rules in force, the pending upgrade and the migration.
@@ -313,11 +320,6 @@ impl State {
         Draft::new(self)
     }
 
-    /// Whether this transaction has run. Only reliable until it expires.
-    pub fn has_run(&self, id: &Hash, expires: Height) -> bool {
-        self.recent.contains(id, expires)
-    }
-
     /// Whether the next block can hold this message without harm.
     pub fn check_message(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
         if matches!(message, Message::Urge(_)) {
@@ -355,13 +357,10 @@ impl State {
 
     /// Checks a transaction's size, expiry and signer for the next block.
     pub(crate) fn check_envelope(&self, transaction: &Transaction) -> Result<(), Rejection> {
-        let next = self.height() + 1;
         if transaction.call.len() > MAX_CALL_BYTES {
             Err(Rejection::TooLarge)
-        } else if transaction.expires < next {
-            Err(Rejection::Expired { next })
-        } else if transaction.expires > next + EXPIRY_WINDOW {
-            Err(Rejection::TooEarly { latest: next + EXPIRY_WINDOW })
+        } else if let Err(rejection) = self.check_life(transaction) {
+            Err(rejection)
         } else {
             self.check_signer(transaction)
         }

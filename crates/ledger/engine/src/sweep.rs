@@ -60,6 +60,7 @@ impl State {
     pub(crate) fn next_system(&self) -> Result<System, stepwise_types::Unsupported> {
         let (mut system, tree) = (self.system().clone(), self.tree());
         system.enact(
+            &self.genesis.params,
             self.height() + 1,
             tree.totals(Range::Headers).items + tree.totals(Range::Entries).items,
         )?;

@@ -1,10 +1,10 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Holds, Jobs, Keyring, Migration, Reports, Scheduled, WayBack};
+use crate::{Ballots, Cursor, Holds, Jobs, Keyring, Migration, Reports, Scheduled, Timing, WayBack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use stepwise_types::{
-    Epoch, Hash, Height, Layout, Progress, Protocol, PublicKey, RosterChange, Rules, Unsupported,
+    Epoch, Hash, Height, Layout, Params, Progress, Protocol, PublicKey, RosterChange, Rules, Unsupported,
     governance::{Authorization, ChangeKind, Mode, Readiness, Upgrade},
     limits::ROLL_CALL_BLOCKS,
     reason::Reason,
@@ -30,6 +30,9 @@ pub struct System {
     /// The node's own rules. They have a record of their own, which every version can read.
     #[borsh(skip)]
     pub protocols: Protocols,
+    /// The block time. Its record is absent until a motion authorizes a change.
+    #[borsh(skip)]
+    pub timing: Timing,
     /// What only protocol 2 has. Its record is absent while every field has its default.
     #[borsh(skip)]
     pub v2: SinceV2,
@@ -171,6 +174,7 @@ impl System {
         let kinds = [
             (ChangeKind::Upgrade, self.pending.as_ref().map(|it| (it.sequence, it.deadline))),
             (ChangeKind::Protocol, self.protocols.pending().map(|it| (it.sequence, it.deadline))),
+            (ChangeKind::BlockTime, self.timing.pending().map(|it| (it.sequence, it.deadline))),
             (ChangeKind::Roster, self.pending_roster().map(|it| (it.sequence, it.deadline))),
         ];
         kinds.into_iter().filter_map(|(change, pending)| {
@@ -196,10 +200,11 @@ impl System {
         self.epoch.changed(&self.pending_roster()?.to).ok()
     }
 
-    /// The reports on, and the ending of, the pending change of protocol or roster that this decision authorized.
+    /// The reports on, and the ending of, the pending change other than an upgrade that this decision authorized.
     pub(crate) fn scheduled_mut(&mut self, sequence: u64) -> Option<(&mut Reports, &mut Option<Ending>)> {
         let protocol = self.protocols.change.as_mut().and_then(|change| change.pending_as(sequence));
-        protocol.or(self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence)))
+        let timing = self.timing.change.as_mut().and_then(|change| change.pending_as(sequence));
+        protocol.or(timing).or(self.v2.roster_change.as_mut().and_then(|change| change.pending_as(sequence)))
     }
 
     fn start_epoch(&mut self, epoch: Arc<Epoch>) {
@@ -210,6 +215,7 @@ impl System {
         }
         self.pending.iter_mut().for_each(|pending| pending.reports.keep(&epoch));
         self.protocols.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
+        self.timing.pending_mut().into_iter().for_each(|change| change.reports.keep(&epoch));
         self.v2.roster_change.iter_mut().for_each(|change| change.ending = Some(Ending::Enacted));
         (self.v2.epoch, self.epoch) = (epoch.number, epoch);
     }
@@ -235,9 +241,10 @@ impl System {
         Ok(())
     }
 
-    /// Starts block `height`: a pending epoch, protocol and code take over if this is their height. The
-    /// ledger has `items` items.
-    pub(crate) fn enact(&mut self, height: Height, items: u64) -> Result<(), Unsupported> {
+    /// Starts block `height`: a pending block time, epoch, protocol and code take over if this is their height.
+    /// The ledger has `items` items.
+    pub(crate) fn enact(&mut self, founded: &Params, height: Height, items: u64) -> Result<(), Unsupported> {
+        self.enact_timing(founded, height);
         if let Some(epoch) = self.next_epoch.take_if(|epoch| epoch.first_height == height) {
             self.start_epoch(epoch);
         }
@@ -308,6 +315,9 @@ impl System {
             self.v2.roster_change.iter_mut().for_each(|change| change.ending = ending.clone());
         }
         if let Some(change) = self.protocols.pending_mut().filter(|change| change.deadline == height) {
+            change.ending = change.reports.shortfall(validators).map(lapse);
+        }
+        if let Some(change) = self.timing.pending_mut().filter(|change| change.deadline == height) {
             change.ending = change.reports.shortfall(validators).map(lapse);
         }
         let Some(pending) = self.pending.as_ref().filter(|pending| pending.deadline == height) else {

@@ -111,13 +111,14 @@ impl State {
     /// in force, and no upgrade is pending. No network has agreed to the result, so it is for a rehearsal on a copy.
     pub fn unhindered(&self, params: Params) -> Result<Self, Fault> {
         let mut system = records::system(&self.tree, &self.genesis)?;
-        (system.pending, system.v2.holds) = Default::default();
+        (system.pending, system.v2.holds, system.timing) = Default::default();
         system.block_weight = params.block_weight;
         if params.protocol.version > system.protocols.current.version {
             system.adopt(params.protocol)?;
         }
         let mut state = self.clone();
         state.system = Arc::new(system);
+        state.params = Arc::new(params);
         state.genesis = Arc::new(Genesis { params, ..Genesis::clone(&self.genesis) });
         Ok(state)
     }

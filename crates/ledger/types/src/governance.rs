@@ -2,8 +2,8 @@
 
 use crate::correction::{Correction, CorrectionCall};
 use crate::{
-    Hash, Height, KeyChange, MemberKeys, Protocol, PublicKey, RosterChange, Rules, SecretKey, Signature,
-    encode,
+    BlockTimeChange, Hash, Height, KeyChange, MemberKeys, Protocol, PublicKey, RosterChange, Rules,
+    SecretKey, Signature, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,8 @@ pub enum Action {
     Confirm(Height),
     /// Replaces all of a member's keys, whatever the member or a thief has made of them meanwhile.
     MemberKeys(MemberKeys),
+    /// Changes the block time, and the budget and the weights with it.
+    BlockTime(BlockTimeChange),
 }
 
 /// What operators can authorize for a height. One of each can be pending.
@@ -121,6 +123,9 @@ pub enum ChangeKind {
     Protocol,
     /// New validators or operators.
     Roster,
+    /// A new block time.
+    #[serde(alias = "block-time")]
+    BlockTime,
 }
 
 /// Names one authorized change.
@@ -168,6 +173,8 @@ pub enum Subject {
     Calls,
     /// This member's keys.
     Keys(PublicKey),
+    /// The next block time.
+    BlockTime,
 }
 
 impl Subject {
@@ -184,6 +191,7 @@ impl Action {
             Self::Upgrade(_) | Self::Confirm(_) => Subject::Code,
             Self::Protocol(_) => Subject::Protocol,
             Self::Roster(_) => Subject::Roster,
+            Self::BlockTime(_) => Subject::BlockTime,
             Self::Cancel => Subject::Cancel,
             Self::MemberKeys(terms) => Subject::Keys(terms.member),
             Self::Withdraw(target) => Subject::Withdrawal(target.change),
@@ -263,6 +271,7 @@ impl Action {
         match self {
             Self::Upgrade(Upgrade { height, .. })
             | Self::Roster(RosterChange { height, .. })
+            | Self::BlockTime(BlockTimeChange { height, .. })
             | Self::Protocol(ProtocolChange { height, .. }) => Some(*height),
             _ => None,
         }

@@ -51,6 +51,9 @@ impl fmt::Display for Action {
                     .map(|(verb, keys)| format!("{verb} {keys}"));
                 format!("from height {}, {}", change.height, Vec::from_iter(parts).join("; "))
             }
+            Self::BlockTime(terms) => {
+                format!("make a block every {} ms from height {}", terms.block_time_ms, terms.height)
+            }
             Self::Hold(None) => "hold all calls".to_owned(),
             Self::Hold(Some(kind)) => format!("hold the calls of kind {kind}"),
             Self::Lift(None) => "lift every hold on calls".to_owned(),
@@ -95,6 +98,7 @@ impl fmt::Display for Authorization {
         let change = match self.change {
             ChangeKind::Upgrade => "upgrade",
             ChangeKind::Protocol => "change of protocol",
+            ChangeKind::BlockTime => "change of block time",
             ChangeKind::Roster => "change of roster",
         };
         write!(formatter, "the {change} that decision {} authorized", self.decision)

@@ -7,6 +7,7 @@
 
 pub mod api;
 mod block;
+mod block_time;
 mod bytes;
 pub mod correction;
 mod epoch;
@@ -28,6 +29,7 @@ mod transaction;
 mod upgrade;
 
 pub use block::{Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, state_root};
+pub use block_time::{BlockTimeChange, rescaled};
 pub use bytes::{Hash, HexError, Nonce, NonceTag, PublicKey, Signature};
 pub use epoch::{Epoch, Newcomer, RosterChange};
 pub use genesis::{Genesis, GenesisError, Params, Validator};

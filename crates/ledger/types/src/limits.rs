@@ -39,8 +39,14 @@ pub const MAX_MEMBER_KEYS: usize = 16;
 /// A change of roster rests on what validators have reported in this many blocks before its lock height.
 pub const ROLL_CALL_BLOCKS: u64 = 20;
 
-/// A transaction may run at heights `expires - EXPIRY_WINDOW` to `expires`.
+/// A transaction that names no start may run at heights `expires - EXPIRY_WINDOW` to `expires`.
 pub const EXPIRY_WINDOW: u64 = 100;
+
+/// The most blocks from a long-lived transaction's start to its expiry.
+pub const MAX_LIFE_BLOCKS: u64 = 1_000_000;
+
+/// The block times that a motion can set, in milliseconds.
+pub const BLOCK_TIMES_MS: std::ops::RangeInclusive<u64> = 100..=600_000;
 
 /// An expiry this far ahead of any node's height is never refused for good.
 pub const PROMISED_EXPIRY: u64 = 50;

@@ -1,16 +1,23 @@
 //! A member's signed call.
 
-use crate::{Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Signature};
+use crate::{Hash, Height, Nonce, NonceTag, PublicKey, SecretKey, Signature, limits::EXPIRY_WINDOW};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::io::{self, Read};
+use std::{
+    io::{self, Read},
+    ops::RangeInclusive,
+};
 use utoipa::ToSchema;
 
 const DOMAIN: &[u8] = b"stepwise-tx-v1";
+const LONG_LIVED_DOMAIN: &[u8] = b"stepwise-tx-v2";
 
 /// In the binary form, this bit of the call's length says that a key follows the signature. No call is that long, so
 /// a transaction without one keeps the bytes that it was released with.
 const HAS_KEY: u32 = 1 << 31;
+
+/// This one says that a start comes last.
+const HAS_START: u32 = 1 << 30;
 
 /// A signed call. Its JSON form is the body of `POST /v1/transactions`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +25,9 @@ const HAS_KEY: u32 = 1 << 31;
 pub struct Transaction {
     /// The member's id, which is its first key.
     pub signer: PublicKey,
+    /// The first height at which a long-lived transaction may run. Without it, that is 100 blocks before the expiry.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starts: Option<Height>,
     /// The last height at which it may run.
     pub expires: Height,
     /// Chosen by the client.
@@ -40,7 +50,7 @@ impl Transaction {
 
     /// A transaction whose signature does not hold yet.
     pub fn unsigned(signer: PublicKey, expires: Height, nonce: Nonce, call: String) -> Self {
-        Self { signer, expires, nonce, call, signature: Signature::default(), key: None }
+        Self { signer, starts: None, expires, nonce, call, signature: Signature::default(), key: None }
     }
 
     /// The same transaction, signed by one of its member's keys.
@@ -52,6 +62,11 @@ impl Transaction {
     /// The same transaction, with a signature that `key` made elsewhere.
     pub fn with_signature(self, key: PublicKey, signature: Signature) -> Self {
         Self { signature, key: (key != self.signer).then_some(key), ..self }
+    }
+
+    /// The heights at which it may run.
+    pub fn life(&self) -> RangeInclusive<Height> {
+        self.starts.unwrap_or(self.expires.saturating_sub(EXPIRY_WINDOW)).max(1)..=self.expires
     }
 
     /// The key under which the signature must hold.
@@ -66,8 +81,10 @@ impl Transaction {
 
     /// The bytes that the signature and the id cover.
     pub fn signed_bytes(&self, chain_id: &Hash) -> Vec<u8> {
-        let expires = self.expires.to_be_bytes();
-        [DOMAIN, &chain_id.0, &self.signer.0, &expires, &self.nonce.0, self.call.as_bytes()].concat()
+        let (starts, expires) = (self.starts.map(Height::to_be_bytes), self.expires.to_be_bytes());
+        let (domain, starts) =
+            starts.as_ref().map_or((DOMAIN, &[][..]), |starts| (LONG_LIVED_DOMAIN, starts));
+        [domain, &chain_id.0, &self.signer.0, starts, &expires, &self.nonce.0, self.call.as_bytes()].concat()
     }
 
     /// The id. It does not cover the signature.
@@ -82,18 +99,25 @@ impl Transaction {
 
     /// The bytes that it takes in a block.
     pub fn encoded_size(&self) -> usize {
-        32 + 8 + 16 + 4 + self.call.len() + 64 + self.later_key().map_or(0, size_of_val)
+        32 + 8
+            + 16
+            + 4
+            + self.call.len()
+            + 64
+            + self.later_key().map_or(0, size_of_val)
+            + self.starts.map_or(0, |_| 8)
     }
 }
 
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let length = u32::try_from(self.call.len()).map_err(io::Error::other)?;
-        let flags = self.later_key().map_or(0, |_| HAS_KEY);
+        let flags = self.later_key().map_or(0, |_| HAS_KEY) | self.starts.map_or(0, |_| HAS_START);
         BorshSerialize::serialize(&(self.signer, self.expires, self.nonce, length | flags), writer)?;
         writer.write_all(self.call.as_bytes())?;
         writer.write_all(&self.signature.0)?;
-        self.later_key().map_or(Ok(()), |key| writer.write_all(&key.0))
+        self.later_key().map_or(Ok(()), |key| writer.write_all(&key.0))?;
+        self.starts.map_or(Ok(()), |starts| writer.write_all(&starts.to_le_bytes()))
     }
 }
 
@@ -103,7 +127,7 @@ impl BorshDeserialize for Transaction {
             T::deserialize_reader(reader)
         }
         let (signer, expires, nonce, marked): (_, _, _, u32) = read(reader)?;
-        let length = (marked & !HAS_KEY).to_le_bytes();
+        let length = (marked & !(HAS_KEY | HAS_START)).to_le_bytes();
         let (call, signature) = (read(&mut length.chain(&mut *reader))?, read(reader)?);
         let key = (marked & HAS_KEY != 0).then(|| read(reader)).transpose()?;
         if key == Some(signer) {
@@ -112,7 +136,8 @@ impl BorshDeserialize for Transaction {
                 "a member's first key is never written out",
             ));
         }
-        Ok(Self { signer, expires, nonce, call, signature, key })
+        let starts = (marked & HAS_START != 0).then(|| read(reader)).transpose()?;
+        Ok(Self { signer, starts, expires, nonce, call, signature, key })
     }
 }
 

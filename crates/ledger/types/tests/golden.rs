@@ -219,3 +219,19 @@ fn hex_is_read_in_either_case_and_at_exactly_its_length() {
 fn the_account_without_an_id_is_called_the_settings() {
     assert_eq!(["", "a\n"].map(account_in_words), ["the runtime's settings", r#"account "a\n""#]);
 }
+
+#[test]
+fn a_long_lived_transaction_and_a_change_of_block_time_are_pinned() {
+    let (brief, long) = (transaction(1), Transaction { starts: Some(7), ..transaction(1) });
+    let signed = brief.signed_bytes(&hash(1));
+    let expected = [b"stepwise-tx-v2", &signed[14..78], &7u64.to_be_bytes(), &signed[78..]].concat();
+    assert_eq!(long.signed_bytes(&hash(1)), expected);
+
+    let mut stored = [&encode(&brief)[..], &7u64.to_le_bytes()].concat();
+    stored[59] |= 0x40;
+    assert_eq!((encode(&long), long.encoded_size()), (stored.clone(), stored.len()));
+    assert_eq!(borsh::from_slice(&stored).ok(), Some(long));
+
+    let change = Action::BlockTime(BlockTimeChange { block_time_ms: 500, height: 9 });
+    assert_eq!(encode(&change), encode(&(18u8, 500u64, 9u64)));
+}

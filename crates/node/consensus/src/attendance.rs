@@ -1,12 +1,10 @@
 //! Who is connected, who votes, and who says that it cannot. Nothing here decides what may be signed.
 
-use crate::{
-    network::Link,
-    protocol::{Committee, Timeouts},
-};
+use crate::{network::Link, pacer::Pacer, protocol::Committee};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 use stepwise_host::Host;
@@ -33,14 +31,15 @@ pub struct Attendance {
     host: Host,
     committee: Committee,
     link: Link,
+    pacer: Arc<Pacer>,
     /// By the validators' places in the committee.
     signs: Mutex<Vec<Signs>>,
 }
 
 impl Attendance {
-    pub fn new(host: Host, committee: Committee, link: Link) -> Self {
+    pub fn new(host: Host, committee: Committee, link: Link, pacer: Arc<Pacer>) -> Self {
         let signs = Mutex::new(vec![Signs::default(); committee.members().len()]);
-        Self { host, committee, link, signs }
+        Self { host, committee, link, pacer, signs }
     }
 
     pub fn voted(&self, validator: usize) {
@@ -72,7 +71,7 @@ impl Attendance {
 
     /// A validator calls the roll for as long as it is not informed.
     fn still_holds(&self, word: &Word) -> bool {
-        let timeouts = Timeouts::new(&self.committee);
+        let timeouts = self.pacer.timeouts();
         word.standing == Standing::Informed
             || self.host.elapsed() <= word.at + timeouts.silence + timeouts.last_roll_call
     }
@@ -92,7 +91,7 @@ impl Attendance {
 
     /// The connected validators that have voted lately, and have not left or said that they abstain since.
     pub fn voters(&self) -> BTreeSet<PublicKey> {
-        let since = self.host.elapsed().saturating_sub(Timeouts::new(&self.committee).skip());
+        let since = self.host.elapsed().saturating_sub(self.pacer.timeouts().skip());
         self.of_connected(|signs| signs.voted_at.filter(|at| *at >= since)).into_keys().collect()
     }
 

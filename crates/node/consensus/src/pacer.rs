@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 use stepwise_host::{Host, runtime::ViewClock};
+use stepwise_types::Params;
 use tokio::sync::Notify;
 
 /// Views may time out this often in a row before deadlines grow. Dead leaders do that too.
@@ -17,11 +18,17 @@ const FREE_FAILURES: u32 = 2;
 /// finalize does not race through views.
 const EARLY_ENDS: u32 = 8;
 
+/// Gives the terms of the coming blocks. It must not block.
+pub type ComingParams = Arc<dyn Fn() -> Params + Send + Sync>;
+
 /// Follows the views, and sets the deadlines of each.
 pub struct Pacer {
     pub clock: Arc<ViewClock>,
     host: Host,
-    timeouts: Timeouts,
+    committee: Committee,
+    params: ComingParams,
+    /// What the library was given.
+    founding: Timeouts,
     /// Our place in the committee.
     index: usize,
     deadlines: Mutex<Deadlines>,
@@ -54,17 +61,24 @@ struct Deadlines {
 }
 
 impl Pacer {
-    pub fn new(host: Host, committee: &Committee, index: usize) -> Self {
-        let (now, timeouts) = (host.elapsed(), Timeouts::new(committee));
-        let deadlines = Deadlines { entered: now, slot: now + timeouts.block_time, ..Deadlines::default() };
+    pub fn new(host: Host, committee: &Committee, index: usize, params: ComingParams) -> Self {
+        let now = host.elapsed();
+        let deadlines = Deadlines { entered: now, slot: now + params().block_time(), ..Deadlines::default() };
         Self {
             clock: Arc::new(ViewClock::new(host.clone())),
             host,
-            timeouts,
+            committee: committee.clone(),
+            params,
+            founding: Timeouts::new(committee),
             index,
             deadlines: Mutex::new(deadlines),
             entry: Notify::new(),
         }
+    }
+
+    /// The timeouts for the coming blocks.
+    pub fn timeouts(&self) -> Timeouts {
+        Timeouts::under(&self.committee, &(self.params)())
     }
 
     /// The current view, and for how long it has lasted.
@@ -76,13 +90,14 @@ impl Pacer {
     /// Notes a proposal's stamp. If it is ahead of our clock, the next slot is later too.
     pub fn stamped(&self, view: u64, time_ms: u64) {
         let ahead = Duration::from_millis(time_ms.saturating_sub(self.host.now_ms()));
-        self.began(view, ahead.min(self.timeouts.view()));
+        self.began(view, ahead.min(self.timeouts().view()));
     }
 
     /// Notes our own proposal's stamp. Only we can leave its view before that time.
     pub fn proposed(&self, view: u64, time_ms: u64) {
         let ahead = Duration::from_millis(time_ms.saturating_sub(self.host.now_ms()));
-        self.deadlines.lock().own_proposal = (view, self.host.elapsed() + ahead.min(self.timeouts.build / 2));
+        let began = self.host.elapsed() + ahead.min(self.timeouts().build / 2);
+        self.deadlines.lock().own_proposal = (view, began);
     }
 
     pub fn notarized(&self, view: u64) {
@@ -152,7 +167,7 @@ impl Pacer {
 
     /// Sets the deadlines of `view`, which the library has just entered, unless it is an old one.
     pub fn enter(&self, view: u64, after_block: bool) -> bool {
-        let (now, timeouts) = (self.host.elapsed(), &self.timeouts);
+        let (now, timeouts) = (self.host.elapsed(), self.timeouts());
         let mut deadlines = self.deadlines.lock();
         if view <= deadlines.view {
             return false;
@@ -179,8 +194,16 @@ impl Pacer {
         // After a block the slot is far off, so a slow leader can be given longer for nothing.
         let wait = if after_block { timeouts.grace.max(timeouts.build / 2) } else { timeouts.grace };
         deadlines.show_by = now + wait + patience;
-        let pause = patience + allowed.saturating_sub(timeouts.block_time);
-        self.clock.shift(timeouts.block_time.saturating_sub(allowed), pause);
+        let (wanted, founding) = (allowed + timeouts.grace, &self.founding);
+        let pause = patience + wanted.saturating_sub(founding.leader());
+        self.clock.shift(founding.leader().saturating_sub(wanted), pause);
+        // Between the library's two deadlines, the clock makes up for the second.
+        self.clock.shift_later(
+            wanted + patience + founding.certify.min(timeouts.certify) / 2,
+            founding.certify.saturating_sub(timeouts.certify),
+            timeouts.certify.saturating_sub(founding.certify),
+        );
+        self.clock.stretch_silence(founding.skip(), timeouts.skip());
         self.entry.notify_one();
         true
     }
@@ -199,6 +222,6 @@ impl Pacer {
     }
 
     fn expire(&self) {
-        self.clock.shift(self.timeouts.view(), Duration::ZERO);
+        self.clock.shift(self.founding.view(), Duration::ZERO);
     }
 }

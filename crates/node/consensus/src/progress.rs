@@ -3,10 +3,12 @@
 use crate::{
     certificates::Certificates,
     network::Inbox,
-    protocol::{Certificate, Committee, Peer},
+    pacer::Pacer,
+    protocol::{Certificate, Peer},
 };
 use commonware_codec::Encode;
 use parking_lot::{Mutex, MutexGuard};
+use std::sync::Arc;
 use stepwise_types::Height;
 use tokio::sync::watch;
 
@@ -17,26 +19,14 @@ const KEEP_BLOCKS: (u64, u64) = (8, 64);
 pub struct Progress {
     certificates: Mutex<Certificates>,
     applied: watch::Sender<Height>,
-    kept_blocks: u64,
+    pacer: Arc<Pacer>,
     /// The library's queue of certificates, and our own name in it.
     inbox: (Inbox, Peer),
 }
 
 impl Progress {
-    pub fn new(
-        committee: &Committee,
-        certificates: Certificates,
-        applied: Height,
-        inbox: (Inbox, Peer),
-    ) -> Self {
-        let kept_blocks =
-            (KEEP_MS / committee.params().block_time_ms.max(1)).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1);
-        Self {
-            certificates: Mutex::new(certificates),
-            applied: watch::Sender::new(applied),
-            kept_blocks,
-            inbox,
-        }
+    pub fn new(pacer: Arc<Pacer>, certificates: Certificates, applied: Height, inbox: (Inbox, Peer)) -> Self {
+        Self { certificates: Mutex::new(certificates), applied: watch::Sender::new(applied), pacer, inbox }
     }
 
     pub fn certificates(&self) -> MutexGuard<'_, Certificates> {
@@ -58,14 +48,15 @@ impl Progress {
 
     /// How many blocks the library keeps below the last one applied.
     pub fn kept_blocks(&self) -> u64 {
-        self.kept_blocks
+        let block_time_ms = self.pacer.timeouts().block_time.as_millis() as u64;
+        (KEEP_MS / block_time_ms.max(1)).clamp(KEEP_BLOCKS.0, KEEP_BLOCKS.1)
     }
 
     /// Whether the library should hear no votes and certificates for now, as if it were cut off. It stores every final
     /// block until the node has applied it, and a node that is this far behind fetches blocks by itself.
     pub fn is_left_behind(&self) -> bool {
-        let applied = self.applied();
-        self.certificates().height() > applied.saturating_add(self.kept_blocks)
+        let reach = self.applied().saturating_add(self.kept_blocks());
+        self.certificates().height() > reach
     }
 
     /// Gives the library a certificate that came by another way than its own channel.

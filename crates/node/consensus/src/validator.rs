@@ -8,7 +8,7 @@ use crate::{
     gate::Gate,
     keeper::Keeper,
     network::{Links, Transport},
-    pacer::Pacer,
+    pacer::{ComingParams, Pacer},
     progress::Progress,
     protocol::{Certificate, Committee, Error, Keys, Term},
     record::{Discard, Store},
@@ -48,6 +48,8 @@ pub struct Seat {
     /// The height of the epoch's last block, on the branch that the node follows, once that is known. The app
     /// must refuse any child of that block.
     pub last_height: LastHeight,
+    /// The block time and the budget by which it waits for others.
+    pub params: ComingParams,
     /// After a recovery, the hashes of the term's first headers, each with its block if this node has it.
     pub kept: Vec<(Hash, Option<Arc<Block>>)>,
     /// Whether the recovery that begins the term names this process. It then ran before the operators signed, so
@@ -61,7 +63,17 @@ impl Seat {
     /// A seat in a term that has no end, and keeps no blocks.
     pub fn new(committee: Committee, start: StartingPoint) -> Self {
         let last_height = Arc::new(|| None);
-        Self { committee, start, last_height, kept: Vec::new(), is_named: false, requires_marks: false }
+        let founding = *committee.params();
+        let params = Arc::new(move || founding);
+        Self {
+            committee,
+            start,
+            last_height,
+            params,
+            kept: Vec::new(),
+            is_named: false,
+            requires_marks: false,
+        }
     }
 }
 
@@ -204,7 +216,7 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`crate::Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
-        let Seat { committee, start, last_height, kept, is_named, requires_marks } = seat;
+        let Seat { committee, start, last_height, params, kept, is_named, requires_marks } = seat;
         let term = committee.term().number();
         self.leave();
         self.follow(&committee);
@@ -223,9 +235,10 @@ impl Network {
         gate.keeper.update(|signer| signer.enter(&committee, recorded, is_named));
         let (host, (channels, link)) = (self.host.clone(), self.open(&committee));
         let inbox = (channels.certificates.1.clone(), committee.peers()[index].clone());
-        let progress = Arc::new(Progress::new(&committee, certificates, height, inbox));
-        let attendance = Arc::new(Attendance::new(host.clone(), committee.clone(), link.clone()));
-        let pacer = Arc::new(Pacer::new(host.clone(), &committee, index));
+        let pacer = Arc::new(Pacer::new(host.clone(), &committee, index, params));
+        let progress = Arc::new(Progress::new(pacer.clone(), certificates, height, inbox));
+        let attendance =
+            Arc::new(Attendance::new(host.clone(), committee.clone(), link.clone(), pacer.clone()));
         let parts = engine::Parts {
             host: host.clone(),
             committee: committee.clone(),

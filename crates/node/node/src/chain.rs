@@ -8,6 +8,7 @@ use stepwise_types::{Block, Genesis, Hash, Header, Height, Void};
 
 /// A node's data, once it has been opened.
 pub struct Chain {
+    /// The founding block time. Only a loss that 0.6.0 signed goes by it, and that came before any change.
     block_time_ms: u64,
     opened: OnceLock<(Data, Server)>,
 }
@@ -84,7 +85,7 @@ pub fn check_votable(epochs: &Epochs, parent: &State, block: &Block) -> Result<(
     if !returns && time_ms < parent_ms.saturating_add(block_time_ms) {
         return Err("its stamp is before its slot");
     }
-    let void = epochs.void_at(height, time_ms, block_time_ms);
+    let void = epochs.void_at(height, time_ms, parent.genesis_document().params.block_time_ms);
     if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
         return Err("it has a transaction that an accepted loss made void");
     }

@@ -1,12 +1,16 @@
-//! What a node is given at its start. None of it changes.
+//! What a node is given at its start, and the terms of its next block.
 
+use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::Storage;
 use stepwise_host::Host;
-use stepwise_types::{Genesis, Hash, Names, PublicKey};
+use stepwise_types::{Genesis, Hash, Names, Params, PublicKey};
 
 /// The free space without which a node does not start.
 pub const MIN_FREE_BYTES: u64 = 64 << 20;
+
+/// It is in the home only while a probe times the disk.
+const PROBE_FILE: &str = "probe";
 
 /// A node's machine, chain and name.
 pub struct Env {
@@ -17,11 +21,17 @@ pub struct Env {
     pub identity: Option<PublicKey>,
     pub storage: Storage,
     pub names: Arc<Names>,
+    /// Those of the latest durable state, or the genesis document's until there is one. Only `Life` sets them.
+    pub params: Mutex<Params>,
 }
 
 impl Env {
+    pub fn params(&self) -> Params {
+        *self.params.lock()
+    }
+
     pub fn block_time(&self) -> Duration {
-        self.genesis.params.block_time()
+        self.params().block_time()
     }
 
     /// How often the node's loops look for work.
@@ -31,11 +41,18 @@ impl Env {
 
     /// The patience of work that a client or a peer waits for. A few pieces this far apart cost a block little.
     pub fn short_patience(&self) -> Duration {
-        self.genesis.params.budget() / 8
+        self.params().budget() / 8
     }
 
     pub fn free_bytes(&self) -> u64 {
         self.storage.disks.state.free_bytes().unwrap_or(0)
+    }
+
+    /// Makes a small write durable, and gives the time that it blocked. A disk that fails here is for the next commit to find.
+    pub fn probe_disk(&self) -> Duration {
+        let (home, start) = (&self.storage.home, self.host.elapsed());
+        drop(home.replace(PROBE_FILE, &[0]).and_then(|()| home.remove(PROBE_FILE)));
+        self.host.elapsed().saturating_sub(start)
     }
 
     /// Waits until no time is `left`. A clock may be set meanwhile, so it asks again at each tick.

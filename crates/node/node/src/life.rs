@@ -158,6 +158,10 @@ impl Life {
     /// Gives the previous state, which may take long to free.
     fn replace_state(&self, state: Option<State>, event: Event) -> Option<State> {
         let mut owned = self.owned.lock();
+        if let Some(params) = state.as_ref().map(State::params) {
+            *self.env.params.lock() = *params;
+            self.step(&mut owned, Event::BlockTime(params.block_time()));
+        }
         let previous = mem::replace(&mut owned.state, state);
         self.step(&mut owned, event);
         previous

@@ -41,7 +41,8 @@ impl Node {
         names: Names,
     ) -> Self {
         let (chain_id, names) = (genesis.chain_id(), names.into());
-        Self(Arc::new(Parts::new(Env { chain_id, host, genesis, identity, storage, names })))
+        let params = genesis.params.into();
+        Self(Arc::new(Parts::new(Env { chain_id, params, host, genesis, identity, storage, names })))
     }
 
     /// Runs the node. It returns only after a fault of this machine, when the time has come to make a
@@ -55,6 +56,11 @@ impl Node {
     /// The document that founded the chain.
     pub fn genesis(&self) -> &Genesis {
         &self.0.env.genesis
+    }
+
+    /// The block time and the other terms of the next block.
+    pub fn params(&self) -> stepwise_types::Params {
+        self.0.env.params()
     }
 
     /// The chain's id.

@@ -20,7 +20,7 @@ const LISTED_MOTIONS: usize = 3;
 const SUMMARY_BYTES: usize = 300;
 
 pub fn status(app: &App, state: &State) -> api::Status {
-    let (header, system, genesis) = (state.header(), state.system(), app.node.genesis());
+    let (header, system, params) = (state.header(), state.system(), state.last_params());
     let (node, absent) = without_notices(app, app.node.standing());
     let upgrade = system.pending.as_ref().map(|it| views::pending(app, state, it, header.height, &absent));
     let mut status = api::Status {
@@ -31,8 +31,8 @@ pub fn status(app: &App, state: &State) -> api::Status {
         ledger_root: header.ledger_root,
         code_hash: header.code_hash,
         layout: system.layout,
-        block_time_ms: genesis.params.block_time_ms,
-        budget_ms: genesis.params.budget_ms,
+        block_time_ms: params.block_time_ms,
+        budget_ms: params.budget_ms,
         work: app.node.latest_work().map(views::work),
         payments: Some(app.payments.latest()),
         migration: views::migration(app, state),
@@ -76,6 +76,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
     let since_last_block_ms = health.since_last_block.map(|time| time.as_millis() as u64);
     let node = api::NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
+        block_time_ms: Some(app.node.params().block_time_ms),
         condition: match health.unavailable {
             None => Condition::Serving,
             Some(Unavailable::Stale) => Condition::Stale,

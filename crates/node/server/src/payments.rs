@@ -98,7 +98,7 @@ fn is_put_off(problem: &Problem) -> bool {
 
 /// Measures after each block that the node serves. It returns only if the node is gone.
 pub async fn follow(app: &App) {
-    let (mut heights, block_time) = (app.node.heights(), app.node.genesis().params.block_time());
+    let (mut heights, block_time) = (app.node.heights(), app.node.params().block_time());
     let (mut tallies, mut waiting) = (VecDeque::<Tally>::new(), Waiting::new());
     let mut before: Option<(Height, Option<Flow>)> = None;
     while heights.changed().await.is_ok() {

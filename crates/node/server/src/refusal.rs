@@ -103,7 +103,8 @@ fn rejected(rejection: Rejection) -> Problem {
     let cause = match rejection {
         Rejection::TooLarge => Cause::TooLarge,
         Rejection::Expired { .. } => Cause::Expired,
-        Rejection::TooEarly { .. } => Cause::ExpiryTooFar,
+        Rejection::NotStarted { .. } => Cause::NotYet,
+        Rejection::TooEarly { .. } | Rejection::BadLife | Rejection::NoLongLives => Cause::ExpiryTooFar,
         Rejection::NotMember(_) | Rejection::NotItsKey { .. } => Cause::NotMember,
         Rejection::BadSignature => Cause::BadSignature,
         Rejection::Malformed(_) => Cause::BadCall,

@@ -80,7 +80,7 @@ pub fn migration(app: &App, state: &State) -> api::Migration {
 
 /// All but the decisions, which take the disk.
 pub fn governance(app: &App, state: &State) -> api::Governance {
-    let (height, system, genesis) = (state.height(), state.system(), app.node.genesis());
+    let (height, system) = (state.height(), state.system());
     let (epoch, absent) = (state.epoch(), &Absent::of(app, &app.node.health()));
     let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
         hash: open.motion.hash(),
@@ -94,11 +94,10 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
         code_hash: system.code_hash,
         layout: system.layout,
         block_weight: system.block_weight,
-        notice_blocks: match system.open_migration() {
-            Some(_) => genesis.params.repair_notice_blocks,
-            None => genesis.params.notice_blocks,
-        },
-        change_notice_blocks: genesis.params.notice_blocks,
+        notice_blocks: state.notice_blocks(system.open_migration().is_some()),
+        change_notice_blocks: state.notice_blocks(false),
+        block_time_ms: state.last_params().block_time_ms,
+        block_times: system.timing.enacted.clone(),
         trial_notice_blocks: stepwise_node::trial_notice_blocks(state),
         sequence: system.ballots.sequence,
         branch: app.node.present_branch(),
@@ -129,6 +128,8 @@ pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
+        block_time_change: (state.system().timing.change.as_ref())
+            .map(|it| scheduled(app, it, &state.epoch().validators, absent)),
         protocol_change: protocols
             .change
             .as_ref()
@@ -194,7 +195,7 @@ pub fn provisional(state: &State) -> Option<api::Provisional> {
         old_code_hash: way.old_code,
         old_layout: way.old_layout,
         closes_at_height: state.system().way_back_closes_at(),
-        notice_blocks: state.params().repair_notice_blocks,
+        notice_blocks: state.notice_blocks(true),
     })
 }
 

@@ -52,7 +52,7 @@ impl Absent {
 
 /// Whether no block has come for one and a half block times, and a second.
 pub fn is_late(app: &App, health: &Health) -> bool {
-    health.since_last_block > Some(app.node.genesis().params.block_time() * 3 / 2 + Duration::from_secs(1))
+    health.since_last_block > Some(app.node.params().block_time() * 3 / 2 + Duration::from_secs(1))
 }
 
 /// Whether the peers' answers could lead to a yes.

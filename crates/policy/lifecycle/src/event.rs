@@ -23,6 +23,8 @@ pub enum Event<W> {
         /// Its timestamp.
         time_ms: u64,
     },
+    /// The coming blocks are this far apart.
+    BlockTime(Duration),
     /// The node has put its state aside, to download a later one.
     DroppedState,
     /// A certificate shows that this height is final.

@@ -81,6 +81,12 @@ impl<W: Clone + PartialEq> Lifecycle<W> {
                 };
                 next.anchor = Some(Anchor { time_ms, seen: now });
             }
+            Event::BlockTime(block_time) => {
+                next.block_time = block_time;
+                if let Progress::CaughtUp { fresh_until, .. } = &mut next.progress {
+                    *fresh_until = (now + stale_after(block_time)).min(*fresh_until);
+                }
+            }
             Event::DroppedState => next.progress = Progress::NoState,
             Event::HeardFinal(height) => next.network_height = next.network_height.max(height),
             Event::LostAbove(height) => next.network_height = next.network_height.min(height),

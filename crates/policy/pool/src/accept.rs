@@ -10,9 +10,6 @@ use std::sync::Arc;
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, PublicKey};
 
-/// A queue that fits so many blocks runs soon.
-const SOON_BLOCKS: u64 = 2;
-
 /// However small a member's share is, this many common calls count as within it.
 const LEAST_CALLS: u64 = 8;
 
@@ -74,10 +71,11 @@ impl Queue {
         let member = self.members.get(&checked.signer).unwrap_or(&nothing);
         // Every other node may be taking the same flood, which no block can have shown yet.
         let safe = self.rate() * checked.expires.saturating_sub(self.height) / MARGIN;
-        let soon = SOON_BLOCKS * self.size.cost();
+        let soon = self.size.soon_blocks() * self.size.cost();
         // Half of what is safe stays free for members within their share.
         let all_fit = !self.is_crowded && self.sums.load < soon.min(safe / 2);
-        let share = || (SOON_BLOCKS * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
+        let share =
+            || (self.size.soon_blocks() * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
         !member.is_behind
             // A member's own calls count twice, so the more it sends, the sooner it is stopped.
             && self.sums.accepted_load + member.load + member.held_load + 2 * (load - COMMON_COST) < safe

@@ -1,6 +1,6 @@
 //! One waiting transaction, and what it is charged.
 
-use crate::sleep::Wait;
+use crate::{BlockSize, sleep::Wait};
 use std::sync::Arc;
 use stepwise_engine::Checked;
 use stepwise_types::{Height, Transaction, limits::PROMISED_EXPIRY};
@@ -16,9 +16,6 @@ const MEMO_BYTES_PER_COST: u64 = 6;
 
 /// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
 pub const OVERHEAD_BYTES: u64 = 512;
-
-/// A call normally makes one of the next two blocks, and a node may be a block behind. After so many it is late.
-const LATE_BLOCKS: Height = 3;
 
 /// How much of a block a transaction is taken to fill. Every node can tell it without running the call.
 pub fn cost(transaction: &Transaction) -> u64 {
@@ -107,9 +104,9 @@ impl Entry {
         self.checked.expires.min(self.arrival.0 + PROMISED_EXPIRY)
     }
 
-    /// Whether the blocks up to `height` have left it waiting for its turn for too long.
-    pub fn is_late(&self, height: Height) -> bool {
-        self.wait.is_none() && self.ready_at + LATE_BLOCKS <= height
+    /// Whether the blocks up to `height` have left it waiting for its turn for too long. A node may be a block behind.
+    pub fn is_late(&self, height: Height, size: &BlockSize) -> bool {
+        self.wait.is_none() && self.ready_at + size.soon_blocks() < height
     }
 
     /// Whether leaders are to see it.

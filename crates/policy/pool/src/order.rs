@@ -22,7 +22,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height};
+use stepwise_types::Hash;
 
 /// A second share is dealt over so many rounds, so that a small member's few extra calls do not wait for all of it.
 const CATCH_UP_ROUNDS: u64 = 4;
@@ -61,7 +61,7 @@ impl Queue {
         let mut rounds = Vec::from_iter(by_age.into_iter().map(|(_, entry)| {
             let signer = &entry.checked.signer;
             let turn = members.entry(signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
-            (turn.round(entry, self.height), entry)
+            (turn.round(entry, self), entry)
         }));
         rounds.sort_by_key(|(round, _)| *round);
 
@@ -83,7 +83,7 @@ impl Queue {
             let mut turn = Turn::new(self.shares.of(key));
             let line = member.line.iter().map(|(_, number)| &self.entries[number]);
             line.filter(move |entry| can_run(&entry.checked))
-                .map(move |it| (if by_share { turn.round(it, self.height) } else { 0 }, it.due(), it.number))
+                .map(move |it| (if by_share { turn.round(it, self) } else { 0 }, it.due(), it.number))
         }));
         let firsts =
             lines.iter_mut().enumerate().filter_map(|(index, line)| Some(Reverse((line.next()?, index))));
@@ -109,9 +109,9 @@ impl Turn {
     }
 
     /// The round of its next oldest call.
-    fn round(&mut self, entry: &Entry, height: Height) -> u64 {
+    fn round(&mut self, entry: &Entry, queue: &Queue) -> u64 {
         self.cost += entry.cost;
-        self.is_behind |= entry.is_late(height);
+        self.is_behind |= entry.is_late(queue.height, &queue.size);
         if self.cost <= self.share && !self.is_behind {
             return 0;
         }

@@ -102,7 +102,7 @@ impl Queue {
 
     fn choose_front(&self, outbox: &mut Outbox, can_run: CanRun<'_>) {
         let window = WINDOW_BLOCKS * self.rate();
-        let is_fresh = |entry: &&Entry| entry.is_accepted && !entry.is_late(self.height);
+        let is_fresh = |entry: &&Entry| entry.is_accepted && !entry.is_late(self.height, &self.size);
         let mut front = Vec::from_iter(self.entries.values().filter(is_fresh).map(|entry| entry.number));
         for by_share in [true, false] {
             let mut sum = 0;

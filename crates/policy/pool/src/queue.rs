@@ -11,6 +11,7 @@ use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 use stepwise_engine::Checked;
 use stepwise_types::{
@@ -21,6 +22,8 @@ use stepwise_types::{
 /// What the network's coming blocks may hold, and who shares them.
 #[derive(Clone, Copy, Default)]
 pub struct BlockSize {
+    /// The time between two blocks.
+    pub time: Duration,
     /// The common calls that fit a block's time.
     pub calls: usize,
     /// What one of them weighs.
@@ -33,7 +36,15 @@ pub struct BlockSize {
     pub members: usize,
 }
 
+/// A queue runs soon if it fits so many blocks, or those of so much time. A short stall then shows as no backlog.
+const SOON_BLOCKS: u64 = 2;
+const SOON: Duration = Duration::from_millis(2500);
+
 impl BlockSize {
+    pub(crate) fn soon_blocks(&self) -> u64 {
+        SOON_BLOCKS.max(SOON.as_millis().checked_div(self.time.as_millis()).unwrap_or(0) as u64)
+    }
+
     /// The common calls that fit a block's weight. Unlike those that fit its time, this is no estimate.
     pub(crate) fn most_calls(&self) -> u64 {
         self.block_weight / self.call_weight.max(1)
@@ -142,7 +153,7 @@ impl Queue {
         let gone = ids.iter().filter_map(|id| self.take(id)).map(|entry| entry.checked).collect();
         for member in self.members.values_mut() {
             let mut line = member.line.iter().map(|(_, number)| &self.entries[number]);
-            member.is_behind = line.any(|it| it.is_late(height));
+            member.is_behind = line.any(|it| it.is_late(height, &self.size));
         }
         self.is_backlogged = self.members.values().any(|member| member.is_behind);
         gone

@@ -53,7 +53,14 @@ fn admitted(member: u8, number: u64, expires: Height) -> Arc<Checked> {
 /// Blocks that are limited by their weight and by their time to so many calls.
 fn blocks_of(calls: usize) -> BlockSize {
     let block_weight = calls as u64 * CALL_WEIGHT;
-    BlockSize { calls, call_weight: CALL_WEIGHT, block_weight, validators: VALIDATORS, members: MEMBERS }
+    BlockSize {
+        time: std::time::Duration::from_secs(6),
+        calls,
+        call_weight: CALL_WEIGHT,
+        block_weight,
+        validators: VALIDATORS,
+        members: MEMBERS,
+    }
 }
 
 fn receipts(block: &[Arc<Checked>]) -> Vec<Receipt> {

@@ -40,6 +40,8 @@ enum Family {
     Everything,
     /// Provisional upgrades and returns, with repairs, pauses and a change of roster, under ordinary faults
     WayBack,
+    /// Changes of the block time amid a migration and ordinary faults, with long-lived transactions
+    BlockTimes,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -70,6 +72,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Churn => Scenario::churn(seed),
             Family::Disasters => Scenario::disasters(seed),
             Family::Everything => Scenario::everything(seed),
+            Family::BlockTimes => Scenario::block_times(seed),
             Family::WayBack => Scenario::way_back(seed),
         };
         Scenario {

@@ -228,6 +228,8 @@ impl Record {
     pub fn verdicts(&self) -> impl Iterator<Item = (usize, Verdict)> {
         let chain =
             Chain::new(&self.scenario.params, (1..).zip(self.chain.iter().map(|it| it.time)).collect());
+        let chain =
+            chain.with_block_times(&self.states().last().unwrap_or(&self.first).system().timing.enacted);
         let honest = (0..self.logs.len()).filter(|&site| self.scenario.cast[site].is_honest_validator());
         honest.map(move |site| (site, stepwise_timekeeper::judge(&chain, &self.logs[site])))
     }

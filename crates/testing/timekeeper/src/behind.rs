@@ -9,8 +9,8 @@ const REACTION: Duration = Duration::from_millis(100);
 
 /// Each wait for a final block's staging during which the node voted or answered.
 pub fn deeds<'a>(chain: &'a Chain, log: &'a Log) -> impl Iterator<Item = Breach> + 'a {
-    let notice = chain.budget + REACTION;
-    log.blocks.iter().filter(move |it| it.wait > notice).filter_map(move |spent| {
+    let notice = |spent: &Spent| chain.budget(spent.height) + REACTION;
+    log.blocks.iter().filter(move |it| it.wait > notice(it)).filter_map(move |spent| {
         let Spent { height, told_at, work, wait } = *spent;
         // The last look without the block and the first with it bound the moment at which it was shown. Any part
         // of its work may lie between its wait and that moment, so the node surely waited only from `began` to `ended`.
@@ -18,7 +18,7 @@ pub fn deeds<'a>(chain: &'a Chain, log: &'a Log) -> impl Iterator<Item = Breach>
         let (lacking, holding) = (log.stretches[last], log.stretches.get(last + 1)?);
         let (began, ended) = (holding.from.saturating_sub(wait), lacking.until.saturating_sub(work));
         let faults = log.faults.iter().filter(|it| it.span.start <= ended).map(|it| it.span.end);
-        let noticed = faults.chain([began, chain.final_at(height)?]).max()?.saturating_add(notice);
+        let noticed = faults.chain([began, chain.final_at(height)?]).max()?.saturating_add(notice(spent));
         let mut waiting = log.since(noticed).take_while(|it| it.from <= ended && noticed < ended);
         let deed = waiting.find_map(|it| match it.standing {
             Standing { serves: true, .. } => Some("answered clients"),
@@ -36,7 +36,7 @@ pub fn lags(chain: &Chain, log: &Log, absences: &[Absence]) -> Option<Breach> {
     watched.find_map(|&Stretch { standing, until, .. }| {
         let height = standing.height + 1;
         let time = until.saturating_sub(chain.final_at(height)?);
-        (time > stale_after(chain.block_time) && !absences.iter().any(|it| it.covers(until)))
+        (time > stale_after(chain.block_time(height)) && !absences.iter().any(|it| it.covers(until)))
             .then_some(Breach::FellBehind { height, time })
     })
 }

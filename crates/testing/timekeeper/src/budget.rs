@@ -43,7 +43,8 @@ pub fn charge(chain: &Chain, log: &Log, absences: &[Absence]) -> Vec<Charged> {
     let charge = |&spent: &Spent| {
         let whole = spent.work.saturating_add(spent.wait);
         let time = if absences.iter().any(|it| is_in(it, &spent)) { spent.work } else { whole };
-        let charge = match (whole <= chain.budget, time <= chain.budget) {
+        let budget = chain.budget(spent.height);
+        let charge = match (whole <= budget, time <= budget) {
             (true, _) => Charge::Fits,
             (false, true) => Charge::CatchingUp,
             (false, false) => Charge::Overrun,
@@ -55,11 +56,13 @@ pub fn charge(chain: &Chain, log: &Log, absences: &[Absence]) -> Vec<Charged> {
     for pause in &log.faults {
         let Some(absence) = absences.iter().rfind(|it| it.span.start <= pause.span.start) else { continue };
         let longest = match pause.kind {
-            FaultKind::Pause => chain.budget.saturating_add(pause.span.end.saturating_sub(pause.span.start)),
+            FaultKind::Pause => pause.span.end.saturating_sub(pause.span.start),
             FaultKind::UntimedPause => Duration::MAX,
             FaultKind::Outage | FaultKind::DataLoss => continue,
         };
-        let slow = blocks.iter_mut().filter(|it| it.charge == Charge::Overrun && it.time <= longest);
+        let slow = blocks
+            .iter_mut()
+            .filter(|it| it.charge == Charge::Overrun && it.time - chain.budget(it.spent.height) <= longest);
         if let Some(block) = slow.filter(|it| is_in(absence, &it.spent)).max_by_key(|it| it.time) {
             block.charge = Charge::Paused;
         }

@@ -2,13 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, time::Duration};
-use stepwise_types::{Height, Params};
+use stepwise_types::{BlockTimeChange, Height, Params};
 
 /// When each block became final.
 #[derive(Clone, Debug)]
 pub struct Chain {
-    pub(crate) block_time: Duration,
-    pub(crate) budget: Duration,
+    founded: Params,
+    block_times: Vec<BlockTimeChange>,
     /// Both parts rise.
     finals: Vec<(Height, Duration)>,
 }
@@ -21,7 +21,20 @@ impl Chain {
             later = later.min(*time);
             *time = later;
         }
-        Self { block_time: params.block_time(), budget: params.budget(), finals }
+        Self { founded: *params, block_times: Vec::new(), finals }
+    }
+
+    /// The same chain, if it has enacted these changes.
+    pub fn with_block_times(self, changes: &[BlockTimeChange]) -> Self {
+        Self { block_times: changes.to_vec(), ..self }
+    }
+
+    pub(crate) fn budget(&self, height: Height) -> Duration {
+        self.founded.at_height(&self.block_times, height).budget()
+    }
+
+    pub(crate) fn block_time(&self, height: Height) -> Duration {
+        self.founded.at_height(&self.block_times, height).block_time()
     }
 
     /// When the block was known to be final.

@@ -50,7 +50,8 @@ impl Absence {
         let grace = (span.end - span.start).saturating_add(download);
         let tenth = chain.tip_at(span.end.saturating_add(grace)) + Height::from(RETURN_BLOCKS);
         let by_blocks = chain.final_at(tenth).map_or(behind_for, |time| time.saturating_sub(span.end));
-        let allowed = grace.saturating_add(chain.block_time * RETURN_BLOCKS).max(by_blocks);
+        let slots = (0..RETURN_BLOCKS).map(|back| chain.block_time(tenth - Height::from(back))).sum();
+        let allowed = grace.saturating_add(slots).max(by_blocks);
         Self { height: chain.tip_at(span.start), span, caught_up, allowed, behind_for }
     }
 }
@@ -86,7 +87,7 @@ fn caught_up_in(chain: &Chain, log: &Log, stretch: &Stretch, calm: Range<Duratio
         let coming = log.blocks.iter().filter(|it| it.height > height && it.height <= tip + SIZED_BLOCKS);
         coming
             .filter(|it| calm.contains(&it.told_at))
-            .any(|it| it.work.saturating_add(it.wait) > chain.budget)
+            .any(|it| it.work.saturating_add(it.wait) > chain.budget(it.height))
     };
     (serves && votes != Some(false) && height >= tip && !waits()).then_some(time)
 }

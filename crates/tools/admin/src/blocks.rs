@@ -22,3 +22,9 @@ pub async fn held_blocks(
     }
     Ok(blocks)
 }
+
+/// The block time that a home's node goes by, or the founding one if it does not say.
+pub(crate) async fn block_time(home: &stepwise_home::Home, client: &Client) -> std::time::Duration {
+    let said = client.node().await.ok().and_then(|node| node.block_time_ms);
+    std::time::Duration::from_millis(said.unwrap_or(home.genesis().params.block_time_ms))
+}

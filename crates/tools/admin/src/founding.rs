@@ -50,8 +50,7 @@ pub struct Terms {
 impl Terms {
     /// The parameters.
     pub fn params(&self) -> anyhow::Result<Params> {
-        let block_times = Duration::from_millis(100)..=Duration::from_secs(600);
-        ensure!(block_times.contains(&self.block_time), "the block time must be from 100ms to 10min");
+        crate::upgrade::block_time_ms(self.block_time)?;
         // A repair is urgent, so its notice is short.
         let repair_notice_blocks = (self.notice_blocks / 2 + 1).min(20);
         Ok(Params {

@@ -67,8 +67,8 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
 
 /// A running node checks its vote record itself. A word that it refuses or does not read is taken back.
 async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE + stale_after(home.genesis().params.block_time());
     let client = Client::new(&local_url(home))?;
+    let deadline = Instant::now() + PATIENCE + stale_after(crate::blocks::block_time(home, &client).await);
     while let Err(error) = stepwise_signer::vouch(custody).await {
         if error != WitnessError::Conflict || Instant::now() > deadline {
             bail!(error);

@@ -34,7 +34,7 @@ pub async fn decide(home: &Home, client: &Client, witness: Option<&Client>) -> R
 /// The node's verdict, once it has asked its peers. A yes is reserved, unless it is a `dry_run`.
 pub async fn ask(home: &Home, client: &Client, node: &NodeStatus, dry_run: bool) -> Result<Leave> {
     let Some(keys) = home.keys() else { return Ok(node.verdict()) };
-    let block_time = home.genesis().params.block_time();
+    let block_time = crate::blocks::block_time(home, client).await;
     let patient = client.clone().with_timeout(3 * stale_after(block_time));
     let ask = async |dry_run| match patient
         .ask_leave(&LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run))

@@ -79,14 +79,16 @@ impl Expected {
         checks.extend([disk(&node), memory(&node)?]);
         if node.condition == Condition::Serving {
             let chain = client.governance().await?;
-            let blocks = held_blocks(client, (1..=chain.height).rev().take(JUDGED_BLOCKS)).await?;
+            let params = home.genesis().params.at_height(&chain.block_times, chain.height);
+            let since = chain.block_times.last().map_or(1, |change| change.height);
+            let blocks = held_blocks(client, (since..=chain.height).rev().take(JUDGED_BLOCKS)).await?;
             checks.push(budget(
                 &Vec::from_iter(blocks.iter().filter_map(|block| block.work)),
-                home.genesis().params.budget_ms,
+                params.budget_ms,
             ));
-            checks.push(self.notice(&chain, home.genesis().params.block_time()));
+            checks.push(self.notice(&chain, params.block_time()));
             checks.extend(chain.pending.as_ref().and_then(|pending| trial(pending, &node)));
-            checks.extend(self.calibrate.then(|| speed(home, chain.block_weight)));
+            checks.extend(self.calibrate.then(|| speed(home, params.block_time(), chain.block_weight)));
         }
         Ok(node.condition)
     }
@@ -191,8 +193,8 @@ fn trial(pending: &PendingUpgrade, node: &NodeStatus) -> Option<Check> {
 }
 
 /// Honest leaders keep the budget by the clock. A faulty one's heaviest block must still fit the slot.
-fn speed(home: &Home, block_weight: u64) -> Check {
-    let (threads, params) = (NonZeroUsize::new(home.config().threads), home.genesis().params);
+fn speed(home: &Home, block_time: Duration, block_weight: u64) -> Check {
+    let threads = NonZeroUsize::new(home.config().threads);
     // The sweep has an allowance besides the block weight.
     let quarters = stepwise_types::Protocol::newest().rules().map_or(0, |rules| rules.allowance_quarters);
     let block_weight = block_weight.saturating_add((block_weight / 4).saturating_mul(quarters));
@@ -201,7 +203,7 @@ fn speed(home: &Home, block_weight: u64) -> Check {
         let options = CalibrateOptions {
             threads,
             snapshot: None,
-            budget: Some(params.block_time()),
+            budget: Some(block_time),
             scratch: home.dir().to_owned(),
         };
         anyhow::Ok(stepwise_offline::calibrate(&options)?.block_weight.unwrap_or_default())

@@ -1,15 +1,17 @@
 //! What is checked before an upgrade is proposed.
 
 use anyhow::{Context, Result, bail, ensure};
+use std::time::Duration;
 use stepwise_author::Chain;
 use stepwise_client::{
     Nodes,
     governance::{Target, Wish},
 };
 use stepwise_types::{
-    Hash, Height, Protocol,
+    BlockTimeChange, Hash, Height, Protocol,
     api::{Cause, Governance, Provisional, Status},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
+    limits::BLOCK_TIMES_MS,
     reason::{Reason, in_words},
 };
 use stepwise_vm::Manifest;
@@ -162,4 +164,36 @@ pub fn change_protocol(
         "the node lacks protocol {version}: install this release there, or ask a validator that has it"
     );
     Ok(target.wish(chain, |height| Action::Protocol(ProtocolChange { protocol, height, leave_behind })))
+}
+
+/// The wish to change the block time. The chain checks all of this too, but only once the operators have signed.
+pub fn change_block_time(chain: &Governance, time: Duration, target: Target) -> Result<Wish> {
+    let block_time_ms = block_time_ms(time)?;
+    ensure!(
+        chain.rules.in_force().changes_block_time,
+        "protocol {} cannot change the block time: run `stepwise upgrade protocol` first",
+        chain.rules.protocol
+    );
+    ensure!(block_time_ms != chain.block_time_ms, in_words(Reason::SameBlockTime.with(&[&block_time_ms])));
+    let wish = target.wish(chain, |height| Action::BlockTime(BlockTimeChange { block_time_ms, height }));
+    let pending = [
+        chain.pending.as_ref().map(|it| it.terms.height),
+        chain.rules.protocol_change.as_ref().filter(|it| it.ending.is_none()).map(|it| it.height),
+        chain.roster_change.as_ref().filter(|it| it.ending.is_none()).map(|it| it.height),
+    ];
+    if let (Wish::Exactly(action) | Wish::Ahead(action, _), Some(last)) =
+        (&wish, pending.into_iter().flatten().max())
+    {
+        let is_harmless = block_time_ms > chain.block_time_ms || action.height() > Some(last);
+        ensure!(is_harmless, in_words(Reason::CutsNotice.with(&[&last])));
+    }
+    Ok(wish)
+}
+
+/// A block time that a network may have, in milliseconds.
+pub(crate) fn block_time_ms(time: Duration) -> Result<u64> {
+    let whole = u64::try_from(time.as_millis()).ok().filter(|ms| Duration::from_millis(*ms) == time);
+    whole
+        .filter(|ms| BLOCK_TIMES_MS.contains(ms))
+        .context("the block time must be from 100ms to 10min, in whole milliseconds")
 }

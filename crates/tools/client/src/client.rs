@@ -140,6 +140,11 @@ impl Client {
         self.send(self.post(&format!("/v1/check?min_height={min_height}"), unsigned)).await.map(drop)
     }
 
+    /// What the node's state says of a long-lived transaction. The node does not take it.
+    pub async fn outcome(&self, transaction: &Transaction) -> Result<TransactionStatus, Error> {
+        self.json(self.post("/v1/outcome", transaction)).await
+    }
+
     /// Hands over one transaction. Sending the same one again, to any node, is safe.
     pub async fn submit(&self, transaction: &Transaction) -> Result<Hash, Error> {
         let accepted: Accepted = self.json(self.post("/v1/transactions", &transaction)).await?;

@@ -190,6 +190,7 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
     let is_in_force = match &decision.motion.action {
         Action::Upgrade(terms) => chain.code_hash == terms.code_hash,
         Action::Protocol(terms) => chain.rules.protocol >= terms.protocol.version,
+        Action::BlockTime(terms) => chain.block_times.last() == Some(terms),
         Action::Roster(terms) => {
             chain.epoch > 0
                 && terms.add_operators.iter().all(|key| chain.operators.contains(key))

@@ -3,10 +3,10 @@
 use crate::{Client, Error, Nodes, Tip, keys};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use std::path::Path;
+use std::{path::Path, time::Duration};
 use stepwise_types::{
     Hash, Height, Nonce, PublicKey, SecretKey, Transaction, Void,
-    limits::{MAX_CALL_BYTES, PROMISED_EXPIRY},
+    limits::{MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
 };
 
 /// Starts a nonce that was chosen here. Its [`binding`] follows.
@@ -20,6 +20,10 @@ pub struct Order<'a> {
     pub keys: &'a Path,
     /// The only chain to sign for.
     pub chain_id: Option<Hash>,
+    /// The first height at which it may run, which makes it long-lived.
+    pub starts: Option<Height>,
+    /// For how long from now it may run, in place of both heights.
+    pub life: Option<Duration>,
     /// The last height at which it may run.
     pub expires: Option<Height>,
     /// The nonce.
@@ -39,18 +43,23 @@ pub struct Payment {
 impl Order<'_> {
     /// Signs it, and sends no signature. A first copy with a flaw is refused.
     pub async fn sign(&self, nodes: &Nodes) -> Result<Payment> {
-        let Self { call, keys: path, chain_id, expires, nonce } = *self;
+        let Self { call, keys: path, chain_id, starts, life, expires, nonce } = *self;
         let keys = keys::read(path)?;
         let (tip, key) = match nonce {
-            Some(nonce) => find_first_signer(nodes, nonce, chain_id, keys, path).await?,
+            Some(nonce) => find_first_signer(nodes, nonce, starts, chain_id, keys, path).await?,
             None => {
                 let tip = nodes.tip(|served| chain_id.is_none_or(|named| named == *served)).await?;
                 (tip, find_key(&nodes.renewed(), tip, keys, path, call).await?)
             }
         };
-        let expires = expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY));
-        let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key).after(tip.void));
-        let transaction = Transaction::sign(&tip.chain_id, &key, expires, nonce, call.to_owned());
+        let (starts, expires) = match life {
+            Some(life) => (Some(tip.height), tip.height.saturating_add(blocks_in(nodes, tip, life).await?)),
+            None => (starts, expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY))),
+        };
+        check_life(starts, expires)?;
+        let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
+        let unsigned = Transaction::unsigned(key.public(), expires, nonce, call.to_owned());
+        let transaction = Transaction { starts, ..unsigned }.signed_by(&tip.chain_id, &key);
         if self.nonce.is_none() {
             nodes.vet(tip, &transaction).await.map_err(Error::from)?;
         }
@@ -74,33 +83,57 @@ impl Payment {
     }
 }
 
+/// The blocks that take at least so much time, even if a pending change makes them shorter.
+async fn blocks_in(nodes: &Nodes, tip: Tip, life: Duration) -> Result<Height> {
+    let ask = async |client: Client| {
+        let status = client.on_chain(tip.chain_id).status().await?;
+        let pending = status.rules.block_time_change.filter(|change| change.ending.is_none());
+        Ok(status.block_time_ms.min(pending.map_or(u64::MAX, |change| change.to.block_time_ms)))
+    };
+    let blocks = life.as_millis().div_ceil(nodes.renewed().agree(ask).await?.max(1).into());
+    ensure!(
+        blocks <= MAX_LIFE_BLOCKS.into(),
+        "that life is {blocks} blocks, and the limit is {MAX_LIFE_BLOCKS}"
+    );
+    Ok((blocks as Height).max(PROMISED_EXPIRY))
+}
+
 /// Refuses what no chain would ever run.
 pub fn check_text(call: &str) -> Result<()> {
     ensure!(call.len() <= MAX_CALL_BYTES, "the call is over {MAX_CALL_BYTES} bytes");
     serde_json::from_str::<Value>(call).map(drop).context("the call is not JSON")
 }
 
-/// A nonce that names its chain and key. A repeat signs anew, and with another of either it would be a second payment.
-fn new_nonce(chain_id: &Hash, key: &SecretKey) -> Nonce {
+/// Refuses a life in which no block could run a transaction.
+pub fn check_life(starts: Option<Height>, expires: Height) -> Result<()> {
+    let life = expires.checked_sub(starts.unwrap_or(expires));
+    ensure!(life.is_some_and(|blocks| blocks <= MAX_LIFE_BLOCKS), stepwise_engine::Rejection::BadLife);
+    Ok(())
+}
+
+/// A nonce that names its chain, key and start. A repeat signs anew, and with others it would be a second payment.
+fn new_nonce(chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> Nonce {
     let mut nonce: [u8; 16] = rand::random();
     nonce[..4].copy_from_slice(&NONCE_MARK);
-    nonce[4..8].copy_from_slice(&binding(chain_id, key));
+    nonce[4..8].copy_from_slice(&binding(chain_id, key, starts));
     Nonce(nonce)
 }
 
-fn binding(chain_id: &Hash, key: &SecretKey) -> [u8; 4] {
-    Hash::of_parts(&[&chain_id.0, &key.public().0]).0.as_chunks().0[0]
+fn binding(chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> [u8; 4] {
+    let starts = Vec::from_iter(starts.into_iter().flat_map(Height::to_be_bytes));
+    Hash::of_parts(&[&chain_id.0, &key.public().0, &starts]).0.as_chunks().0[0]
 }
 
-/// Whether a nonce names this chain and key, or none.
-fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey) -> bool {
-    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key))
+/// Whether a nonce names this chain, key and start, or none.
+fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> bool {
+    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key, starts))
 }
 
 /// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
 async fn find_first_signer(
     nodes: &Nodes,
     nonce: Nonce,
+    starts: Option<Height>,
     named: Option<Hash>,
     mut keys: Vec<SecretKey>,
     path: &Path,
@@ -110,12 +143,14 @@ async fn find_first_signer(
         "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
     );
     let is_wanted = |chain_id: &Hash| {
-        named.is_none_or(|named| named == *chain_id) && keys.iter().any(|key| suits(nonce, chain_id, key))
+        named.is_none_or(|named| named == *chain_id)
+            && keys.iter().any(|key| suits(nonce, chain_id, key, starts))
     };
     let tip = nodes.tip(is_wanted).await;
-    let tip =
-        tip.with_context(|| format!("cannot find a chain that suits the nonce and {}", path.display()))?;
-    keys.retain(|key| suits(nonce, &tip.chain_id, key));
+    let tip = tip.with_context(|| {
+        format!("cannot find a chain that suits the nonce, the start if any, and {}", path.display())
+    })?;
+    keys.retain(|key| suits(nonce, &tip.chain_id, key, starts));
     keys.dedup_by_key(|key| key.public());
     ensure!(
         keys.len() == 1,

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use stepwise_types::{
     Hash, Height, Outcome, Transaction,
     api::{Cause, Fate, Problem, TransactionStatus, Unsigned},
-    limits::EXPIRY_WINDOW,
 };
 
 /// How long the nodes hold one request for a status.
@@ -124,7 +123,7 @@ impl Nodes {
     async fn search(&self, chain_id: Hash, sent: &Transaction) -> Result<TransactionStatus, Error> {
         let id = sent.id(&chain_id);
         let mut verdict = Ok(TransactionStatus::not_run(id, Fate::Expired));
-        for height in sent.expires.saturating_sub(EXPIRY_WINDOW).max(1)..=sent.expires {
+        for height in sent.life() {
             let read = async |client: Client| match client.on_chain(chain_id).results(height, POLL).await? {
                 block if block.stale => Err(not_yet("its blocks may have been given up".to_owned())),
                 block => Ok(block),
@@ -169,7 +168,15 @@ async fn follow(
         Some(refusal) if refusal.is_retryable() => Duration::ZERO,
         _ => POLL.min(Duration::from_millis(chain.block_time_ms.saturating_mul(blocks_left))),
     };
-    let status = comparable(id, client.transaction(&id, wait).await?);
+    // One that ran long ago is only in the state.
+    let stored = match sent.starts {
+        Some(_) => Some(client.outcome(sent).await?).filter(|it| it.status.is_final()),
+        None => None,
+    };
+    let status = match stored {
+        Some(status) => comparable(id, status),
+        None => comparable(id, client.transaction(&id, wait).await?),
+    };
     match (status.status, refusal) {
         (Fate::Succeeded | Fate::Failed, _) => Ok(Some(status)),
         (fate, _) if blocks_left == 0 => Ok((fate == Fate::Expired).then_some(status)),

@@ -1,11 +1,13 @@
 //! The engine on a simulated disk, with the shipped runtimes.
 
+mod block_times;
 mod blocks;
 mod brakes;
 mod containment;
 mod fold;
 mod golden;
 mod loading;
+mod long_lives;
 mod migration;
 mod motions;
 mod parallel;

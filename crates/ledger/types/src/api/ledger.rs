@@ -12,6 +12,9 @@ use utoipa::ToSchema;
 pub struct Unsigned {
     /// The member's id.
     pub signer: PublicKey,
+    /// The first height at which it may run, if it is long-lived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starts: Option<Height>,
     /// The last height at which it may run.
     pub expires: Height,
     /// JSON text, which only the runtime interprets.
@@ -24,18 +27,14 @@ pub struct Unsigned {
 impl Unsigned {
     /// The parts of a transaction that anybody may see.
     pub fn of(transaction: &Transaction) -> Self {
-        Self {
-            signer: transaction.signer,
-            expires: transaction.expires,
-            call: transaction.call.clone(),
-            key: transaction.key,
-        }
+        let Transaction { signer, starts, expires, ref call, key, .. } = *transaction;
+        Self { signer, starts, expires, call: call.clone(), key }
     }
 
     /// A transaction with these parts, whose signature does not hold.
     pub fn with_blanks(self) -> Transaction {
-        let Self { signer, expires, call, key } = self;
-        Transaction { key, ..Transaction::unsigned(signer, expires, Nonce::default(), call) }
+        let Self { signer, starts, expires, call, key } = self;
+        Transaction { starts, key, ..Transaction::unsigned(signer, expires, Nonce::default(), call) }
     }
 }
 

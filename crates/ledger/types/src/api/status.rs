@@ -177,6 +177,9 @@ pub enum Condition {
 pub struct NodeStatus {
     /// The program's version.
     pub version: String,
+    /// The block time that it goes by, whether or not it answers clients. A release before 0.7.0 leaves it out.
+    #[serde(default)]
+    pub block_time_ms: Option<u64>,
     /// Whether it answers clients.
     pub condition: Condition,
     /// Why it does not.

@@ -2,7 +2,7 @@
 
 use super::{Migration, Trial, TrialCoverage};
 use crate::{
-    Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange, Rules,
+    BlockTimeChange, Hash, Height, Layout, Names, Protocol, PublicKey, RosterChange, Rules,
     governance::{Decision, Motion, Upgrade},
 };
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,12 @@ pub struct Governance {
     /// The latest authorized change of validators or operators, pending or ended.
     #[serde(default)]
     pub roster_change: Option<Scheduled<RosterChange>>,
+    /// The block time in force. A release before 0.7.0 leaves it out.
+    #[serde(default)]
+    pub block_time_ms: u64,
+    /// The latest 64 changes of the block time that were enacted, oldest first.
+    #[serde(default)]
+    pub block_times: Vec<BlockTimeChange>,
     /// The keys that govern.
     pub operators: Vec<PublicKey>,
     /// What this node calls operators and validators.
@@ -118,6 +124,8 @@ pub struct ProtocolStatus {
     pub lacking_newest_protocol: Option<Vec<PublicKey>>,
     /// The latest authorized change, pending or ended.
     pub protocol_change: Option<Scheduled<Protocol>>,
+    /// The latest authorized change of the block time, pending or ended.
+    pub block_time_change: Option<Scheduled<BlockTimeChange>>,
 }
 
 impl ProtocolStatus {
@@ -129,7 +137,13 @@ impl ProtocolStatus {
 
 impl Default for ProtocolStatus {
     fn default() -> Self {
-        Self { protocol: 1, newest_protocol: 1, lacking_newest_protocol: None, protocol_change: None }
+        Self {
+            protocol: 1,
+            newest_protocol: 1,
+            lacking_newest_protocol: None,
+            protocol_change: None,
+            block_time_change: None,
+        }
     }
 }
 

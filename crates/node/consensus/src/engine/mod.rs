@@ -338,7 +338,7 @@ impl Parts {
             Relay { sender, host: host.clone(), committee, index, gate, pacer, attendance, sent: [0; 3] };
         let mut engine =
             simplex::Engine::new(context, config).start((outlet, inlet), (relay, arrivals), repair);
-        while host.timeout(timeouts.grace / 4, &mut engine).await.is_none() {
+        while host.timeout(observer.pacer.timeouts().grace / 4, &mut engine).await.is_none() {
             observer.end_if_leaderless();
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 use stepwise_trust::Committee;
+use stepwise_types::Params;
 
 /// Everything that follows from the block time, the budget and the number of validators.
 #[derive(Clone, Copy, Debug)]
@@ -28,13 +29,18 @@ pub struct Timeouts {
 }
 
 /// The time within which a validator gives up a view that brings no block, unless many have failed in a row.
-pub fn longest_view(committee: &Committee) -> Duration {
-    Timeouts::new(committee).view()
+pub fn longest_view(committee: &Committee, params: &Params) -> Duration {
+    Timeouts::under(committee, params).view()
 }
 
 impl Timeouts {
+    /// Those of the chain's founding terms. The library takes its timeouts only once, and so gets these.
     pub fn new(committee: &Committee) -> Self {
-        let (block_time, build) = (committee.params().block_time(), committee.params().budget());
+        Self::under(committee, committee.params())
+    }
+
+    pub fn under(committee: &Committee, params: &Params) -> Self {
+        let (block_time, build) = (params.block_time(), params.budget());
         // Each validator handles a few messages from every other in each step.
         let validators = committee.members().len() as u32;
         let crowd = Duration::from_millis(validators.into());

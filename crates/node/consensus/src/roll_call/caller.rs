@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     certificates::{Evidence, is_signed_by, signer},
-    protocol::{Certificate, Timeouts, Vote},
+    protocol::{Certificate, Vote},
     record::Record,
 };
 use bytes::Bytes;
@@ -101,8 +101,8 @@ struct Caller {
 
 impl Caller {
     async fn run(mut self, mut record: Record, mut orders: watch::Receiver<Orders>) {
-        let Post { host, link, gate, pacer, committee, .. } = self.post.clone();
-        let (timeouts, mut stored) = (Timeouts::new(&committee), gate.keeper.answers());
+        let Post { host, link, gate, pacer, .. } = self.post.clone();
+        let (timeouts, mut stored) = (pacer.timeouts(), gate.keeper.answers());
         let (mut call_at, mut pause, mut announced) = (host.elapsed(), timeouts.roll_call, self.own_number());
         loop {
             let is_settled = self.is_settled();
@@ -131,7 +131,7 @@ impl Caller {
                 if self.is_worth_calling() {
                     self.call();
                     call_at = host.elapsed() + pause;
-                    pause = timeouts.last_roll_call.min(2 * pause);
+                    pause = pacer.timeouts().last_roll_call.min(2 * pause);
                 }
             }
             self.answer_questions(end).await;
@@ -200,7 +200,7 @@ impl Caller {
         let (view, idle) = pacer.view();
         // Among f + 1 peers one is honest. A notarized view is left to its deadlines, since its block may yet run.
         self.stuck.retain(|_, at| host.elapsed() <= *at + FRESH);
-        let is_stalled = self.stuck.len() > committee.faults() || idle >= Timeouts::new(committee).view();
+        let is_stalled = self.stuck.len() > committee.faults() || idle >= self.post.pacer.timeouts().view();
         let (is_current, owes_nullify) = gate.update(|signer| {
             signer.review(&sight, host.now_ms());
             (signer.is_current(), signer.owes_nullify(view, is_stalled && view > sight.certified))

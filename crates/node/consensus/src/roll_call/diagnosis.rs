@@ -1,7 +1,7 @@
 //! Says why a validator waits. Times count here, since they decide only what is reported.
 
 use super::{caller::Findings, replies::Post};
-use crate::{protocol::Timeouts, wait::Wait};
+use crate::wait::Wait;
 use std::collections::BTreeSet;
 use stepwise_signer::{Signer, Standing};
 
@@ -14,7 +14,7 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
     if let Some(remedy) = gate.keeper.read(|signer| signer.awaited_release()) {
         return Some(Wait::Witness(remedy));
     }
-    let (timeouts, (view, idle), own) = (Timeouts::new(committee), pacer.view(), post.standing());
+    let (timeouts, (view, idle), own) = (pacer.timeouts(), pacer.view(), post.standing());
     let is_current = findings.is_current;
     let has_arrived = progress.certificates().serves_from().is_some_and(|it| progress.applied() >= it);
     let until_arrival = (!has_arrived).then(|| Wait::Briefly(BTreeSet::new()));

@@ -2,12 +2,7 @@
 
 use super::wire::{Call, JOINS_AT_ONCE, Message, Nonce, OldReply, Reply};
 use crate::{
-    attendance::Attendance,
-    gate::Gate,
-    network::Link,
-    pacer::Pacer,
-    progress::Progress,
-    protocol::{Committee, Timeouts},
+    attendance::Attendance, gate::Gate, network::Link, pacer::Pacer, progress::Progress, protocol::Committee,
 };
 use std::sync::Arc;
 use stepwise_host::Host;
@@ -43,7 +38,7 @@ impl Post {
 
     /// Replies to a question that came before the write with this `revision`. Without that write it has no mark to show.
     pub(super) fn reply(&self, peer: PublicKey, question: Question, revision: u64) {
-        let ((view, idle), timeouts) = (self.pacer.view(), Timeouts::new(&self.committee));
+        let ((view, idle), timeouts) = (self.pacer.view(), self.pacer.timeouts());
         let is_stuck = !self.gate.is_open(view) || idle >= timeouts.leader() + timeouts.grace;
         // Certificates only rise, so the evidence below reaches at least as far as this.
         let sight = self.progress.certificates().sight();

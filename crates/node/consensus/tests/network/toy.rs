@@ -221,7 +221,9 @@ impl Toy {
         let start = self.ledger.lock()[base as usize..].iter().rev().find_map(sealed);
         let toy = Arc::new(Self { epoch: committee.term().epoch, base, ..self.clone() });
         let ending = toy.clone();
+        let params = *committee.params();
         let seat = Seat {
+            params: Arc::new(move || params),
             committee: committee.clone(),
             start: start.unwrap_or_else(|| StartingPoint::Anchor(self.header(base))),
             last_height: Arc::new(move || ending.last_height()),

@@ -51,6 +51,8 @@ struct Settings {
     view_clock: Option<Arc<ViewClock>>,
     /// Below a view clock, whether this actor has opened storage. Only the one that owns the view deadlines does.
     has_journal: Option<Arc<AtomicBool>>,
+    /// Whether this is the actor that notes when each validator was last heard.
+    is_batcher: bool,
     barrier: Option<Barrier>,
     stopping: Arc<AtomicBool>,
     traffic: Arc<Traffic>,
@@ -92,6 +94,7 @@ impl Context {
             max_strangers: usize::MAX,
             view_clock: None,
             has_journal: None,
+            is_batcher: false,
             barrier: None,
             stopping: Arc::default(),
             traffic: Arc::default(),
@@ -111,7 +114,7 @@ impl Context {
         self
     }
 
-    /// Runs the view deadlines of a simplex engine below this context on `clock`. Its other actors keep the real time.
+    /// Runs the timeouts of a simplex engine below this context on `clock`. Its requests keep the real time.
     pub fn with_view_clock(mut self, clock: Arc<ViewClock>) -> Self {
         self.settings.view_clock = Some(clock);
         self
@@ -198,6 +201,7 @@ impl Supervisor for Context {
         let mut settings = self.settings.clone();
         if settings.view_clock.is_some() {
             settings.has_journal.get_or_insert_default();
+            settings.is_batcher |= label == "batcher";
         }
         Self { backend, settings }
     }
@@ -269,6 +273,9 @@ impl Metrics for Context {
 
 impl Clock for Context {
     fn current(&self) -> SystemTime {
+        if let Some(clock) = self.settings.view_clock.as_ref().filter(|_| self.settings.is_batcher) {
+            return clock.for_silence();
+        }
         match (self.view_clock(), &self.backend) {
             (Some(clock), _) => clock.current(),
             (None, Backend::Real(..)) => steady_clock(),

@@ -1,10 +1,13 @@
 //! The block that the next one will probably extend.
 
-use crate::life::Life;
+use crate::{env::Env, life::Life};
 use std::sync::Arc;
 use stepwise_engine::State;
-use stepwise_types::Hash;
+use stepwise_types::{Hash, Height, Params};
 use tokio::sync::watch;
+
+/// Consensus may be deciding a block that is so far past the last one that this node has run.
+const UNSEEN_BLOCKS: Height = 4;
 
 /// An executed block, which need not be final.
 #[derive(Clone)]
@@ -37,6 +40,17 @@ impl Heads {
 
     pub fn get(&self) -> Option<Head> {
         self.head.borrow().clone()
+    }
+
+    /// The terms by which consensus waits for the next block. Around a change it goes by the longer block time, since
+    /// this node may not have run the block before, and a view that ends too early costs a block.
+    pub fn patient_params(&self, env: &Env) -> Params {
+        let durable = env.params();
+        let Some(Head { state, .. }) = self.get() else { return durable };
+        let coming = state.system().timing.pending().filter(|it| it.height <= state.height() + UNSEEN_BLOCKS);
+        let times = [durable.block_time_ms, state.params().block_time_ms];
+        let longest = times.into_iter().fold(coming.map_or(0, |it| it.to.block_time_ms), u64::max);
+        env.genesis.params.at_block_time(longest)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<Head>> {

@@ -27,9 +27,6 @@ const UNSENT_UPDATES: usize = 8;
 /// Fewer signatures than this are checked in a few milliseconds anyway.
 const FORESEEN_SIGNATURES: usize = 1024;
 
-/// It is in the home only while the probe times the disk.
-const PROBE_FILE: &str = "probe";
-
 /// How far the validators have staged a migration, as far as this node has heard.
 #[derive(Clone, Debug, Default)]
 pub struct Staging {
@@ -169,10 +166,11 @@ impl Jobs {
     fn committed(&self, state: State, transactions: usize, work: Work) {
         log(&state, transactions, &work);
         let (height, head) = (state.height(), self.heads.get().map(|head| head.hash));
+        let budget = state.last_params().budget();
         if head.is_none_or(|head| self.producer(|it| it.state(&head).is_none())) {
             self.heads.reset(Some(state));
         }
-        self.work.record(height, work);
+        self.work.record(height, work, budget);
     }
 
     fn start(self: &Arc<Self>, job: Job) {
@@ -236,10 +234,8 @@ impl Machine for OnNode<'_> {
         }
     }
 
-    /// A disk that fails here is for the next commit to find.
     fn sync_disk(&self) {
-        let home = &self.jobs.env.storage.home;
-        drop(home.replace(PROBE_FILE, &[0]).and_then(|()| home.remove(PROBE_FILE)));
+        self.jobs.env.probe_disk();
     }
 
     fn commit(&self, commit: Commit<'_>) -> Option<Duration> {

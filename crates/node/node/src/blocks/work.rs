@@ -1,8 +1,8 @@
 //! The time that this process has spent on recent blocks.
 
-use crate::{env::Env, life::Life};
+use crate::life::Life;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_producer::Work;
 use stepwise_types::Height;
 
@@ -10,7 +10,6 @@ use stepwise_types::Height;
 const WORK_BLOCKS: usize = 10_000;
 
 pub struct WorkLog {
-    env: Arc<Env>,
     life: Arc<Life>,
     log: Mutex<Log>,
 }
@@ -24,8 +23,8 @@ struct Log {
 }
 
 impl WorkLog {
-    pub fn new(env: Arc<Env>, life: Arc<Life>) -> Self {
-        Self { env, life, log: Mutex::default() }
+    pub fn new(life: Arc<Life>) -> Self {
+        Self { life, log: Mutex::default() }
     }
 
     /// Notes the block whose state is being written, or that none is.
@@ -34,9 +33,9 @@ impl WorkLog {
     }
 
     /// Records a block whose state is written.
-    pub(super) fn record(&self, height: Height, work: Work) {
+    pub(super) fn record(&self, height: Height, work: Work, budget: Duration) {
         let mut log = self.log.lock();
-        log.over_budget_blocks += u64::from(work.overruns(self.env.genesis.params.budget()));
+        log.over_budget_blocks += u64::from(work.overruns(budget));
         log.work.insert(height, work);
         if log.work.len() > WORK_BLOCKS {
             log.work.pop_first();

@@ -33,8 +33,8 @@ pub struct Clock {
     steady: Mutex<Option<Steady>>,
     /// The stamp that a vote last waited for, and until when that is worth saying.
     wait: Mutex<Option<(Trouble, Duration)>>,
-    /// A view that can be given up ends within this time. Only a validator has it.
-    longest_view: Mutex<Option<Duration>>,
+    /// Only a validator has one.
+    committee: Mutex<Option<Committee>>,
 }
 
 impl Clock {
@@ -46,14 +46,19 @@ impl Clock {
             voting,
             steady: Mutex::default(),
             wait: Mutex::default(),
-            longest_view: Mutex::default(),
+            committee: Mutex::default(),
         }
     }
 
     /// Counts only the clocks of these validators from now on.
     pub fn set_committee(&self, committee: &Committee) {
-        *self.longest_view.lock() = Some(stepwise_consensus::longest_view(committee));
+        *self.committee.lock() = Some(committee.clone());
         self.clocks.lock().set_validators(committee.members());
+    }
+
+    /// A view that can be given up ends within this time.
+    fn longest_view(&self) -> Option<Duration> {
+        Some(stepwise_consensus::longest_view(self.committee.lock().as_ref()?, &self.env.params()))
     }
 
     pub fn trouble(&self) -> Option<Trouble> {
@@ -111,7 +116,9 @@ impl Clock {
 
     /// Reads the clocks for a child of the block with this stamp.
     pub fn read(&self, parent_ms: u64) -> Reading {
-        self.clocks.lock().read(self.seen_now(self.now_ms()), parent_ms)
+        let mut clocks = self.clocks.lock();
+        clocks.set_block_time(self.env.block_time());
+        clocks.read(self.seen_now(self.now_ms()), parent_ms)
     }
 
     /// Starts the block time that must pass after a block with this stamp, once `wait` is over.
@@ -148,7 +155,7 @@ impl Clock {
             let is_open = height < header.height;
             let since =
                 if view - first_view > faults(self.life.validators()) as u64 + 1 { start } else { entered };
-            if is_open && self.longest_view.lock().is_some_and(|longest| now - since > longest) {
+            if is_open && self.longest_view().is_some_and(|longest| now - since > longest) {
                 tracing::warn!(
                     height = header.height,
                     "accepted a wrong stamp, since the chain waits for it"
@@ -168,7 +175,6 @@ impl Clock {
     pub async fn show(&self, link: &Link, memory: &dyn ClockMemory) -> Infallible {
         let mut kept = memory.offset_ms();
         *self.steady.lock() = Some(Steady::start(kept, self.dials()));
-        let period = self.clocks.lock().period();
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
         loop {
             if let Some(offset_ms) = self.adjust(memory.take_acceptance())
@@ -177,6 +183,7 @@ impl Clock {
                 memory.keep_offset_ms(offset_ms);
             }
             let (own, peers) = (self.seen_now(self.now_ms()), link.peers());
+            let period = self.clocks.lock().period();
             shown.retain(|peer, clock| {
                 let is_true = clock.at(own.seen).abs_diff(own.time_ms) < JUMP_MS;
                 is_true && own.seen < clock.seen + period && peers.binary_search(peer).is_ok()

@@ -58,6 +58,10 @@ impl Clocks {
         self.peers.retain(|peer, _| validators.binary_search(peer).is_ok());
     }
 
+    pub fn set_block_time(&mut self, block_time: Duration) {
+        self.block_time = block_time;
+    }
+
     /// How often a validator shows its clock.
     pub fn period(&self) -> Duration {
         self.block_time.max(SHORTEST_PERIOD)
@@ -99,6 +103,11 @@ impl Clocks {
 }
 
 impl Reading {
+    /// The same for a parent that need not be final, and so may be followed by another block time than the latest final block.
+    pub fn for_blocks_of(self, block_ms: u64) -> Self {
+        Self { block_ms, ..self }
+    }
+
     /// The stamp for a block that this node leads. It `may_return` to before its parent's.
     pub fn stamp(&self, may_return: bool) -> u64 {
         match self.agreed {

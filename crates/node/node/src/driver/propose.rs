@@ -43,7 +43,8 @@ impl Leader {
         let (height, parent_ms) = (parent.height() + 1, parent.header().time_ms);
         let enacts = parent.system().pending.as_ref().is_some_and(|it| it.upgrade.height == height);
         self.heads.follow(Head::new(parent.clone()));
-        let until_slot = || self.clock.read(parent_ms).until_slot();
+        let params = *parent.params();
+        let until_slot = || self.clock.read(parent_ms).for_blocks_of(params.block_time_ms).until_slot();
         let building_time = |enacts| {
             let calls = self.pool.waiting().min(self.jobs.most_calls()) as u64;
             self.jobs.producer(|it| it.pace().building_time(calls, enacts))
@@ -53,7 +54,7 @@ impl Leader {
         let start = self.env.host.elapsed();
         let Built { block, state, set_aside } = self.build(parent, building_time(false)).await?;
         self.pool.set_aside(set_aside);
-        let head_start = (self.env.host.elapsed() - start).min(self.env.genesis.params.budget() / 2);
+        let head_start = (self.env.host.elapsed() - start).min(params.budget() / 2);
         self.env.wait_out(|| until_slot().saturating_sub(head_start)).await;
         self.clock.accept_stamp_in(block.header.time_ms, until_slot());
         self.heads.follow(Head::new(state));
@@ -62,7 +63,11 @@ impl Leader {
 
     /// Builds the block, which should take about so much `time`.
     async fn build(&self, parent: State, time: Duration) -> Option<Built> {
-        let time_ms = self.clock.read(parent.header().time_ms).stamp(parent.rules().stamps_return);
+        let time_ms = self
+            .clock
+            .read(parent.header().time_ms)
+            .for_blocks_of(parent.params().block_time_ms)
+            .stamp(parent.rules().stamps_return);
         let void = self.chain.void_at(parent.height() + 1, time_ms);
         // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
         let cursor = Cursor::new(parent.clone(), void, self.jobs.most_calls() * 5 / 4);

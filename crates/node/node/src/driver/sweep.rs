@@ -42,10 +42,9 @@ impl Sweeper {
             let head = heads
                 .borrow_and_update()
                 .as_ref()
-                .map(|head| (head.hash, head.slot(), is_migrating(&head.state)));
+                .map(|head| (head.hash, head.slot(), is_migrating(&head.state), *head.state.params()));
             let sweep = async {
-                if let Some((parent, slot, sweeps)) = head {
-                    let params = &self.env.genesis.params;
+                if let Some((parent, slot, sweeps, ref params)) = head {
                     self.prepare(parent, slot, preparing_time(params)).await;
                     if sweeps {
                         self.prepare(parent, slot, topping_up_time(params)).await;

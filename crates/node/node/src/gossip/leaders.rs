@@ -46,7 +46,7 @@ impl Forwarder {
             let current = self.voting.view();
             let head = self.heads.get();
             let Some((head, committee)) = head.zip(self.voting.committee()) else { continue };
-            let late_at = head.slot().saturating_add(self.env.genesis.params.block_time_ms / LATE_DIVISOR);
+            let late_at = head.slot().saturating_add(head.state.params().block_time_ms / LATE_DIVISOR);
             sent_messages = sent_messages.split_off(&current);
             // A proposal does not count as late while this node still runs a large block, since the next leader
             // is as busy with that.

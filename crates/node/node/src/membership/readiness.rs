@@ -1,4 +1,4 @@
-//! Prepares for an authorized upgrade or protocol, and tells the chain whether this validator is ready.
+//! Prepares for an authorized upgrade, protocol or block time, and tells the chain whether this validator is ready.
 
 use super::{leave::Leave, trials::Trials};
 use crate::{
@@ -49,6 +49,13 @@ impl Preparation {
                 let report = self.messages.report(&self.env.chain_id, identity, change.sequence, obstacle);
                 let _ = self.messages.admit(&state, report, true);
             }
+            if let (Some(identity), Some(change)) = (identity, state.system().timing.pending())
+                && !change.reports.is_ready(&identity.public())
+            {
+                let obstacle = self.timing_obstacle(&state, change.to.block_time_ms).await;
+                let report = self.messages.report(&self.env.chain_id, identity, change.sequence, obstacle);
+                let _ = self.messages.admit(&state, report, true);
+            }
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
             };
@@ -85,6 +92,18 @@ impl Preparation {
                 let _ = self.messages.admit(&state, report, true);
             }
         }
+    }
+
+    /// Leaders size all of a block's work to its budget, apart from the syncs.
+    async fn timing_obstacle(&self, state: &State, block_time_ms: u64) -> Option<String> {
+        let budget = self.env.genesis.params.at_block_time(block_time_ms).budget();
+        let syncs = self.env.blocking(&self.env, |env| env.probe_disk()).await;
+        (budget < state.params().budget() && syncs > budget / 2).then(|| {
+            let (syncs, budget) = (syncs.as_millis(), budget.as_millis());
+            format!(
+                "its disk takes {syncs} ms for an empty block, which is over half of a budget of {budget} ms"
+            )
+        })
     }
 
     /// A Byzantine leader takes the motion whoever lacks the protocol. It then lapses, unless it leaves those behind.

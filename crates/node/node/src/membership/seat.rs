@@ -121,11 +121,12 @@ impl Seating {
         self.voting.joins(committee);
         let voter = if has_seat {
             let app = self.driver.in_epoch(epoch);
-            let last_height = app.clone();
+            let (last_height, env, heads) = (app.clone(), app.env.clone(), app.heads.clone());
             let seat = Seat {
                 committee: committee.clone(),
                 start: start(data, tenure)?,
                 last_height: Arc::new(move || last_height.last_height()),
+                params: Arc::new(move || heads.patient_params(&env)),
                 kept: self.files.kept_blocks(tenure),
                 is_named: self.testifier.is_named(tenure),
                 requires_marks: self.life.state().is_some_and(|state| state.system().rules().requires_marks),

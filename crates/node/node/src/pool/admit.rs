@@ -1,7 +1,7 @@
 //! Checks clients' transactions, away from the threads that run blocks, and pools them.
 
 use self::Admission::{Decided, Open};
-use super::owner::Owner;
+use super::{owner::Owner, statuses::sure_expiry};
 use crate::{
     health::{Refused, Unavailable},
     priority::aside,
@@ -28,7 +28,7 @@ impl Owner {
         self.life.serving()?;
         let state = self.state.clone().ok_or(Unavailable::Syncing)?;
         // From the middle of its time on, the next block's leader may have chosen what goes in.
-        let middle = state.header().time_ms.saturating_add(self.env.genesis.params.block_time_ms / 2);
+        let middle = state.header().time_ms.saturating_add(state.params().block_time_ms / 2);
         let closed = state.height() + Height::from(self.clock.until(middle).is_zero());
         self.queue.set_time(self.clock.now_ms().saturating_sub(state.header().time_ms));
         let (void, mut unknown) = (self.chain.void_after(state.header()), Vec::new());
@@ -41,7 +41,7 @@ impl Owner {
                 Some(_) => answer.map(|answer| verdict(id, answer)),
                 None if transaction.expires <= state.height() => None,
                 None if transaction.expires > closed && self.queue.has_room(&transaction.signer) => None,
-                None => (!state.has_run(&id, transaction.expires)).then_some(Err(Refused::Full)),
+                None => (!state.has_run(&id, &transaction)).then_some(Err(Refused::Full)),
             };
             unknown.extend(verdict.is_none().then_some(transaction));
             verdict.map(Decided)
@@ -71,9 +71,9 @@ impl Owner {
                 Ok(checked) => checked,
                 Err(rejected) => return Decided(self.refuse(state, rejected)),
             };
-            let (id, expires) = (checked.id(), checked.expires);
+            let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
-            if state.has_run(&id, expires) {
+            if state.has_run(&id, &checked) {
                 return Decided(Ok(id));
             }
             if let Some(void) = void.filter(|void| void.covers(&checked)) {
@@ -110,8 +110,9 @@ impl Owner {
 
     /// A repeat of what has run is accepted even after its expiry, or its signer's removal.
     fn refuse(&self, state: &State, Rejected { rejection, transaction }: Rejected) -> Result<Hash, Refused> {
-        if matches!(rejection, Rejection::TooEarly { .. })
-            && may_be_in_reach(transaction.expires, state.height(), self.env.block_time())
+        if matches!(rejection, Rejection::NotStarted { .. })
+            || matches!(rejection, Rejection::TooEarly { .. })
+                && may_be_in_reach(transaction.expires, state.height(), self.env.block_time())
         {
             return Err(Refused::Early(rejection.to_string()));
         }

@@ -30,7 +30,9 @@ impl Owner {
             }
             accepted.extend(self.queue.get(&id).cloned());
         }
-        self.statuses.lock().accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), it.expires))));
+        self.statuses
+            .lock()
+            .accepted(Vec::from_iter(accepted.iter().map(|it| (it.id(), super::statuses::sure_expiry(it)))));
         self.asked.spared.extend(accepted.iter().map(|it| it.id()));
         let height = self.state.as_ref().map_or(0, State::height);
         self.asked.groups.extend((!accepted.is_empty()).then_some((height, accepted)));
@@ -46,7 +48,7 @@ impl Owner {
             (*last, *spared) = (round, HashSet::new());
             self.queue.turn_to(round);
             groups.retain_mut(|(taken, group)| {
-                let has_moved = group.iter().any(|it| head.state.has_run(&it.id(), it.expires));
+                let has_moved = group.iter().any(|it| head.state.has_run(&it.id(), it));
                 group.retain(|it| can_follow(it, &head.state) && self.queue.get(&it.id()).is_some());
                 if has_moved || head.state.height() < *taken + DUE_BLOCKS {
                     spared.extend(group.iter().map(|it| it.id()));

@@ -155,7 +155,7 @@ impl Keeper {
     pub async fn admit_due(&self) -> Infallible {
         loop {
             self.pool.batch_due.notified().await;
-            self.jobs.between_blocks(self.env.genesis.params.budget()).await;
+            self.jobs.between_blocks(self.env.params().budget()).await;
             let check = |owner: &mut Owner| {
                 if owner.forwarded.is_due() {
                     owner.check_forwarded();

@@ -151,6 +151,7 @@ impl Owner {
             self.queue.wake();
         }
         self.queue.expect(BlockSize {
+            time: state.params().block_time(),
             calls,
             call_weight: weight::of_typical_transaction(state.rules()),
             block_weight: state.system().block_weight,
@@ -179,7 +180,7 @@ fn may_have_unparked(before: &Migration, after: &Migration) -> bool {
 
 /// Whether a transaction has neither run nor expired by this state.
 pub fn can_follow(checked: &Checked, state: &State) -> bool {
-    checked.expires > state.height() && !state.has_run(&checked.id(), checked.expires)
+    checked.expires > state.height() && !state.has_run(&checked.id(), checked)
 }
 
 #[cfg(test)]

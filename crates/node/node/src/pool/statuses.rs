@@ -6,7 +6,7 @@ use crate::health::TransactionStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{collections::HashMap, mem, sync::Arc};
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height, Receipt};
+use stepwise_types::{Hash, Height, Receipt, Transaction};
 
 /// How the chain moved on.
 pub enum Progress {
@@ -14,6 +14,12 @@ pub enum Progress {
     Block(Arc<[Receipt]>),
     /// By blocks that were not seen one by one, whose outcomes were read from the history.
     Jump(Outcomes),
+}
+
+/// The height from which a transaction without a filed outcome has expired. A long-lived one may have run before any
+/// block that a jump reads, so only the pool's owner can tell.
+pub fn sure_expiry(transaction: &Transaction) -> Height {
+    transaction.starts.map_or(transaction.expires, |_| Height::MAX)
 }
 
 pub struct Statuses {

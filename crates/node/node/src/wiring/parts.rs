@@ -71,7 +71,7 @@ impl Parts {
         let clock = part!(Clock::new(env, life, voting));
 
         let heads = part!(Heads::new(life));
-        let work = part!(WorkLog::new(env, life));
+        let work = part!(WorkLog::new(life));
         let news = Arc::new(NewsFeed::default());
         let commits = part!(Commits::new(env, chain, life, work, news));
         let jobs = part!(Jobs::new(env, life, heads, work, commits, news));

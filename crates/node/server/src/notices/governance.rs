@@ -24,6 +24,10 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         let kinds = [Kind::RosterPending, Kind::RosterFailing, Kind::RosterLapsed];
         scheduled(status, it, "A change of validators or operators".to_owned(), kinds)
     });
+    let timing = status.rules.block_time_change.as_ref().and_then(|it| {
+        let kinds = [Kind::BlockTimePending, Kind::BlockTimeFailing, Kind::BlockTimeLapsed];
+        scheduled(status, it, format!("A block time of {} ms", it.to.block_time_ms), kinds)
+    });
     let untried = status.upgrade.as_ref().filter(|it| it.terms.skip_trial).map(|it| {
         Kind::TrialSkipped
             .because(format!(
@@ -41,10 +45,19 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
             ))
             .then("`stepwise upgrade confirm` keeps it, and `stepwise upgrade return` undoes it.")
     });
-    [pending, provisional, untried, status.upgrade.as_ref().and_then(failed_trial), lapsed, protocol, roster]
-        .into_iter()
-        .flatten()
-        .chain(status.motions.iter().map(motion))
+    [
+        pending,
+        provisional,
+        untried,
+        status.upgrade.as_ref().and_then(failed_trial),
+        lapsed,
+        protocol,
+        roster,
+        timing,
+    ]
+    .into_iter()
+    .flatten()
+    .chain(status.motions.iter().map(motion))
 }
 
 /// It shows also where this node's report can no longer stop the upgrade.

@@ -48,6 +48,7 @@ kinds! {
     TrialFailed, "trial-failed", Warning, "Trial failed";
     ProtocolFailing, "protocol-failing", Warning, "Protocol change failing";
     RosterFailing, "roster-failing", Warning, "Roster change failing";
+    BlockTimeFailing, "block-time-failing", Warning, "Block time change failing";
     NoMargin, "no-margin", Warning, "No margin";
     NotVoting, "not-voting", Warning, "Not voting";
     TrialSkipped, "trial-skipped", Warning, "Trial skipped";
@@ -56,11 +57,13 @@ kinds! {
     UpgradeLapsed, "upgrade-lapsed", Warning, "Upgrade lapsed";
     ProtocolLapsed, "protocol-lapsed", Warning, "Protocol change lapsed";
     RosterLapsed, "roster-lapsed", Warning, "Roster change lapsed";
+    BlockTimeLapsed, "block-time-lapsed", Warning, "Block time change lapsed";
     OverBudget, "over-budget", Warning, "Slow";
     Paused, "paused", Info, "Paused";
     UpgradePending, "upgrade-pending", Info, "Upgrade pending";
     ProtocolPending, "protocol-pending", Info, "Protocol change pending";
     RosterPending, "roster-pending", Info, "Roster change pending";
+    BlockTimePending, "block-time-pending", Info, "Block time change pending";
     Migrating, "migrating", Info, "Migrating";
     Provisional, "provisional", Info, "Provisional upgrade";
     Serving, "serving", Info, "Serving";

@@ -108,6 +108,21 @@ pub async fn transaction(
     settled.map_or_else(look, Ok).map(Json)
 }
 
+/// Ask what became of a long-lived transaction
+///
+/// Any node knows that for certain, also that it has expired, until as long after its expiry as its life lasted.
+/// Nothing is taken.
+#[utoipa::path(post, path = "/v1/outcome", request_body = Transaction,
+    responses((status = 200, description = "Its status", body = TransactionStatus)))]
+pub async fn outcome(State(app): Shared, body: Bytes) -> Result<Json<TransactionStatus>, Refusal> {
+    let (transaction, state) = (extract::transaction(&body)?, app.node.serving()?);
+    let id = transaction.id(state.chain_id());
+    match app.queries.read(&app.node, move || state.ending_of(&transaction)).await? {
+        Some(ending) => Ok(Json(ending)),
+        None => Ok(Json(views::transaction(id, app.node.transaction(&id)?))),
+    }
+}
+
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]

@@ -90,7 +90,7 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
     ];
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
-        .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check)]))
+        .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check), routes!(ledger::outcome)]))
         .merge(lane(PROVING, vec![routes!(ledger::proof), routes!(blocks::seals)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))

@@ -108,3 +108,17 @@ fn a_node_that_comes_back_late_lets_the_oldest_in_first() {
         queue.take(TRAFFIC);
     }
 }
+
+#[test]
+fn a_stall_of_two_seconds_between_short_blocks_queues_no_payment() {
+    let (mut queue, mut numbers) = (queue_among(4), 0..);
+    queue.restart_after(TRAFFIC, |number| draw(number) as u8);
+    let time = std::time::Duration::from_millis(500);
+    queue.expect(BlockSize { validators: 4, time, ..blocks_of(2 * TRAFFIC) });
+    for blocks in [1, 1, 1, 1, 1, 1, 1, 1, 5, 1, 1, 1, 1, 1, 1] {
+        for number in numbers.by_ref().take(blocks * TRAFFIC) {
+            assert!(queue.pay(draw(number) as u8, number), "payment {number} was only queued");
+        }
+        queue.take(2 * TRAFFIC);
+    }
+}

@@ -27,7 +27,7 @@ use stepwise_engine::{
     WriteLimit,
     weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES},
 };
-use stepwise_types::Params;
+use stepwise_types::{Params, rescaled};
 
 /// The percent of the budget that a block is planned to take. The rest is for noise.
 const TARGET_PERCENT: u32 = 75;
@@ -125,6 +125,15 @@ impl Pace {
             sweep_bytes: 0,
             call_weight: TYPICAL_TRANSACTION,
             bare_commit: Duration::ZERO,
+        }
+    }
+
+    /// Plans the coming blocks for this budget. The calls that arrive for each change in proportion.
+    pub fn set_budget(&mut self, budget: Duration) {
+        if budget != self.budget {
+            self.calls = self.calls.map(|calls| rescaled(calls, nanos(self.budget), nanos(budget)));
+            self.sweep_bytes = rescaled(self.sweep_bytes, nanos(self.budget), nanos(budget));
+            self.budget = budget;
         }
     }
 

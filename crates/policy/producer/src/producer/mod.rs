@@ -17,6 +17,7 @@ use stepwise_types::{Block, Genesis, Hash, Header, Height, Params, PublicKey};
 
 /// One node's forks, drafts, staging and pace.
 pub struct Producer {
+    /// The terms of the block that was last worked on, or of the next one.
     params: Params,
     forks: Forks,
     /// Present whenever the producer has a state.
@@ -104,6 +105,7 @@ impl Producer {
                 self.standing.start(state.height(), now);
                 self.try_held();
                 self.follow_epoch(&state);
+                self.follow_terms(&state);
                 self.forks.reset(state);
             }
             Event::Carried(calls) => self.peers.carry(calls),
@@ -241,6 +243,12 @@ impl Producer {
     /// Sizes blocks for the validators of the one after `state`.
     fn follow_epoch(&mut self, state: &State) {
         self.peers.set_validators(state.epoch().validators.iter().map(|it| it.identity));
+    }
+
+    /// Goes by the block time and the budget of the block after `state`.
+    fn follow_terms(&mut self, state: &State) {
+        self.params = *state.params();
+        self.pace.set_budget(self.params.budget());
     }
 
     fn stop_preparing(&mut self, answer: Answer) {

@@ -84,6 +84,7 @@ impl Producer {
     }
 
     fn prepare(&mut self, ahead: Ahead) {
+        self.follow_terms(ahead.draft.parent());
         let unstaged = self.unstaged(ahead.draft.parent(), Duration::ZERO);
         self.start(Running::Aside, Task::Prepare(ahead, self.pace.clone(), unstaged));
     }
@@ -98,6 +99,7 @@ impl Producer {
             return self.open_for(ticket, offer.parent, Request::Build(offer));
         };
         let parent = ahead.draft.parent().clone();
+        self.follow_terms(&parent);
         self.notice_stall();
         if !(ahead.is_ready && self.has_offered(&parent)) {
             self.waiting.push_front((ticket, Request::Build(offer)));
@@ -160,6 +162,7 @@ impl Producer {
         let Some(ahead) = self.take_draft(&header.parent) else {
             return self.open_for(ticket, header.parent, request);
         };
+        self.follow_terms(ahead.draft.parent());
         self.notice_stall();
         self.notice_absence(header, ahead.draft.parent());
         self.waiting.push_front((ticket, request));

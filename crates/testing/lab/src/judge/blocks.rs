@@ -27,6 +27,7 @@ pub struct Blocks {
     heights: BTreeMap<Height, Seen>,
     pub decisions: Decisions,
     pub locked_in: Vec<Upgrade>,
+    pub block_times: Vec<stepwise_types::BlockTimeChange>,
     /// One for each record, in order. One URL may be another node in each.
     watches: Vec<Watch>,
     /// Whether two headers were given for one height.
@@ -188,7 +189,7 @@ impl Blocks {
             (start.opening.height + 1..=end).map_while(|height| Some(&self.heights.get(&height)?.header));
         let headers = iter::once(&start.opening).chain(shown).filter(|header| header.height >= start.height);
         let returns_at = |height| {
-            let terms = authorized(&self.decisions, start.params.lead_blocks, height);
+            let terms = self.authorized(start, height);
             terms.is_some_and(|it| (it.mode, it.height) == (Mode::Return, height))
         };
         report_migrations(&Vec::from_iter(headers), returns_at, report);
@@ -216,11 +217,13 @@ impl Blocks {
         report.roots_agree = (self.split || is_compared).then_some(!self.split);
     }
 
+    fn authorized(&self, start: &Start, height: Height) -> Option<Upgrade> {
+        authorized(&self.decisions, start.params.at_height(&self.block_times, height).lead_blocks, height)
+    }
+
     fn check_code(&self, start: &Start, parent: &Header, header: &Header, report: &mut Report) {
         let (height, code) = (header.height, header.code_hash);
-        let terms = || {
-            authorized(&self.decisions, start.params.lead_blocks, height).map(|it| (it.code_hash, it.height))
-        };
+        let terms = || self.authorized(start, height).map(|it| (it.code_hash, it.height));
         if code != parent.code_hash && terms() != Some((code, height)) {
             report.fail(Check::Enactment, format!("code {code} began at block {height} without authority"));
         }
@@ -262,7 +265,8 @@ impl Blocks {
         let chain = Chain::new(
             &start.params,
             finals.map(|(height, at)| (height, Duration::from_micros(at))).collect(),
-        );
+        )
+        .with_block_times(&self.block_times);
         let told = |node, height| {
             let sighting = self.heights.get(&height)?.by_node.get(&node)?;
             Some((sighting.work_ms?, sighting.told_at))

@@ -133,6 +133,10 @@ impl Judge {
             Event::Decided(decision) => {
                 drop(blocks.decisions.insert(decision.number.max(decision.motion.sequence), *decision))
             }
+            Event::BlockTime(change) => {
+                blocks.block_times.push(change);
+                report.budget_ms = self.start.params.at_height(&blocks.block_times, Height::MAX).budget_ms;
+            }
             Event::LockedIn(upgrade) => blocks.locked_in.push(upgrade),
             Event::Parked { accounts } => {
                 accounts.iter().for_each(|account| self.parked.park(names.add(account).into(), None))

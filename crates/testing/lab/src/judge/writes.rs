@@ -330,6 +330,7 @@ impl Write {
         } else if !self.accepted {
             counts.never_accepted += 1;
             // With short blocks, a rest may begin under a hold and outlast the grace after it.
+            let params = &params.at_height(&blocks.block_times, self.expires);
             let rest_blocks = longest_rest(params).div_duration_f64(params.block_time()).ceil() as Height;
             let was_held = (0..=rest_blocks.saturating_sub(GRACE_BLOCKS))
                 .any(|back| kept_out(decisions, &self.op, (last_offer + 1).saturating_sub(back)));

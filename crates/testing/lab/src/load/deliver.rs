@@ -75,7 +75,7 @@ async fn offer_around(session: &Arc<Session>, mut batch: Batch) -> Batch {
 
 /// Offers queued transactions again if they have not run after a while, since a node may drop them for lack of memory.
 async fn remind(session: Arc<Session>, batch: Batch) {
-    let (pause, weak) = (session.params.block_time() * QUEUED_BLOCKS, Arc::downgrade(&session));
+    let (pause, weak) = (session.params().block_time() * QUEUED_BLOCKS, Arc::downgrade(&session));
     drop(session);
     tokio::time::sleep(pause).await;
     weak.upgrade().inspect(|session| strand(session, still_wanted(session, batch)));

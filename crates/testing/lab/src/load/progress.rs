@@ -28,11 +28,11 @@ impl ProgressLine {
             let mut printed: Option<(Instant, Phase)> = None;
             while tips.changed().await.is_ok() {
                 // The other nodes report within moments, and the line shows the slowest.
-                tokio::time::sleep(session.params.budget() / 2).await;
+                tokio::time::sleep(session.params().budget() / 2).await;
                 let Tip { header, work_ms, .. } = tips.borrow_and_update().clone();
                 let (is_new, phase) = (shown < Some(header.height), header.migration.phase);
                 let left = if phase == Phase::Migrating { time_left(&session).await } else { None };
-                let text = describe(&header, left, work_ms, session.params.budget_ms);
+                let text = describe(&header, left, work_ms, session.params().budget_ms);
                 if !line.is_hidden() {
                     line.set_message(text);
                 } else if is_new
@@ -77,5 +77,5 @@ fn describe(header: &Header, left: Option<TimeLeft>, work_ms: Option<f64>, budge
 /// What the first node that serves projects, unless it is slow to say.
 async fn time_left(session: &Session) -> Option<TimeLeft> {
     let client = session.nodes.iter().find(|target| target.serving.load(Relaxed))?.client();
-    timeout(session.params.budget() / 2, client.status()).await.ok()?.ok()?.migration.time_left
+    timeout(session.params().budget() / 2, client.status()).await.ok()?.ok()?.migration.time_left
 }

@@ -20,7 +20,9 @@ const REQUESTS_PER_NODE: usize = 64;
 
 pub struct Session {
     pub chain_id: Hash,
-    pub params: Params,
+    founded: Params,
+    /// The changes of the block time that are in the record.
+    pub block_times: Mutex<Vec<stepwise_types::BlockTimeChange>>,
     pub void: Option<Void>,
     pub nodes: Vec<Target>,
     pub recorder: Recorder,
@@ -119,6 +121,11 @@ pub struct Open {
 }
 
 impl Session {
+    /// The terms of the latest block that has been followed.
+    pub fn params(&self) -> Params {
+        self.founded.at_height(&self.block_times.lock(), Height::MAX)
+    }
+
     pub fn new(
         chain_id: Hash,
         params: Params,
@@ -139,7 +146,8 @@ impl Session {
         };
         Arc::new(Self {
             chain_id,
-            params,
+            founded: params,
+            block_times: Mutex::default(),
             void,
             nodes: clients.iter().map(target).collect(),
             recorder,
@@ -186,7 +194,7 @@ impl Session {
     /// not add to an overload.
     pub async fn rest(&self, round: usize) {
         let doubled = Duration::from_secs(1 << round.min(16));
-        tokio::time::sleep(doubled.min(longest_rest(&self.params))).await;
+        tokio::time::sleep(doubled.min(longest_rest(&self.params()))).await;
     }
 
     /// The node to try after `node` has failed for the `attempt`th time, after a rest if each has had a try.
@@ -199,7 +207,7 @@ impl Session {
 
     /// How long the run waits for the next block before it gives up.
     pub fn patience(&self) -> Duration {
-        (self.params.block_time() * 20).max(Duration::from_secs(90))
+        (self.params().block_time() * 20).max(Duration::from_secs(90))
     }
 
     pub fn is_stalled(&self) -> bool {

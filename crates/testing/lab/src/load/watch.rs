@@ -71,9 +71,10 @@ pub async fn watch_node(session: Arc<Session>, node: usize, mut height: Height) 
 
 /// Asks one node how it stands, several times in each block, for ever.
 pub async fn watch_standing(session: Arc<Session>, node: usize) {
-    let (rest, slow) = ((session.params.block_time() / 12).max(REST), session.params.budget().max(POLL));
     let mut has_served = false;
     loop {
+        let (rest, slow) =
+            ((session.params().block_time() / 12).max(REST), session.params().budget().max(POLL));
         let (asked, status) = (session.now(), session.nodes[node].client().node().await.ok());
         let at = session.now();
         // Until then it may be on its way back from a fault that came before the run.
@@ -258,6 +259,12 @@ async fn record_governance(
     while *decisions < chain.sequence {
         session.recorder.add(Event::Decided(Box::new(client.decision(*decisions).await?)));
         *decisions += 1;
+    }
+    for change in chain.block_times {
+        if !session.block_times.lock().contains(&change) {
+            session.block_times.lock().push(change);
+            session.recorder.add(Event::BlockTime(change));
+        }
     }
     if chain.correction != *correction {
         (*correction, *corrected_by) = (chain.correction, chain.height.max(*corrected_by));

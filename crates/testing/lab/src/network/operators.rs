@@ -27,9 +27,14 @@ impl Devnet {
     }
 
     /// The blocks from a proposal to its enactment: ten, or more if they are too short to compile in.
-    pub fn notice_blocks(&self) -> Height {
-        let compiling = (COMPILE_TIME.as_millis() as u64).div_ceil(self.params.block_time_ms.max(1));
+    pub fn notice_blocks(&self, chain: &Governance) -> Height {
+        let pending = chain.rules.block_time_change.as_ref().filter(|change| change.ending.is_none());
+        let block_time_ms = self.params.at_height(&chain.block_times, chain.height).block_time_ms;
+        let shortest_ms = pending.map_or(block_time_ms, |change| change.to.block_time_ms.min(block_time_ms));
+        let compiling = (COMPILE_TIME.as_millis() as u64).div_ceil(shortest_ms.max(1));
+        // Blocks that a motion has shortened make the notice and the lead so many more.
         NOTICE_BLOCKS.max(BUSY_BLOCKS + compiling)
+            + chain.change_notice_blocks.saturating_sub(self.params.notice_blocks)
     }
 
     /// Authorizes `code` for a height a little ahead, and uploads it. Afterwards `nodes` pass over any node
@@ -47,7 +52,7 @@ impl Devnet {
         check_follows(&chain, &manifest, mode)?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
-        let height = chain.height + self.notice_blocks();
+        let height = chain.height + self.notice_blocks(&chain);
         let upgrade =
             Upgrade { ceiling, skip_trial, mode, ..Upgrade::new(code_hash, height, manifest.layout) };
         governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
@@ -60,7 +65,7 @@ impl Devnet {
     /// Authorizes the return from the provisional upgrade, for a height a little ahead.
     pub async fn go_back(&self, ceiling: Ceiling) -> Result<Upgrade> {
         let chain = self.governance().await?;
-        let terms = return_terms(&chain, ceiling)?(chain.height + self.notice_blocks());
+        let terms = return_terms(&chain, ceiling)?(chain.height + self.notice_blocks(&chain));
         self.decide(Action::Upgrade(terms)).await.context("the return was not authorized")?;
         Ok(terms)
     }

@@ -104,7 +104,8 @@ impl Devnet {
         let ask = || nodes.retry(|client| async move { client.governance().await });
         let mut reason = None;
         for attempt in 0..ATTEMPTS {
-            let height = ask().await?.height + (self.notice_blocks() << attempt);
+            let chain = ask().await?;
+            let height = chain.height + (self.notice_blocks(&chain) << attempt);
             let action = Action::Roster(RosterChange { height, ..change.clone() });
             let number = governance::decide(nodes, action, &self.operator_keys()?).await?.number;
             eprintln!("The change is authorized for height {height}");

@@ -20,6 +20,7 @@ const QUEUE: usize = 1 << 18;
 /// How much is parsed at once, on all cores.
 const PARSED_BYTES: usize = 1 << 20;
 
+#[allow(clippy::large_enum_variant, reason = "all but the last are writes")]
 enum Job {
     Write(Event),
     Close,

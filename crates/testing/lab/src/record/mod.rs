@@ -65,6 +65,8 @@ pub enum Event {
     Decided(Box<Decision>),
     /// An upgrade that the chain said could no longer lapse or be cancelled.
     LockedIn(Upgrade),
+    /// A change of the block time that the chain has enacted.
+    BlockTime(stepwise_types::BlockTimeChange),
     /// Accounts with an item that waited for a repair. Only releases before 0.6.0 write it.
     Parked { accounts: Vec<String> },
     /// The queries for the accounts and holds that were found parked at this height, and for those that no longer were.
@@ -115,7 +117,7 @@ pub struct Start {
     pub format: u32,
     /// The chain.
     pub chain_id: Hash,
-    /// Its block time and budget.
+    /// The block time and the budget with which it was founded.
     pub params: Params,
     /// The nodes' URLs.
     pub nodes: Vec<String>,

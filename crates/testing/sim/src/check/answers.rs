@@ -68,7 +68,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
         Said::Converting(question, asked_at) => {
             let is_large = |account: &Account| {
                 let bytes: usize = account.holds.values().map(|(_, memo)| HOLD_BYTES + memo.len()).sum();
-                bytes as u64 * BYTE_WEIGHT > record.scenario.params.step_weight
+                record.state(*asked_at).is_some_and(|it| bytes as u64 * BYTE_WEIGHT > it.params().step_weight)
             };
             let may_refuse = record.scenario.folds() && unfolded(question, *asked_at).is_some_and(is_large);
             ensure!(may_refuse, "a read was kept waiting without cause: {answer:?}");

@@ -9,7 +9,7 @@ use crate::{
 use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{
-    Hash, PublicKey,
+    Hash, Height, Params, PublicKey,
     governance::{Action, Message, Mode, Readiness, Upgrade},
     quorum,
 };
@@ -18,6 +18,8 @@ struct Authorized {
     /// The number of its decision, which reports name.
     number: u64,
     upgrade: Upgrade,
+    decided_at: Height,
+    locks_at: Height,
     is_uploaded: bool,
     ready: BTreeSet<PublicKey>,
 }
@@ -36,6 +38,18 @@ pub fn check(record: &Record) -> Result<()> {
         }
         if let Some(due) = pending.take_if(|pending| pending.upgrade.height == height) {
             code = due.upgrade.code_hash;
+            let time_since = |from: Height| -> u64 {
+                record.chain[from as usize..height as usize]
+                    .iter()
+                    .map(|it| it.state.last_params().block_time_ms)
+                    .sum()
+            };
+            let (notice, lead) = (time_since(due.decided_at), time_since(due.locks_at));
+            let Params { block_time_ms, repair_notice_blocks, lead_blocks, .. } = genesis.params;
+            ensure!(
+                notice >= repair_notice_blocks * block_time_ms && lead >= lead_blocks * block_time_ms,
+                "the upgrade of block {height} had {notice} ms of notice, and {lead} ms of lead"
+            );
         }
         let found = entry.block.header.code_hash;
         ensure!(found == code, "block {height} ran {found}, where {code} is authorized");
@@ -49,10 +63,13 @@ pub fn check(record: &Record) -> Result<()> {
                         && approvers.len() == quorum(genesis.operators.len())
                         && let Some(number) = decisions.next()
                         && let Action::Upgrade(upgrade) = approval.motion.action
+                        && let Some(locks_at) = lock_height(&entry.state, number, &upgrade)
                     {
                         pending = Some(Authorized {
                             number,
                             upgrade,
+                            decided_at: height,
+                            locks_at,
                             is_uploaded: upgrade.mode == Mode::Return,
                             ready: BTreeSet::new(),
                         });
@@ -84,8 +101,16 @@ pub fn check(record: &Record) -> Result<()> {
             let validators = &entry.state.system().epoch.validators;
             let ready = validators.iter().filter(|validator| pending.ready.contains(&validator.identity));
             let is_ready = pending.is_uploaded && ready.count() >= quorum(validators.len());
-            height + genesis.params.lead_blocks == pending.upgrade.height && !is_ready
+            height == pending.locks_at && !is_ready
         });
     }
     Ok(())
+}
+
+/// Where the upgrade of decision `number` locks in. Once the block time may change, the chain says, and may refuse it.
+fn lock_height(state: &stepwise_engine::State, number: u64, upgrade: &Upgrade) -> Option<Height> {
+    match state.system().timing.change {
+        None => Some(upgrade.height - state.genesis_document().params.lead_blocks),
+        Some(_) => state.system().pending.as_ref().filter(|it| it.sequence == number).map(|it| it.deadline),
+    }
 }

@@ -34,7 +34,7 @@ pub fn check(record: &Record) -> Result<()> {
         let slowing = if slowing > 1 && is_bounded { SLOWING_UNDER_CEILING } else { slowing };
         // Each block that waits, and each proposal that has failed, halves the steps.
         let parts = (SLOT_PARTS * slowing) << (lag.saturating_sub(1) + failed).min(16);
-        (lag < EMPTY_AT_LAG).then(|| (time, scenario.params.block_time() / parts, failed))
+        (lag < EMPTY_AT_LAG).then(|| (time, entry.state.last_params().block_time() / parts, failed))
     };
     let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
     for window in paced.windows(WINDOW_BLOCKS) {

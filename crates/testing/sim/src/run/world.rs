@@ -92,7 +92,7 @@ impl World {
     }
 
     pub fn block_time(&self) -> Duration {
-        self.scenario.params.block_time()
+        self.latest.borrow().params().block_time()
     }
 
     pub fn latest(&self) -> State {

@@ -83,6 +83,14 @@ impl Scenario {
         scenario
     }
 
+    /// The block time changes before, in and after the migration of [`Self::migration`], and a client replays
+    /// long-lived transactions throughout.
+    pub fn block_times(seed: u64) -> Self {
+        let mut scenario = Self::migration(seed);
+        scenario.workloads.extend([Workload::BlockTimes { changes: 3 }, Workload::LongLives]);
+        scenario
+    }
+
     /// A long migration that only staging limits, while up to f validators restart, stall, flap, come back empty or lie.
     pub fn churn(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 10), Self::migration(seed));

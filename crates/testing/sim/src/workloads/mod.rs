@@ -1,5 +1,6 @@
 //! What clients and operators do during a seeded run. Each workload is one task, and knows of no other.
 
+mod block_times;
 mod broken_upgrade;
 mod motions;
 mod overload;
@@ -42,6 +43,13 @@ pub enum Workload {
         /// How many changes must take effect.
         changes: usize,
     },
+    /// Motions that make blocks from half to four times as long as they began.
+    BlockTimes {
+        /// How many changes must take effect.
+        changes: usize,
+    },
+    /// A client that signs long-lived transactions, and sends each again and again.
+    LongLives,
     /// Three times the calls that blocks hold, until pools refuse some.
     Overload,
     /// An upgrade that breaks every transfer, and must lapse. It needs payments, and no other upgrade.
@@ -54,9 +62,12 @@ impl Workload {
     /// What the cluster must do for it to end.
     pub(crate) fn goal(self) -> &'static str {
         match self {
-            Self::Payments { .. } | Self::Seals | Self::OddAmounts => "settle every transaction",
+            Self::Payments { .. } | Self::Seals | Self::OddAmounts | Self::LongLives => {
+                "settle every transaction"
+            }
             Self::Upgrade(_) | Self::Returns { .. } => "finish the migration",
             Self::Roster { .. } => "change the roster",
+            Self::BlockTimes { .. } => "change the block time",
             Self::BrokenUpgrade => "let the broken upgrade lapse",
             Self::Overload => "work off the overload",
             Self::Blocks(_) => "reach the last height",
@@ -65,7 +76,7 @@ impl Workload {
 
     /// Whether it goes on until it is told to stop.
     pub(crate) fn is_background(self) -> bool {
-        matches!(self, Self::Payments { .. } | Self::Seals | Self::OddAmounts)
+        matches!(self, Self::Payments { .. } | Self::Seals | Self::OddAmounts | Self::LongLives)
     }
 
     /// Runs it. Unless it is in the background, it starts over whenever operators have given up blocks,
@@ -81,6 +92,8 @@ impl Workload {
             Self::Roster { changes } => roster::run(&world, changes).await,
             Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
             Self::OddAmounts => returns::write_odd_amounts(&world).await,
+            Self::BlockTimes { changes } => block_times::run(&world, changes).await,
+            Self::LongLives => payments::replay_long_lived(&world).await,
             Self::BrokenUpgrade => broken_upgrade::run(&world).await,
             Self::Overload => overload::run(&world).await,
             Self::Blocks(height) => world.wait(|state| state.height() >= height).await,

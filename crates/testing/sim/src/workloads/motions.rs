@@ -21,7 +21,7 @@ pub async fn decide(world: &World, action: impl FnOnce(Height) -> Action) -> boo
         chain_id: *latest.chain_id(),
         sequence: latest.system().ballots.sequence,
         expires,
-        action: action(expires + world.scenario.params.notice_blocks),
+        action: action(expires + latest.notice_blocks(false)),
     };
     while world.latest().system().ballots.sequence == motion.sequence {
         if world.latest().height() >= motion.expires {

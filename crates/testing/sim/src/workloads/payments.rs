@@ -28,6 +28,44 @@ pub async fn client(world: Arc<World>) {
     }
 }
 
+/// Sends long-lived transactions to any node, also long after they have run or expired, and asks nodes how they ended.
+pub async fn replay_long_lived(world: &World) {
+    let (chain_id, mut earlier) = (world.founding.genesis.chain_id(), Vec::new());
+    while !world.is_settling() {
+        if earlier.is_empty() || world.one_in(4) {
+            let ((account, call), starts) =
+                (draw_call(world), Some(world.latest().height() + world.pick(&[0, 5])));
+            let brief = world.sign(account, call.clone(), world.pick(&[6, 30, 5000]));
+            let transaction =
+                Transaction { starts, ..brief }.signed_by(&chain_id, world.founding.owner(account));
+            world.record.lock().calls.insert(transaction.id(&chain_id), call);
+            earlier.push(transaction);
+        }
+        let (transaction, site) = (&earlier[world.below(earlier.len())], world.pick(&world.public()));
+        world.submit(site, transaction).await;
+        world.host.sleep(world.up_to(world.block_time())).await;
+        world.status(site, transaction.id(&chain_id));
+        hear_ending(world, site, transaction);
+    }
+}
+
+fn hear_ending(world: &World, site: usize, transaction: &Transaction) -> Option<()> {
+    let state = world.endpoints[site].node()?.serving().ok()?;
+    let ending = state.ending_of(transaction).ok()??;
+    let status = match (ending.height, ending.coded_error.or(ending.error)) {
+        (Some(height), None) => TransactionStatus::Succeeded { height },
+        (Some(height), Some(error)) => TransactionStatus::Failed { height, error },
+        (None, _) => TransactionStatus::Expired,
+    };
+    world.count(if ending.height.is_some() {
+        "long lives found to have run"
+    } else {
+        "long lives found expired"
+    });
+    world.hear(site, state.height(), world.least(site)?, Said::Status(ending.id, status));
+    Some(())
+}
+
 /// Stays with a node for as long as that holds the transaction, and otherwise tries another.
 pub(super) async fn follow(world: &World, transaction: &Transaction) {
     let id = transaction.id(&world.founding.genesis.chain_id());

@@ -1,6 +1,7 @@
 //! Whole clusters of the real node, on simulated clocks, links and disks.
 
 mod backlog;
+mod block_times;
 mod branches;
 mod churn;
 mod clocks;

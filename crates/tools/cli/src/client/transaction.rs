@@ -14,7 +14,7 @@ use std::{
 };
 use stepwise_client::{
     keys,
-    payment::{Order, Payment, check_text},
+    payment::{Order, Payment, check_life, check_text},
 };
 use stepwise_types::{
     Hash, Height, Nonce, NonceTag, Transaction,
@@ -50,14 +50,20 @@ pub struct Send {
     /// The last height at which it may run [default: 50 blocks ahead]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
-    /// 32 hex digits. With the same call, key and expiry, the transaction runs at most once [default: random]
+    /// Let it run for this long from now, such as 1h. It needs protocol 4
+    #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with_all = ["starts", "expires", "nonce"])]
+    life: Option<Duration>,
+    /// The first height at which it may run. The expiry may then be up to a million blocks later
+    #[arg(long, value_name = "HEIGHT", requires = "expires")]
+    starts: Option<Height>,
+    /// 32 hex digits. With the same call, key, start and expiry, the transaction runs at most once [default: random]
     #[arg(long, requires = "expires")]
     nonce: Option<Nonce>,
     /// Sign for no other chain than this. A nonce that `tx send` did not choose needs it
     #[arg(long, value_name = "HASH")]
     chain_id: Option<Hash>,
     /// Send a transaction that `tx sign` printed
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["call", "expires", "nonce", "chain_id"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["call", "life", "starts", "expires", "nonce", "chain_id"])]
     signed: Option<PathBuf>,
     /// Print the id as soon as a node has taken the transaction
     #[arg(long)]
@@ -125,8 +131,8 @@ impl Send {
                 .await
                 .with_context(|| format!("cannot find the chain that {} is signed for", path.display())),
             (None, Some(call), Some(keys)) => {
-                let Self { chain_id, expires, nonce, .. } = *self;
-                Order { call, keys, chain_id, expires, nonce }.sign(&nodes).await
+                let Self { chain_id, starts, life, expires, nonce, .. } = *self;
+                Order { call, keys, chain_id, starts, life, expires, nonce }.sign(&nodes).await
             }
             _ => bail!("give a call and --key, or --signed"),
         }
@@ -135,8 +141,9 @@ impl Send {
 
 /// What makes `tx send` sign the very same transaction again, given its call and key.
 fn repeat_options(payment: &Payment) -> String {
-    let Transaction { expires, nonce, .. } = &payment.transaction;
-    let options = format!("--expires {expires} --nonce {nonce}");
+    let Transaction { starts, expires, nonce, .. } = &payment.transaction;
+    let starts = starts.map(|starts| format!("--starts {starts} ")).unwrap_or_default();
+    let options = format!("{starts}--expires {expires} --nonce {nonce}");
     if payment.names_chain() { options } else { format!("{options} --chain-id {}", payment.chain_id) }
 }
 
@@ -150,6 +157,9 @@ pub struct Sign {
     /// The chain, as `status` shows it
     #[arg(long, value_name = "HASH")]
     chain_id: Hash,
+    /// The first height at which it may run, up to a million blocks before the last. It needs protocol 4 [default: 100 blocks before]
+    #[arg(long, value_name = "HEIGHT")]
+    starts: Option<Height>,
     /// The last height at which it may run
     #[arg(long, value_name = "HEIGHT")]
     expires: Height,
@@ -164,9 +174,11 @@ pub struct Sign {
 impl Sign {
     fn run(self, output: Output) -> anyhow::Result<()> {
         check_text(&self.call)?;
+        check_life(self.starts, self.expires)?;
         let key = keys::read_file(&self.key)?;
         let nonce = self.nonce.unwrap_or(Nonce(rand::random()).ending_in(self.nonce_tag));
-        let transaction = Transaction::sign(&self.chain_id, &key, self.expires, nonce, self.call);
+        let unsigned = Transaction::unsigned(key.public(), self.expires, nonce, self.call);
+        let transaction = Transaction { starts: self.starts, ..unsigned }.signed_by(&self.chain_id, &key);
         eprintln!("signed {}", transaction.id(&self.chain_id));
         output.print(&transaction, serde_json::to_string(&transaction)?)
     }

@@ -6,13 +6,15 @@ use super::{
     roster::Roster,
 };
 use crate::{
-    arguments::{CeilingOptions, Connection},
+    arguments::{CeilingOptions, Connection, duration},
     files::{read_code, read_json},
     output::{Output, text},
 };
 use anyhow::Context;
-use std::path::PathBuf;
-use stepwise_admin::upgrade::{change_protocol, check_follows, confirmation, known_protocol, return_terms};
+use std::{path::PathBuf, time::Duration};
+use stepwise_admin::upgrade::{
+    change_block_time, change_protocol, check_follows, confirmation, known_protocol, return_terms,
+};
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
     Protocol, PublicKey,
@@ -31,6 +33,17 @@ pub enum Command {
     /// Draft a motion to change the node's own rules from a height
     #[command(after_help = known_protocols())]
     Protocol(ChangeProtocol),
+    /// Draft a motion to change the block time from a height, and the budget and the weights with it
+    BlockTime {
+        /// The least time between two blocks, from 100ms to 10min
+        #[arg(value_parser = duration)]
+        time: Duration,
+        /// The first block that follows its parent by that time: a height, or +N for N blocks from now
+        #[arg(long)]
+        height: Target,
+        #[command(flatten)]
+        draft: Draft,
+    },
     /// Draft a motion to add or remove validators and operators from a height
     Roster(Roster),
     /// Say what a proposal file would do. No node is contacted
@@ -64,7 +77,7 @@ pub enum Command {
     Parked(Connection),
     /// Draft a motion to withdraw the latest pending upgrade or change
     Cancel {
-        /// Withdraw the pending change of this kind: upgrade, protocol or roster
+        /// Withdraw the pending change of this kind: upgrade, protocol, roster or block-time
         #[arg(long, value_name = "KIND", value_parser = |kind: &str| serde_json::from_value::<ChangeKind>(kind.into()))]
         change: Option<ChangeKind>,
         #[command(flatten)]
@@ -120,6 +133,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Hold(hold) => return hold.run(output).await,
         Command::Lift(Calls { kind, draft }) => (draft, Action::Lift(kind)),
         Command::Protocol(change) => return change.run(output).await,
+        Command::BlockTime { time, height, draft } => {
+            return draft.wish(output, |chain| change_block_time(chain, time, height)).await;
+        }
         Command::Roster(roster) => return roster.run(output).await,
         Command::Pace { ceiling, draft, .. } => (draft, Action::Pace(ceiling.get())),
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),

@@ -115,6 +115,9 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
         );
     }
     rows.extend(rules.protocol_change.iter().flat_map(|change| scheduled(change, &change.to)));
+    if let Some(change) = &rules.block_time_change {
+        rows.extend(scheduled(change, &format!("a block time of {} ms", change.to.block_time_ms)));
+    }
     rows
 }
 

@@ -22,7 +22,8 @@ fn code_with_one_byte_changed_never_runs_and_the_authorization_lapses() {
 
     let devnet = Devnet::open(&network.path().join("net")).unwrap();
     let before = network.status_when(0, "a status", |_| true);
-    let height = before.height + devnet.notice_blocks();
+    let height =
+        before.height + devnet.notice_blocks(&network.ask(0, async |_| devnet.governance().await).unwrap());
     let terms = Upgrade::new(Hash::of(&genuine), height, layout);
     network.ask(0, async |_| devnet.decide(Action::Upgrade(terms)).await).unwrap();
     for node in 0..4 {

@@ -17,8 +17,10 @@ use stepwise_types::{
 /// A drafted motion expires at a multiple of this, unless its action's height comes first.
 const ROUND_BLOCKS: u64 = 100;
 
-/// For at least this many blocks after a call has run, a request for the same call counts as a repeat.
+/// For at least this many blocks after a call has run, a request for the same call counts as a repeat. A change of
+/// the block time does not cut that below a day.
 const REPEAT_BLOCKS: u64 = 14_400;
+const REPEAT_MS: u64 = 24 * 3600 * 1000;
 
 /// What an operator asks for.
 #[derive(Clone, Debug)]
@@ -108,7 +110,9 @@ async fn check_repeat(
     from: u64,
     blocks: u64,
 ) -> Result<(), Failure> {
-    let since = chain.height.saturating_sub(blocks.max(REPEAT_BLOCKS));
+    let shortest_ms = chain.block_times.iter().map(|it| it.block_time_ms).min();
+    let day = shortest_ms.map_or(0, |ms| REPEAT_MS / ms.max(1));
+    let since = chain.height.saturating_sub(blocks.max(REPEAT_BLOCKS).max(day));
     for number in (from..chain.sequence).rev() {
         let decision = decision(nodes, chain, number).await?;
         let height = decision.height;
@@ -204,6 +208,7 @@ fn is_alike(one: &Action, other: &Action) -> bool {
         match &mut action {
             Action::Upgrade(terms) => terms.height = 0,
             Action::Protocol(terms) => terms.height = 0,
+            Action::BlockTime(terms) => terms.height = 0,
             Action::Roster(terms) => terms.height = 0,
             _ => {}
         }
@@ -231,7 +236,7 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
     let (decision, migration, correction) = (carried_out[index], &chain.migration, chain.correction.as_ref());
     let action = &decision.motion.action;
     let stands = match action {
-        Action::Upgrade(_) | Action::Protocol(_) | Action::Roster(_) => {
+        Action::Upgrade(_) | Action::Protocol(_) | Action::Roster(_) | Action::BlockTime(_) => {
             cancelling::ending_of(chain, decision.number) == Some(None)
         }
         Action::Pause => migration.paused_by == Some(PausedBy::Operators),

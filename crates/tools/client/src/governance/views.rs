@@ -111,7 +111,13 @@ fn shared(view: &Governance) -> Governance {
     let mut view = view.clone();
     (view.height, view.names, view.trial_notice_blocks) = Default::default();
     (view.rules.newest_protocol, view.rules.lacking_newest_protocol) = Default::default();
+    if view.rules.block_time_change.as_ref().is_some_and(|change| change.ending.is_none()) {
+        // The notices then differ from one height to the next.
+        (view.notice_blocks, view.change_notice_blocks) = Default::default();
+        view.provisional.iter_mut().for_each(|it| it.notice_blocks = 0);
+    }
     view.rules.protocol_change.iter_mut().for_each(uncounted);
+    view.rules.block_time_change.iter_mut().for_each(uncounted);
     view.roster_change.iter_mut().for_each(uncounted);
     view.pending.iter_mut().chain(view.ended.as_mut().map(|it| &mut it.upgrade)).for_each(nameless);
     view.motions.iter_mut().for_each(|open| open.summary.clear());
@@ -125,8 +131,13 @@ fn merged(mut group: Vec<Governance>, witnesses: usize) -> Governance {
     let newest_protocol = group.iter().map(|view| view.rules.newest_protocol).max().unwrap_or_default();
     // Each node tells for itself who is down, and no liar may hide one.
     let pending = group.iter().filter_map(|view| view.pending.as_ref()).max_by_key(|it| it.down).cloned();
+    let least = |notice: fn(&Governance) -> u64| group.iter().map(notice).min().unwrap_or_default();
+    let notices = (least(|it| it.notice_blocks), least(|it| it.change_notice_blocks));
+    let return_notice = least(|it| it.provisional.map_or(0, |it| it.notice_blocks));
     group.sort_by_key(|view| std::cmp::Reverse(view.height));
     let mut view = Governance { pending, ..group.swap_remove(witnesses - 1) };
+    (view.notice_blocks, view.change_notice_blocks) = notices;
+    view.provisional.iter_mut().for_each(|it| it.notice_blocks = return_notice);
     // A node refuses a motion for a protocol that it lacks.
     view.rules.newest_protocol = newest_protocol;
     view

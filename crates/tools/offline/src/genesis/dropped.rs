@@ -11,12 +11,14 @@ pub enum Dropped {
     Holds,
     /// The operators' pause of the open migration, which is completed all the same
     Pause,
-    /// A pending upgrade, or change of protocol or roster
+    /// A pending upgrade, or change of protocol, roster or block time
     Changes,
     /// Motions that are still open
     Motions,
     /// A block weight that a motion has set
     Weight,
+    /// A block time that a motion has set. The new chain has the one that it is founded with
+    BlockTime,
 }
 
 fn found_in(state: &State) -> Vec<(Dropped, String)> {
@@ -35,12 +37,20 @@ fn found_in(state: &State) -> Vec<(Dropped, String)> {
     let changes = [
         system.pending.as_ref().map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
         system.protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
+        system.timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
         system.pending_roster().map(|it| format!("the change of roster at height {}", it.height)),
     ];
     found.extend(changes.into_iter().flatten().map(|change| (Dropped::Changes, change)));
     let open = system.ballots.open.iter().filter(|open| open.motion.expires > state.height());
     found.extend(open.map(|open| (Dropped::Motions, format!("the open motion \"{}\"", open.motion.action))));
-    if system.block_weight != state.params().block_weight {
+    if let Some(change) = system.timing.enacted.last() {
+        let time = change.block_time_ms;
+        found.push((
+            Dropped::BlockTime,
+            format!("the block time, unless it is founded with --block-time {time}ms"),
+        ));
+    }
+    if system.block_weight != state.last_params().block_weight {
         found.push((Dropped::Weight, format!("the block weight of {}", system.block_weight)));
     }
     found
