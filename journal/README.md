@@ -281,6 +281,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rewritten-after-prepare.md](bugs/corrections/rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
 | [successor-takes-other-fix-with-correction.md](bugs/corrections/successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
 | [older-sdk-overwrites-field.md](bugs/corrections/older-sdk-overwrites-field.md) | `correction prepare` passed a module that guesses which fields calls have set |
+| [return-changed-an-owner.md](bugs/corrections/return-changed-an-owner.md) | A wrong inverse changed an owner in a return |
 
 ### Followers
 

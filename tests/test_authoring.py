@@ -62,7 +62,6 @@ def test_the_guide_works_as_written(tmp_path, env):
     for test in ["a_frozen_account_cannot_pay", "holds_are_counted"]:
         assert f"test {test} ... ok" in printed
     assert printed.count("migrates the chain from layout 1 to 2") == 2
-    assert re.findall(r"lost field +(\S+):", printed) == ['"header.payments"']
 
 
 def test_the_hash_does_not_depend_on_the_folder_or_the_environment(tmp_path, env):

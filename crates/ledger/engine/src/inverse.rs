@@ -3,6 +3,9 @@
 //! One function, [`Reverter::revert`], decides what a record returns as. A record enters the new layout only by a
 //! conversion or by a call's write, and while the upgrade is provisional both count only if that function succeeds on
 //! it. The function depends on the record's bytes alone, and a repair only extends it. So a return cannot fail.
+//!
+//! Nor does it lose anything. A converted record must return as the bytes that it had, and a written one must return as
+//! bytes from which a conversion makes it again.
 
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
@@ -20,9 +23,11 @@ pub struct Reverter {
     pub(crate) modules: Vec<Instance>,
     /// The holdings of the last record in the old layout.
     pub(crate) old_holdings: Vec<u8>,
-    /// These two are kept to save allocations.
+    /// These are kept to save allocations.
     new_holdings: Vec<u8>,
     body: Vec<u8>,
+    ends: Vec<usize>,
+    restored: Vec<u8>,
 }
 
 /// How one record's way back went.
@@ -54,8 +59,8 @@ impl Inverse {
     /// The instances that one thread needs.
     pub fn reverter(&self) -> Result<Reverter, Fault> {
         let modules = self.modules.iter().map(Runtime::instance).collect::<Result<_, _>>()?;
-        let (old_holdings, new_holdings, body) = Default::default();
-        Ok(Reverter { old: self.old.instance()?, modules, old_holdings, new_holdings, body })
+        let (old_holdings, new_holdings, body, ends, restored) = Default::default();
+        Ok(Reverter { old: self.old.instance()?, modules, old_holdings, new_holdings, body, ends, restored })
     }
 }
 
@@ -92,7 +97,7 @@ impl Reverter {
         Ok(reverted)
     }
 
-    /// Fails a call of `running` that wrote a record which cannot return. The check may use as much gas as a call.
+    /// Fails a call of `running` that wrote a record which cannot return whole. The check may use as much gas as a call.
     pub fn check_writes(&mut self, running: &Runtime, writes: &WriteSet) -> Result<Metered<()>, Fault> {
         let is_first = running.hash() == self.modules[0].runtime().hash();
         if let Some(gas) = is_first.then(|| self.check_in_runs(writes)).flatten() {
@@ -103,7 +108,11 @@ impl Reverter {
             let Some(record) = written.record else { continue };
             body.clear();
             let held = is_first.then_some(written.held_after);
-            let Reverted { gas, failure } = self.by_first(self.modules.len(), record, held, &mut body)?;
+            let mut reverted = self.by_first(self.modules.len(), record, held, &mut body)?;
+            if reverted.failure.is_none() {
+                self.restore(record, &body, &mut reverted)?;
+            }
+            let Reverted { gas, failure } = reverted;
             checked.gas += gas;
             if checked.gas > gas::EXECUTE_LIMIT {
                 checked = Metered { gas: gas::EXECUTE_LIMIT, result: Err(refusal(Reason::OutOfGas.into())) };
@@ -117,21 +126,43 @@ impl Reverter {
         Ok(checked)
     }
 
-    /// The gas of the same check in two entries into the modules, if the first inverse plainly succeeds on every record.
+    /// Fails unless the conversion of one of the modules makes exactly the `written` record from its `old` body.
+    fn restore(&mut self, written: Record<'_>, old: &[u8], reverted: &mut Reverted) -> Result<(), Fault> {
+        for module in &mut self.modules {
+            self.restored.clear();
+            let converted = module.convert(written.entry, written.settings, old, &mut self.restored)?;
+            if reverted.passes(Reason::InConvert, converted) {
+                if self.restored == written.body {
+                    break;
+                }
+                reverted.failure = Some(Reason::ChangedByReturn.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The gas of the same check in three entries into the modules, if the first plainly succeeds on every record.
     fn check_in_runs(&mut self, writes: &WriteSet) -> Option<u64> {
+        let Self { old, modules, body: bodies, ends, .. } = self;
         let written = || writes.audited().filter_map(|it| Some((it.record?, it.held_after)));
         let mut gas = 0;
-        let reverted = self.modules[0].revert_run(written().map(|(record, _)| record)).zip(written());
-        let old_records = reverted.map(|((used, body), (record, _))| {
+        bodies.clear();
+        ends.splice(.., [0]);
+        for (used, body) in modules[0].revert_run(written().map(|(record, _)| record)) {
             gas += used;
-            Record { body, ..record }
-        });
-        let mut audits = self.old.holdings_run(old_records);
-        let audited = written()
-            .map(|(_, held)| audits.next().and_then(|(used, found)| (found == held).then_some(used)));
-        let audit_gas: u64 = audited.sum::<Option<_>>()?;
-        drop(audits);
-        Some(gas + audit_gas).filter(|gas| *gas <= gas::EXECUTE_LIMIT)
+            bodies.extend_from_slice(body);
+            ends.push(bodies.len());
+        }
+        let old_records = || {
+            written().zip(ends.windows(2)).map(|((new, _), at)| Record { body: &bodies[at[0]..at[1]], ..new })
+        };
+        let (mut audits, mut restored) =
+            (old.holdings_run(old_records()), modules[0].convert_run(old_records()));
+        for (record, held) in written() {
+            gas += audits.next().filter(|(_, found)| *found == held)?.0;
+            gas += restored.next().filter(|(_, body)| *body == record.body)?.0;
+        }
+        Some(gas).filter(|gas| *gas <= gas::EXECUTE_LIMIT)
     }
 
     /// Tries the first `count` modules in turn. `held` is what the very first finds in the record, if that is known.

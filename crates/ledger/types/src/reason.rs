@@ -70,6 +70,7 @@ reasons! {
     InRevert = "revert: {}",
     RevertedHoldings = "the old layout cannot hold the record's money",
     NoRoundTrip = "the inverse does not give back the old record",
+    ChangedByReturn = "a return would change a record that it writes",
     Provisional = "the upgrade is provisional, and this call cannot run until the operators confirm it: {}",
     InBegin = "begin: {}",
     InStep = "step: {}",

@@ -177,13 +177,12 @@ fn a_repair_extends_the_inverse_before_or_after_f_and_never_overrules_it() {
         go_forward(&mut chain, LOSSY);
         is_finished.then(|| chain.sweep());
         chain.prepare_as(REPAIR, Mode::Provisional);
-        let calls =
-            [transfer("a1", "a2", 1000 - 777), transfer("a3", "a4", 1000 - 888), place_hold("a5", 1, 999)];
-        assert_eq!(chain.block(0, &calls), [const { Outcome::Succeeded }; 3]);
+        let calls = [transfer("a1", "a2", 1000 - 777), transfer("a3", "a4", 1000 - 888)];
+        assert_eq!(chain.block(0, &calls), [const { Outcome::Succeeded }; 2]);
+        let refusal = failure(&mut chain, place_hold("a5", 1, 999));
+        assert!(refusal.is_some(), "the first inverse counts, and it changes this memo");
         go_back(&mut chain);
         assert_eq!((chain.sweep(), chain.balance("a1"), chain.balance("a3")), (Phase::Finished, 777, 888));
-        let hold = chain.state.query(&json!({"hold": {"account": "a5", "hold": "1"}}).to_string()).unwrap();
-        assert!(hold.contains("lost"), "the first inverse counts, and it changes this memo: {hold}");
     }
 }
 
@@ -338,11 +337,17 @@ fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a return changed an owner")]
-fn known_issue_a_wrong_inverse_changes_no_owner() {
-    let mut chain = Chain::new(&accounts(30, 0));
-    go_forward(&mut chain, LOSSY);
-    chain.block(0, &[transfer("a1", "a2", 1)]);
-    go_back(&mut chain);
-    assert_eq!(failure(&mut chain, transfer("a1", "a2", 5)), None, "known issue: a return changed an owner");
+fn a_wrong_inverse_changes_no_owner_and_no_memo() {
+    for next in [None, Some("marrow-v2.1"), Some(REPAIR)] {
+        let accounts = accounts(30, 0);
+        let mut chain = Chain::new(&accounts);
+        go_forward(&mut chain, LOSSY);
+        next.into_iter().for_each(|name| chain.prepare(name));
+        for call in [transfer("a1", "a2", 1000 - 999), place_hold("a3", 1, 999)] {
+            assert!(failure(&mut chain, call).unwrap().contains("a return would change a record"));
+        }
+        go_back(&mut chain);
+        assert_eq!(failure(&mut chain, transfer("a1", "a2", 5)), None);
+        assert_as_if_never_upgraded(&mut chain, &accounts);
+    }
 }

@@ -16,9 +16,6 @@ use stepwise_types::{
     governance::{Action, Mode},
 };
 
-/// The memo that the lossy inverse gives a hold.
-const LOST: &str = "lost";
-
 /// An account's id, and a hold's if the item is one.
 type Item = (String, Option<u64>);
 
@@ -29,6 +26,8 @@ struct Model {
     /// The items that no enacted module converts.
     unconverted: BTreeSet<Item>,
     is_provisional: bool,
+    /// Whether the first conversion goes wrong on marked items.
+    is_faulty: bool,
     /// Whether the first inverse is the lossy one, and whether a repair has added a sound one.
     is_lossy: bool,
     is_repaired: bool,
@@ -116,24 +115,11 @@ impl Model {
         let is_first = is(LOSSY) || is(V2.faulty[0]) || is(V2.sound) && self.unconverted.is_empty();
         if is(V1) {
             ensure!(self.is_provisional, "the chain returned from an upgrade that was final");
-            let garbled = amounts(&self.books)
-                .filter(|it| self.is_lossy && it.1 == GARBLED && !self.unconverted.contains(&it.0));
-            for ((id, hold), _) in Vec::from_iter(garbled) {
-                let account = self.books.0.get_mut(&id).expect("it was just listed");
-                match hold {
-                    Some(hold) => _ = account.holds.insert(hold, (GARBLED, LOST.into())),
-                    None => account.owner.0[0] ^= 1,
-                }
-            }
             *self = Self { books: std::mem::take(&mut self.books), ..Self::default() };
         } else if is_first {
             (self.is_provisional, self.is_lossy) = (true, is(LOSSY));
-            let fails = |((id, hold), amount): &(Item, u64)| match *amount {
-                MARK => !is(V2.sound),
-                // An earlier return may have changed its memo already.
-                GARBLED => self.is_lossy && hold.is_none_or(|it| *self.books.0[id].holds[&it].1 != *LOST),
-                _ => self.is_lossy && NO_WAY_BACK.contains(amount),
-            };
+            self.is_faulty = !is(V2.sound);
+            let fails = |(_, amount): &(Item, u64)| self.fails_on(*amount);
             self.unconverted = amounts(&self.books).filter(fails).map(|it| it.0).collect();
         } else if !is(V2_1) {
             self.is_provisional &= !(is(ONE_WAY) && is_migrating);
@@ -148,9 +134,17 @@ impl Model {
 
     /// Whether a call may leave these books. No converted item has such an amount before it.
     fn allows(&self, after: &Books) -> bool {
-        let is_refused =
-            |(item, amount): (Item, u64)| NO_WAY_BACK.contains(&amount) && !self.unconverted.contains(&item);
-        !(self.is_provisional && self.is_lossy && !self.is_repaired && amounts(after).any(is_refused))
+        let is_refused = |(item, amount)| self.fails_on(amount) && !self.unconverted.contains(&item);
+        !(self.is_provisional && amounts(after).any(is_refused))
+    }
+
+    /// Whether an item with this amount fails a round trip, in either direction.
+    fn fails_on(&self, amount: u64) -> bool {
+        match amount {
+            MARK => self.is_faulty && !self.is_repaired,
+            GARBLED => self.is_lossy,
+            _ => self.is_lossy && !self.is_repaired && NO_WAY_BACK.contains(&amount),
+        }
     }
 
     fn compare_all(&self, state: &State) -> Result<()> {

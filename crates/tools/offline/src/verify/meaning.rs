@@ -93,8 +93,6 @@ pub struct Meaning {
     pub different_rows: Findings,
     /// Every difference by its kind. Accepted ones are in none of the lists.
     pub changes: BTreeMap<String, Change>,
-    /// In a return, the stored fields whose values converting again would not bring back, with the number of each.
-    pub lost_fields: BTreeMap<String, u64>,
     /// What could not be compared.
     #[serde(skip)]
     pub(crate) not_covered: Vec<String>,
@@ -115,17 +113,12 @@ impl Meaning {
     }
 
     /// `before` is the state of R-1, whose next block returns. The old code must answer for the reverted records as the
-    /// new code does for these. A stored field that differs is one that the return loses, which its author may intend.
+    /// new code does for these.
     pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
         let mut meaning = Self::between(&before.as_enacted()?, before, None, accepted, Direction::Return)?;
-        let is_field = |kind: &String, _: &mut _| {
-            ["header", "entry", "setting"].iter().any(|it| kind.split('.').next() == Some(it))
-        };
-        meaning.lost_fields =
-            meaning.changes.extract_if(.., is_field).map(|(field, it)| (field, it.count)).collect();
         // The new layout's invariants end here.
         meaning.changes.retain(|kind, _| !kind.starts_with("invariant."));
-        (meaning.different_fields, meaning.broken_invariants) = Default::default();
+        meaning.broken_invariants = Findings::default();
         meaning.converters =
             before.system().provisional().into_iter().flat_map(|it| it.inverses.clone()).collect();
         Ok(meaning)
@@ -145,7 +138,6 @@ impl Meaning {
         Ok(Self {
             code_hash: new.system().code_hash,
             converters: Vec::new(),
-            lost_fields: BTreeMap::new(),
             not_covered: comparison.warnings().chain(comparison.not_covered(&terms)).collect(),
             has_schemas: terms.upgrade.is_some(),
             records_compared: comparison.records,
@@ -219,9 +211,6 @@ impl fmt::Display for Meaning {
         self.broken_invariants.show(f, "records that break an invariant")?;
         self.different_answers.show(f, "answers that differ")?;
         self.different_rows.show(f, "exported rows that differ")?;
-        for (field, count) in &self.lost_fields {
-            writeln!(f, "  lost field      {field:?}: {}", HumanCount(*count))?;
-        }
         show_changes(f, &self.changes)
     }
 }

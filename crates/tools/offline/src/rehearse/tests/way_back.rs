@@ -11,17 +11,14 @@ fn a_provisional_rehearsal_returns_under_traffic_and_without_any_to_the_first_ro
         let report = rehearse(&ledger.path, MARROW_V2, &RehearseOptions { rate, ..provisional() }).unwrap();
         let returned = report.returned.as_ref().unwrap();
         assert!(report.passed && report.offline_root_matches && returned.offline_root_matches, "{report}");
-        assert!(
-            returned.meaning.records_compared >= ITEMS / 2 && returned.meaning.lost_fields.is_empty(),
-            "{report}"
-        );
+        assert!(returned.meaning.records_compared >= ITEMS / 2, "{report}");
         assert_eq!(returned.items.on_access > 0, rate > 0);
         assert_eq!(returned.ledger_root == open(&ledger.path).tree().ledger_root(), rate == 0);
     }
 }
 
 #[test]
-fn a_conversion_that_does_not_come_back_and_an_inverse_that_garbles_a_new_record_both_fail() {
+fn a_conversion_that_does_not_come_back_fails_and_a_wrong_inverse_garbles_no_new_record() {
     let ledger = ledger();
     let script = ledger.root.path().join("script.jsonl");
     fs::write(
@@ -33,7 +30,6 @@ fn a_conversion_that_does_not_come_back_and_an_inverse_that_garbles_a_new_record
         rehearse(&ledger.path, &faulty("lossy"), &RehearseOptions { script: Some(script), ..provisional() })
             .unwrap();
     assert!(report.conversion.failing.listed[0].reason.contains("does not give back"), "{report}");
-    assert!(report.problems.iter().any(|it| it.contains("answers that the return changes")), "{report}");
-    let garbled = &report.returned.as_ref().unwrap().meaning.different_rows.listed[0];
-    assert!(garbled.reason.starts_with(r#"`memo` was "rent", and is "#), "{report}");
+    let meaning = &report.returned.as_ref().unwrap().meaning;
+    assert!(meaning.answers_compared > 0 && meaning.changes.is_empty(), "{report}");
 }
