@@ -54,6 +54,11 @@ impl Bucket {
         Self { decimals, ..self }
     }
 
+    /// Whether it has this name, and is a sum or a detail, whose money another bucket repeats.
+    pub fn repeats(&self, name: &[u8]) -> bool {
+        matches!(self.role, Role::Sum | Role::Detail) && self.name[..self.length] == *name
+    }
+
     const fn new(role: Role, text: &[u8]) -> Self {
         assert!(!text.is_empty() && text.len() <= MAX_NAME_BYTES, "a bucket's name has 1 to 32 bytes");
         let mut name = [0; MAX_NAME_BYTES];

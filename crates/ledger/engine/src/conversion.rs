@@ -2,7 +2,12 @@
 //!
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
-use crate::{Fault, Inverse, Reverted, Reverter, Unit, item::Item, weight};
+use crate::{
+    Fault, Inverse, Reverted, Reverter, Unit,
+    item::Item,
+    registers::{CellList, Crossing, Plan},
+    weight,
+};
 use std::{collections::BTreeMap, ops::Range as Span};
 use stepwise_types::{
     Layout,
@@ -15,6 +20,8 @@ use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Record, Runtime, deco
 pub struct Conversion {
     old: Runtime,
     converters: Vec<Runtime>,
+    /// The modules that define the old layout's cells. The converters define the new one's.
+    old_definers: Vec<Runtime>,
     /// In a provisional upgrade it checks the round trip. In a return it converts, and there are no converters.
     inverse: Option<Inverse>,
 }
@@ -22,17 +29,22 @@ pub struct Conversion {
 impl Conversion {
     /// `old` ran last on the old layout. `first` is the module that changed the layout.
     pub fn new(old: Runtime, first: Runtime) -> Self {
-        Self { old, converters: vec![first], inverse: None }
+        Self { old_definers: vec![old.clone()], old, converters: vec![first], inverse: None }
     }
 
     /// The conversion of a return. `last` ran last on the layout that it leaves.
     pub fn back(last: Runtime, inverse: Inverse) -> Self {
-        Self { old: last, converters: Vec::new(), inverse: Some(inverse) }
+        Self { old: last, converters: Vec::new(), old_definers: Vec::new(), inverse: Some(inverse) }
     }
 
     /// Has an item fail unless `inverse`, whose modules are the first converters, gives back its old bytes.
     pub fn checked_by(self, inverse: Inverse) -> Self {
         Self { inverse: Some(inverse), ..self }
+    }
+
+    /// Names the modules that define the old layout's cells, unless the old code alone does.
+    pub fn counted_by(self, old_definers: Vec<Runtime>) -> Self {
+        Self { old_definers, ..self }
     }
 
     /// Adds a repair, which gets the items that every earlier converter fails on.
@@ -48,8 +60,34 @@ impl Conversion {
 
     /// The new layout.
     pub fn to(&self) -> Layout {
+        self.target().layout
+    }
+
+    /// The modules that define the new layout's cells.
+    pub fn definers(&self) -> &[Runtime] {
+        self.inverse
+            .as_ref()
+            .filter(|_| self.converters.is_empty())
+            .map_or(&self.converters, |inverse| &inverse.definers[0])
+    }
+
+    /// Whether its headers may give money to a pot.
+    pub fn gives(&self) -> bool {
+        self.plan().first_pot().is_some()
+    }
+
+    /// Whether it builds the register with this number.
+    pub fn builds(&self, number: u8) -> bool {
+        self.plan().built.iter().any(|it| it.number == number)
+    }
+
+    pub(crate) fn plan(&self) -> Plan {
+        Plan::between(&self.old.manifest().registers, &self.target().registers)
+    }
+
+    fn target(&self) -> &Manifest {
         let code = self.converters.first().or(self.inverse.as_ref().map(Inverse::old));
-        code.expect("only a return has no converter").manifest().layout
+        code.expect("only a return has no converter").manifest()
     }
 
     /// Whether it converts whole accounts, and not single items.
@@ -84,6 +122,10 @@ impl Conversion {
             old: self.old.instance()?,
             attempts: attempts.collect::<Result<_, Fault>>()?,
             reverter: self.inverse.as_ref().map(Inverse::reverter).transpose()?,
+            crossing: Crossing::new(&self.old_definers, &self.converters)?,
+            entering: CellList::default(),
+            entering_spans: Vec::new(),
+            gifts: Vec::new(),
             before: Vec::new(),
             after: Vec::new(),
             made: NewEntries::default(),
@@ -100,6 +142,12 @@ pub struct Converter {
     pub(crate) old: Instance,
     pub(crate) attempts: Vec<Attempt>,
     reverter: Option<Reverter>,
+    /// Absent if the new layout has no registers, and in a return.
+    crossing: Option<Crossing>,
+    /// What the last item adds to the registers that are being built. After a run, it has each one's part.
+    entering: CellList,
+    entering_spans: Vec<Span<usize>>,
+    gifts: Vec<u8>,
     /// The holdings of the old item, and of what was made from it.
     pub(crate) before: Vec<u8>,
     pub(crate) after: Vec<u8>,
@@ -139,11 +187,14 @@ impl Converter {
         let mut converted = Converted { weight: 0, failure: None };
         for index in 0..self.attempts.len() {
             let mut gas = 0;
+            self.entering.clear();
             converted.failure = self.attempt(index, item, out, &mut gas)?;
             converted.weight += weight::of_conversion(gas, out.len() - start);
             if converted.failure.is_none() {
+                converted.weight += self.entering.weight();
                 break;
             }
+            self.entering.clear();
             converted.weight += weight::FAILED_CONVERSION;
             out.truncate(start);
         }
@@ -159,6 +210,11 @@ impl Converter {
         out: &mut Vec<u8>,
         mut held: impl FnMut(&[u8]),
     ) -> Vec<(u64, Span<usize>)> {
+        self.entering.clear();
+        self.entering_spans.clear();
+        if self.attempts.is_empty() && self.reverter.as_ref().is_some_and(|it| it.crossing.is_some()) {
+            return Vec::new();
+        }
         let (old, mut made) =
             (items.iter().map(|item| record(item, item.body)), Vec::with_capacity(items.len()));
         let keep = |(item, (gas, body)): (&Item<'_>, (u64, &[u8]))| {
@@ -180,10 +236,25 @@ impl Converter {
         };
         let new =
             items.iter().zip(&made).map(|(item, (_, value, body))| record(item, &out[*body..value.end]));
+        let mut counted = Vec::new();
+        if let Some(crossing) =
+            self.crossing.as_mut().filter(|it| items.iter().any(|item| it.counts(item.entry.is_some())))
+        {
+            let records =
+                items.iter().zip(new.clone()).map(|(item, new)| (item.body, (new, item.account_key)));
+            crossing.enter_run(records, |gas, cells| {
+                let start = self.entering.0.len();
+                self.entering.add(cells);
+                self.entering_spans.push(start..self.entering.0.len());
+                counted.push((gas, cells.weight()));
+            });
+        } else {
+            counted.resize(made.len(), (0, 0));
+        }
         let mut trips = inverse.map(|inverse| inverse.revert_run(new.clone()).zip(items));
         let mut befores = reads_old.holdings_run(old.take(made.len()));
         let (mut afters, mut done) = (reads_new.holdings_run(new), Vec::with_capacity(made.len()));
-        for &(gas, Span { start, end }, _) in &made {
+        for (&(gas, Span { start, end }, _), (cells_gas, cells_weight)) in made.iter().zip(counted) {
             let (Some((old_gas, before)), Some((new_gas, after))) = (befores.next(), afters.next()) else {
                 break;
             };
@@ -196,7 +267,10 @@ impl Converter {
                 break;
             }
             held(after);
-            done.push((weight::of_conversion(old_gas + gas + new_gas + trip, end - start), start..end));
+            done.push((
+                weight::of_conversion(old_gas + gas + new_gas + trip + cells_gas, end - start) + cells_weight,
+                start..end,
+            ));
         }
         done
     }
@@ -220,10 +294,57 @@ impl Converter {
         }));
         let (start, done) = (out.len(), self.convert_run(&sorted, out, |_| ()));
         if done.len() == items.len() {
+            if !self.entering.is_empty() {
+                self.entering_spans =
+                    places.iter().map(|place| self.entering_spans[*place].clone()).collect();
+            }
             return places.into_iter().map(|place| done[place].clone()).collect();
         }
         out.truncate(start);
         self.convert_run(items, out, |_| ())
+    }
+
+    /// What the item that [`Self::convert`] converted last adds to the registers that are being built.
+    pub fn entering(&self) -> &CellList {
+        &self.entering
+    }
+
+    /// The same for an item of the last run.
+    #[inline]
+    pub(crate) fn entering_in_run(&self, index: usize) -> CellList {
+        CellList(
+            self.entering_spans
+                .get(index)
+                .map(|span| self.entering.0[span.clone()].to_vec())
+                .unwrap_or_default(),
+        )
+    }
+
+    /// The same for an account that a fold has converted, from its old header and the new one's stored value.
+    pub(crate) fn entering_by_fold(&mut self, old: &Item<'_>, new: &[u8]) -> Result<CellList, Fault> {
+        if self.crossing.is_some() {
+            self.enter_header(
+                usize::MAX,
+                old,
+                Item::parse(stepwise_state::Range::Headers, old.account_key, new)?.body,
+            )?;
+        }
+        Ok(self.entering.clone())
+    }
+
+    /// Checks the cells of a header that a fold has made, by the first `known` converters. Gives the weight of that, and any failure.
+    #[inline]
+    pub(crate) fn enter_header(
+        &mut self,
+        known: usize,
+        old: &Item<'_>,
+        body: &[u8],
+    ) -> Result<(u64, Option<String>), Fault> {
+        let Some(crossing) = &mut self.crossing else { return Ok((0, None)) };
+        self.entering.clear();
+        let (gas, failure) =
+            crossing.enter(known, old.body, (record(old, body), old.account_key), &mut self.entering)?;
+        Ok((weight::of_gas(gas) + self.entering.weight(), failure))
     }
 
     /// The holdings of the item converted last, for `stepwise_vm::decode_holdings`.
@@ -286,15 +407,35 @@ impl Converter {
             (&mut self.attempts[index].instance, item.entry, item.is_settings());
         item.write_envelope(self.to, out);
         let body = out.len();
-        if let Some(reason) = failure(Reason::InConvert, instance.convert(entry, settings, item.body, out)?) {
+        self.gifts.clear();
+        if let Some(reason) = failure(
+            Reason::InConvert,
+            instance.convert_giving(record(item, item.body), out, &mut self.gifts)?,
+        ) {
             return Ok(Some(reason));
         }
         let call = instance.holdings(self.to, entry, settings, &out[body..], &mut self.after)?;
         if let Some(reason) = failure(Reason::InNewHoldings, call) {
             return Ok(Some(reason));
         }
-        if self.before != self.after {
+        if !self.gifts.is_empty() {
+            let (plan, held) = (self.crossing.as_ref().map(|it| &it.plan), [&self.before[..], &self.after]);
+            let give = |plan: &Plan| {
+                plan.give(instance.runtime().manifest(), item, &self.gifts, held, &mut self.entering)
+            };
+            if let Err(reason) = plan.map_or_else(|| Err(Reason::UnfitGift.into()), give) {
+                return Ok(Some(reason));
+            }
+        } else if self.before != self.after {
             return Ok(Some(Reason::ItemHoldings.into()));
+        }
+        if let Some(crossing) = &mut self.crossing {
+            let new = (record(item, &out[body..]), item.account_key);
+            let (used, failure) = crossing.enter(index + 1, item.body, new, &mut self.entering)?;
+            *gas += used;
+            if failure.is_some() {
+                return Ok(failure);
+            }
         }
         let Some(reverter) = &mut self.reverter else { return Ok(None) };
         let trip = reverter.round_trip(index, record(item, &out[body..]), item.body)?;
@@ -305,5 +446,5 @@ impl Converter {
 
 #[inline]
 pub(crate) fn record<'a>(item: &Item<'a>, body: &'a [u8]) -> Record<'a> {
-    Record { entry: item.entry, settings: item.is_settings(), body }
+    Record { entry: item.entry, settings: item.is_settings(), id: item.id(), body }
 }

@@ -168,7 +168,12 @@ impl State {
     pub fn try_operators_call(&self, call: &str) -> Result<Option<Result<Traced, String>>, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let logic = Logic { runtime: &runtime, rules: self.system.rules(), inverse: self.inverse()? };
+        let logic = Logic {
+            runtime: &runtime,
+            rules: self.system.rules(),
+            inverse: self.inverse()?,
+            definers: self.definers()?,
+        };
         let mut calls = Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?;
         calls.trace = Some(Vec::new());
         Ok(calls.run_alone(Signer::Operators, call)?.ok().map(|outcome| match outcome {
@@ -218,7 +223,12 @@ impl State {
 
     fn run_on(&self, stored: Stored, runtime: &Runtime, call: &str) -> Result<Result<Tree, String>, Fault> {
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let logic = Logic { runtime, rules: self.system.rules(), inverse: self.inverse()? };
+        let logic = Logic {
+            runtime,
+            rules: self.system.rules(),
+            inverse: self.inverse()?,
+            definers: self.definers()?,
+        };
         let mut calls = Calls::new(logic, stored, block, u64::MAX)?;
         Ok(match calls.run_alone(Signer::Operators, call)? {
             Ok(Outcome::Succeeded) => Ok(calls.finish()?.tree),

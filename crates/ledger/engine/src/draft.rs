@@ -148,7 +148,8 @@ impl Draft {
 
     /// Whether a stager has yet to stage the next step. None stages the retry of parked items.
     pub fn waits_for_staging(&self) -> bool {
-        self.last().system.open_migration().is_some_and(|it| it.retry.is_none()) && !self.next_is_staged()
+        self.last().system.open_migration().is_some_and(crate::Migration::can_be_staged)
+            && !self.next_is_staged()
     }
 
     /// Whether new code takes over in this block.

@@ -122,6 +122,9 @@ pub enum QueryError {
     /// It needs a large account that is not converted yet. Retry soon, and pass on the demand.
     #[error("account {0:?} is large, and takes a few blocks to convert")]
     Converting(String),
+    /// It reads a register that is being built. Retry once the migration has finished.
+    #[error("the register {0} is being built, and can be read once the migration has finished")]
+    Building(String),
     /// This node failed.
     #[error(transparent)]
     Fault(#[from] Fault),

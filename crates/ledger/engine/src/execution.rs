@@ -111,6 +111,7 @@ impl<'a> Execution<'a> {
         time_ms: u64,
     ) -> Result<Self, Fault> {
         let block = Block { height: parent.height() + 1, time_ms };
+        let definers = stage.system.v4.catalog.current.compiled(|hash| parent.compiled(hash))?;
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         Ok(Self {
             parent,
@@ -120,7 +121,7 @@ impl<'a> Execution<'a> {
             runtime,
             stored,
             calls: Calls::new(
-                Logic { runtime, rules: stage.system.rules(), inverse },
+                Logic { runtime, rules: stage.system.rules(), inverse, definers },
                 stored,
                 block,
                 stage.call_weight(stored.conversion),
@@ -273,7 +274,7 @@ impl<'a> Execution<'a> {
         let receipts = Receipts { list: receipts, postings: calls.journal.take() };
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
-        let written = written?;
+        let mut written = written?;
 
         if let Some(migration) = system.open_migration_mut() {
             for Replaced { key, items, is_deleted } in &written.old {
@@ -285,6 +286,7 @@ impl<'a> Execution<'a> {
                 let from = if is_parked { Count::Parked } else { Count::Remaining };
                 migration.count(*items, from, if *is_deleted { Count::Deleted } else { Count::OnAccess })?;
             }
+            migration.enter(&mut written.tree, written.entering.into())?;
             migration.settle(height);
         }
         crate::long_lived::record(&mut changes, &written.tree, height, &body.transactions, &receipts)?;

@@ -53,7 +53,13 @@ impl Governance<'_> {
                 })
                 .and_then(|()| check_target(system, &approval.motion))
                 .map(|()| Checked::Approval(approval)),
-            Message::Upload(code) => check_upload(system, stored, code).map(|it| Checked::Upload(code, it)),
+            Message::Upload(code) => match check_upload(system, stored, code) {
+                Ok((manifest, mode)) => match system.refuses_registers(stored.tree, &manifest, mode)? {
+                    Some(reason) => Err(Invalid(reason)),
+                    None => Ok(Checked::Upload(code, manifest)),
+                },
+                Err(error) => Err(error),
+            },
             Message::Readiness(report) => {
                 self.check_readiness(system, report).map(|()| Checked::Readiness(report))
             }
@@ -110,6 +116,7 @@ impl Governance<'_> {
                 let pending = system.pending.as_mut().expect(PENDING);
                 (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
                 system.v4.pending_reverts = manifest.reverts && system.rules().returns;
+                system.v4.catalog.pending = crate::registers::Defined::by(Hash::of(code), &manifest);
                 changes.code(code);
             }
             Checked::Readiness(report) => match system.scheduled_mut(report.sequence) {
@@ -338,7 +345,7 @@ fn check_target(system: &System, motion: &Motion) -> Result<(), MessageError> {
     }
 }
 
-fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Manifest, MessageError> {
+fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<(Manifest, Mode), MessageError> {
     if code.len() > MAX_CODE_BYTES {
         return Err(Invalid(format!("the module is larger than the limit of {MAX_CODE_BYTES} bytes")));
     }
@@ -354,7 +361,7 @@ fn check_upload(system: &System, stored: &Stored<'_>, code: &[u8]) -> Result<Man
     }
     let manifest = stepwise_vm::check(code).map_err(|refusal| Invalid(refusal.to_string()))?;
     fits(system, stored.conversion, &manifest, &pending.upgrade).map_err(Invalid)?;
-    Ok(manifest)
+    Ok((manifest, pending.upgrade.mode))
 }
 
 /// Whether a module can follow the current one under these terms. `open` is the conversion under way.

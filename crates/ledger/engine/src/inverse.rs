@@ -7,6 +7,7 @@
 //! Nor does it lose anything. A converted record must return as the bytes that it had, and a written one must return as
 //! bytes from which a conversion makes it again.
 
+use crate::registers::Crossing;
 use stepwise_types::reason::Reason;
 use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
 
@@ -15,12 +16,16 @@ use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, 
 pub struct Inverse {
     old: Runtime,
     modules: Vec<Runtime>,
+    /// The modules that define the cells of the old layout, and of the new.
+    pub(crate) definers: [Vec<Runtime>; 2],
 }
 
 /// Runs an [`Inverse`] on one thread.
 pub struct Reverter {
     pub(crate) old: Instance,
     pub(crate) modules: Vec<Instance>,
+    /// Absent unless both layouts have registers.
+    pub(crate) crossing: Option<Crossing>,
     /// The holdings of the last record in the old layout.
     pub(crate) old_holdings: Vec<u8>,
     /// These are kept to save allocations.
@@ -42,7 +47,12 @@ pub struct Reverted {
 impl Inverse {
     /// `old` is the code that a return brings back. `first` changed the layout, and must have an inverse.
     pub fn new(old: Runtime, first: Runtime) -> Self {
-        Self { old, modules: vec![first] }
+        Self { definers: [vec![old.clone()], vec![first.clone()]], old, modules: vec![first] }
+    }
+
+    /// Names the modules that define the cells of the old layout and of the new, unless those two alone do.
+    pub fn counted_by(self, definers: [Vec<Runtime>; 2]) -> Self {
+        Self { definers, ..self }
     }
 
     /// Adds a repair, which gets the records that every earlier module fails on.
@@ -60,7 +70,18 @@ impl Inverse {
     pub fn reverter(&self) -> Result<Reverter, Fault> {
         let modules = self.modules.iter().map(Runtime::instance).collect::<Result<_, _>>()?;
         let (old_holdings, new_holdings, body, ends, restored) = Default::default();
-        Ok(Reverter { old: self.old.instance()?, modules, old_holdings, new_holdings, body, ends, restored })
+        let [old, new] = &self.definers;
+        let crossing = if self.old.manifest().registers.is_empty() { None } else { Crossing::new(old, new)? };
+        Ok(Reverter {
+            old: self.old.instance()?,
+            modules,
+            crossing,
+            old_holdings,
+            new_holdings,
+            body,
+            ends,
+            restored,
+        })
     }
 }
 
@@ -100,7 +121,8 @@ impl Reverter {
     /// Fails a call of `running` that wrote a record which cannot return whole. The check may use as much gas as a call.
     pub fn check_writes(&mut self, running: &Runtime, writes: &WriteSet) -> Result<Metered<()>, Fault> {
         let is_first = running.hash() == self.modules[0].runtime().hash();
-        if let Some(gas) = is_first.then(|| self.check_in_runs(writes)).flatten() {
+        if let Some(gas) = (is_first && self.crossing.is_none()).then(|| self.check_in_runs(writes)).flatten()
+        {
             return Ok(Metered { gas, result: Ok(()) });
         }
         let (mut body, mut checked) = (std::mem::take(&mut self.body), Metered { gas: 0, result: Ok(()) });
@@ -130,7 +152,11 @@ impl Reverter {
     fn restore(&mut self, written: Record<'_>, old: &[u8], reverted: &mut Reverted) -> Result<(), Fault> {
         for module in &mut self.modules {
             self.restored.clear();
-            let converted = module.convert(written.entry, written.settings, old, &mut self.restored)?;
+            let converted = module.convert_giving(
+                Record { body: old, ..written },
+                &mut self.restored,
+                &mut Vec::new(),
+            )?;
             if reverted.passes(Reason::InConvert, converted) {
                 if self.restored == written.body {
                     break;
@@ -173,7 +199,7 @@ impl Reverter {
         mut held: Option<&[u8]>,
         out: &mut Vec<u8>,
     ) -> Result<Reverted, Fault> {
-        let Self { old, modules, old_holdings, new_holdings, .. } = self;
+        let Self { old, modules, crossing, old_holdings, new_holdings, .. } = self;
         let (start, mut reverted) = (out.len(), Reverted::default());
         let holdings = |instance: &mut Instance, body: &[u8], out: &mut Vec<u8>| {
             out.clear();
@@ -186,10 +212,15 @@ impl Reverter {
                 && (held.is_some()
                     || reverted.passes(Reason::InNewHoldings, holdings(module, record.body, new_holdings)?))
             {
-                if held.unwrap_or(new_holdings) == &old_holdings[..] {
+                if held.unwrap_or(new_holdings) != &old_holdings[..] {
+                    reverted.failure = Some(Reason::RevertedHoldings.into());
+                } else if let Some(crossing) = crossing {
+                    let (gas, failure) = crossing.leave(&out[start..], record)?;
+                    reverted = Reverted { gas: reverted.gas + gas, failure };
+                }
+                if reverted.failure.is_none() {
                     break;
                 }
-                reverted.failure = Some(Reason::RevertedHoldings.into());
             }
             out.truncate(start);
         }

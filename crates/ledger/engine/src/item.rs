@@ -104,6 +104,12 @@ impl<'a> Item<'a> {
         Ok((id.ok_or_else(|| self.no_account())?, self.generation()?))
     }
 
+    /// A header's account id, unchecked. It is empty for an entry.
+    #[inline]
+    pub(crate) fn id(&self) -> &'a [u8] {
+        self.envelope.get(3..).unwrap_or_default()
+    }
+
     /// Of a header: the start of its entries' keys, this many generations on.
     pub fn entry_prefix(&self, later: Generation) -> Result<Vec<u8>, Fault> {
         self.entry_start(later).map(Vec::from)

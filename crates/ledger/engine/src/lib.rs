@@ -37,6 +37,7 @@ mod owners;
 mod proof;
 mod recent;
 mod records;
+pub mod registers;
 mod replay;
 mod runtimes;
 mod schedule;

@@ -1,6 +1,6 @@
 //! A migration's replicated state: its cursor, counters and brakes.
 
-use crate::{Fault, Jobs};
+use crate::{Fault, Jobs, registers::Filing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::Range;
 use stepwise_types::{Hash, Height, Layout, Phase, Progress, governance::Ceiling};
@@ -18,7 +18,7 @@ pub struct Migration {
     pub converters: Vec<Hash>,
     /// H: the first block of the new layout.
     pub enacted_at: Height,
-    /// F: the first block after which no old item is stored.
+    /// F: the first block after which no old item is stored, and every register is complete.
     pub finished_at: Option<Height>,
     /// The most that a block may sweep.
     pub ceiling: Ceiling,
@@ -36,6 +36,12 @@ pub struct Migration {
     /// How many of the first converters must pass the round trip. It follows from the [way back](crate::WayBack).
     #[borsh(skip)]
     pub reversible: usize,
+    /// The modules that define the cells of the lower layout, and of the higher. They follow from the catalog.
+    #[borsh(skip)]
+    pub definers: [Vec<Hash>; 2],
+    /// The work on registers that F waits for. It has a record of its own.
+    #[borsh(skip)]
+    pub filing: Option<Filing>,
 }
 
 /// One of the counters that add up to the total.
@@ -98,6 +104,11 @@ impl Migration {
         self.finished_at.is_none()
     }
 
+    /// Whether its next steps are of a kind that can be staged. The retry of parked items is not, and nor is filing.
+    pub fn can_be_staged(&self) -> bool {
+        self.retry.is_none() && !self.is_filing()
+    }
+
     /// Whether it undoes a provisional upgrade.
     pub fn is_return(&self) -> bool {
         self.to < self.from
@@ -122,7 +133,11 @@ impl Migration {
     /// Brings the phase in line with the counters, after any change in block `height`.
     pub(crate) fn settle(&mut self, height: Height) {
         let Progress { remaining, parked, .. } = self.progress;
-        self.progress.phase = if remaining + parked == 0 {
+        self.progress.phase = if remaining + parked == 0 && self.filing.is_some() {
+            (self.cursor, self.retry) = (Cursor::End, None);
+            self.pause.take_if(|pause| *pause == Pause::TooManyParked);
+            if self.pause.is_some() { Phase::Paused } else { Phase::Migrating }
+        } else if remaining + parked == 0 {
             self.finished_at.get_or_insert(height);
             (self.cursor, self.retry, self.pause) = (Cursor::End, None, None);
             Phase::Finished

@@ -32,7 +32,9 @@ impl State {
     /// Reads the modules even if they are compiled already, since a checker may have none.
     fn query_with_code(&self, request: &str) -> Result<String, QueryError> {
         let migration = self.system.open_migration();
-        let converting = migration.into_iter().flat_map(|it| it.converters.iter().chain([&it.old_code]));
+        let converting = migration
+            .into_iter()
+            .flat_map(|it| it.converters.iter().chain([&it.old_code]).chain(it.definers.iter().flatten()));
         for hash in converting.chain([&self.system.code_hash]) {
             self.code(hash)?;
         }

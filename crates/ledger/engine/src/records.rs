@@ -27,6 +27,7 @@ const DECISION: &[u8] = b"decision/";
 const PARKED: &[u8] = b"parked/";
 const JOBS: &[u8] = b"jobs-v1";
 const URGED: &[u8] = b"jobs-urged";
+const FILING: &[u8] = b"filing";
 const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
@@ -54,7 +55,11 @@ impl Changes {
                 self.in_parts(MOTIONS, &std::mem::take(&mut rest.ballots.open));
             }
         }
-        let record = if rest.v4 == Default::default() { encode(&rest) } else { encode(&(&rest, &rest.v4)) };
+        let mut record =
+            if rest.v4 == Default::default() { encode(&rest) } else { encode(&(&rest, &rest.v4)) };
+        if rest.v4.catalog != Default::default() {
+            record.extend(encode(&rest.v4.catalog));
+        }
         self.0.insert(SYSTEM.to_vec(), Some(record));
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(TIMING, &system.timing);
@@ -64,6 +69,7 @@ impl Changes {
         if let Some(epoch) = &system.next_epoch {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
+        self.0.insert(FILING.to_vec(), system.open_migration().and_then(|it| it.filing.as_ref()).map(encode));
         let jobs = system.open_migration().map(|migration| &migration.jobs);
         self.unless_default(URGED, &jobs.map_or(0, |jobs| jobs.urged));
         self.0.insert(JOBS.to_vec(), jobs.filter(|jobs| !jobs.all().is_empty()).map(encode));
@@ -172,6 +178,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     system.timing = record(tree, TIMING)?.unwrap_or_default();
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
+        migration.filing = record(tree, FILING)?;
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();
     }
     system.ballots.subjects = record(tree, SUBJECTS)?.flatten();
@@ -192,8 +199,11 @@ pub(crate) fn system_for_queries(tree: &Tree) -> Result<System, Fault> {
     let mut rest = bytes.as_deref().ok_or_else(|| Fault::Inconsistent("no system record".into()))?;
     let mut system = System::deserialize(&mut rest).map_err(undecodable)?;
     if !rest.is_empty() {
-        system.v4 = decode(rest)?;
-        system.count_reversible();
+        system.v4 = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
+        if !rest.is_empty() {
+            system.v4.catalog = decode(rest)?;
+        }
+        system.inform_migration();
     }
     if let Some(migration) = system.open_migration_mut() {
         migration.jobs = record(tree, JOBS)?.unwrap_or_default();

@@ -22,7 +22,7 @@ pub struct Replay {
     /// The system state, of which only motions and rules are kept up to date. Its migration never advances.
     system: System,
     conversion: Option<Conversion>,
-    /// The modules that a return may need: those of the state before, and each that has run since.
+    /// The modules that a return or a register may need: those of the state before, and each that has run since.
     modules: BTreeMap<Hash, Runtime>,
 }
 
@@ -32,10 +32,12 @@ impl Replay {
     /// Items that the offline migration could not convert may stay in `converted` as they were. Give
     /// its `conversion` then, so that a call on one is reported rather than taken for damage.
     pub fn new(before: &State, converted: Tree, conversion: Option<Conversion>) -> Result<Self, Fault> {
+        let definers = before.system().definers();
         let way = before.system().provisional().into_iter();
         let hashes = way
             .flat_map(|way| way.inverses.iter().chain([&way.old_code]))
-            .chain([&before.system().code_hash]);
+            .chain([&before.system().code_hash])
+            .chain(definers.iter().flatten());
         Ok(Self {
             tree: converted,
             chain_id: *before.chain_id(),
@@ -66,10 +68,16 @@ impl Replay {
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };
         let now = stepwise_vm::Block { height, time_ms: block.header.time_ms };
         self.modules.insert(runtime.hash(), runtime.clone());
-        let unknown = || Fault::Inconsistent("a module of the provisional upgrade has not run".into());
-        let inverse = self.system.inverse(|hash| self.modules.get(hash).cloned().ok_or_else(unknown))?;
-        let mut calls =
-            Calls::new(Logic { runtime, rules: self.system.rules(), inverse }, stored, now, u64::MAX)?;
+        let unknown = || Fault::Inconsistent("a module that a return or a register needs has not run".into());
+        let compiled = |hash: &Hash| self.modules.get(hash).cloned().ok_or_else(unknown);
+        let (inverse, definers) =
+            (self.system.inverse(compiled)?, self.system.v4.catalog.current.compiled(compiled)?);
+        let mut calls = Calls::new(
+            Logic { runtime, rules: self.system.rules(), inverse, definers },
+            stored,
+            now,
+            u64::MAX,
+        )?;
         let mut preparer = Preparer::new(runtime, stored);
 
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
@@ -90,10 +98,10 @@ impl Replay {
             governance.apply(&mut self.system, &mut Changes::default(), checked, failure);
         }
         self.system.ballots.expire(height);
-        self.system.pass_deadline(height);
         if block.header.migration.phase == Phase::Finished {
             self.system.migration = None;
         }
+        self.system.pass_deadline(height);
 
         let mut receipts = Vec::with_capacity(block.body.transactions.len());
         for batch in block.body.transactions.chunks(BATCH) {
@@ -108,7 +116,8 @@ impl Replay {
         if receipts_hash(&receipts) != block.header.receipts_hash {
             return Err(differs(&"its receipts differ from those of the offline reference"));
         }
-        self.tree = calls.finish()?.tree;
+        let written = calls.finish()?;
+        self.tree = crate::registers::add(&written.tree, written.entering)?;
         Ok(())
     }
 }

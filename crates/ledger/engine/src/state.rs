@@ -67,6 +67,13 @@ impl State {
             keyring: Default::default(),
         };
         system.adopt(genesis.params.protocol)?;
+        let runtime = runtimes.compile(code)?;
+        system.v4.catalog.current = crate::registers::Defined::by(genesis.code_hash, runtime.manifest());
+        if runtime.manifest().needs_registers() && !system.rules().keeps_registers {
+            return Err(Fault::Inconsistent(
+                "the genesis code has registers, and its protocol has none".into(),
+            ));
+        }
         let mut changes = Changes::clearing(&tree)?;
         changes.system(&tree, &system)?;
         changes.genesis(genesis);
@@ -300,17 +307,18 @@ impl State {
 
     /// The conversion of a migration whose modules are on chain.
     pub fn conversion_of(&self, migration: &Migration) -> Result<Conversion, Fault> {
-        let (Migration { old_code, converters, reversible, .. }, compiled) =
+        let (Migration { old_code, converters, reversible, definers, .. }, compiled) =
             (migration, |hash: &Hash| self.compiled(hash));
         if migration.is_return() {
             return Ok(Conversion::back(
                 compiled(old_code)?,
-                inverse_of(&converters[0], &converters[1..], compiled)?,
+                inverse_of(&converters[0], &converters[1..], definers, compiled)?,
             ));
         }
-        let mut first = Conversion::new(compiled(old_code)?, compiled(&converters[0])?);
+        let mut first = Conversion::new(compiled(old_code)?, compiled(&converters[0])?)
+            .counted_by(definers[0].iter().map(compiled).collect::<Result<_, _>>()?);
         if *reversible > 0 {
-            first = first.checked_by(inverse_of(old_code, &converters[..*reversible], compiled)?);
+            first = first.checked_by(inverse_of(old_code, &converters[..*reversible], definers, compiled)?);
         }
         converters[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(compiled(hash)?)))
     }
@@ -351,6 +359,7 @@ impl State {
             Ok(answer) => answer.result.map_err(|failure| QueryError::Rejected(clipped(failure))),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Err(QueryError::Parked(account)),
             Err(Halted::Blocked(account, Obstacle::Converting)) => Err(QueryError::Converting(account)),
+            Err(Halted::Building(register)) => Err(QueryError::Building(register)),
             Err(Halted::Fault(fault)) => Err(fault.into()),
         }
     }

@@ -6,6 +6,7 @@ use crate::{
     item::{Item, account_key},
     migration::Count,
     records::{self, Changes},
+    registers::{CellList, Cells, Filed},
     stager::{Adopted, Table},
     unit::{Left, Sums, Unit, Units, stored},
     weight,
@@ -77,8 +78,9 @@ impl State {
         let system = self.next_system()?;
         let Some(migration) = system.open_migration() else { return Ok(0) };
         let weight = system.chunk_weight(self.conversion_of(migration)?.unit());
-        // A step weighs less than its share only at the end of a range, or of the items to retry.
-        let by_weight = (weight / self.params().step_weight).saturating_add(SHORT_STEPS);
+        // A step weighs less than its share only at the end of a range, of the items to retry, of a merge or of the deletions.
+        let by_weight = (weight / self.params().step_weight)
+            .saturating_add(SHORT_STEPS + if migration.filing.is_some() { 2 } else { 0 });
         Ok(migration.ceiling.steps.unwrap_or(u32::MAX).min(by_weight.try_into().unwrap_or(u32::MAX)))
     }
 }
@@ -110,7 +112,13 @@ impl Stage {
     }
 
     fn migration(&mut self) -> &mut Migration {
-        self.system.migration.as_mut().expect("a step has a migration")
+        open(&mut self.system)
+    }
+
+    /// Stores the cells of units that have left the old layout.
+    fn enter(&mut self, cells: impl Into<Cells>) -> Result<(), Fault> {
+        self.bytes += open(&mut self.system).enter(&mut self.tree, cells.into())?;
+        Ok(())
     }
 
     fn record(&mut self, changes: Changes) -> Result<(), Fault> {
@@ -141,6 +149,12 @@ impl Sweep<'_> {
                 self.work_on(&mut stage, job, limit)?;
             } else if let Some(from) = migration.retry.take() {
                 self.retry_parked(&mut stage, &from, limit)?;
+            } else if migration.is_filing() {
+                let Stage { tree, system, .. } = &mut stage;
+                let Filed { weight, visited, bytes } =
+                    open(system).file(&self.units.conversion.plan(), tree, limit)?;
+                (stage.weight, stage.visited, stage.bytes) =
+                    (stage.weight + weight, stage.visited + visited, stage.bytes + bytes);
             } else {
                 self.advance(&mut stage, limit)?;
             }
@@ -159,6 +173,7 @@ impl Sweep<'_> {
         stage.migration().cursor = self.units.unit().cursor_after(range, pass.next);
         stage.migration().count(pass.sums.converted, Count::Remaining, Count::Swept)?;
         stage.tree = pass.tree;
+        stage.enter(pass.cells)?;
         let Sums { weight, visited, converted } = pass.sums;
         // Calls may add items ahead of the cursor faster than the ceiling lets it pass them.
         let is_overdue =
@@ -210,7 +225,7 @@ impl Sweep<'_> {
     /// Gives parked items to the converters again, one by one: they are few and scattered.
     fn retry_parked(&self, stage: &mut Stage, from: &[u8], limit: Limit) -> Result<(), Fault> {
         let (tree, weight, visited) = (stage.tree.clone(), stage.weight, stage.visited);
-        let mut changes = Changes::default();
+        let (mut changes, mut cells) = (Changes::default(), CellList::default());
         for record in records::parked(&tree, from) {
             let (key, parked) = record?;
             if stage.weight - weight >= limit.weight || stage.visited - visited >= limit.items {
@@ -247,7 +262,9 @@ impl Sweep<'_> {
                 (one.sums.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.units.step_weight);
             stage.visited += 1;
             stage.bytes += one.bytes;
+            cells.add(&one.cells.list);
         }
+        stage.enter(cells)?;
         stage.record(changes)
     }
 
@@ -269,7 +286,17 @@ impl Sweep<'_> {
                     self.units.conversion.turn(&stage.tree, &header, bookmark, limit, Default::default())?
                 }
             };
-        stage.tree = turn.tree;
+        let before = std::mem::replace(&mut stage.tree, turn.tree);
+        if matches!(turn.end, End::Converted) && stage.migration().filing.is_some() {
+            let (old, new) =
+                (stored(&before, Range::Headers, &key)?, stored(&stage.tree, Range::Headers, &key)?);
+            stage.enter(
+                self.units
+                    .conversion
+                    .converter()?
+                    .entering_by_fold(&Item::parse(Range::Headers, &key, &old)?, &new)?,
+            )?;
+        }
         stage.weight += turn.weight.min(self.units.step_weight);
         stage.visited += if job.is_demanded { 0 } else { turn.visited };
         stage.bytes += turn.bytes;
@@ -320,6 +347,10 @@ pub(crate) fn describe(tree: &Tree, range: Range, key: &[u8], reason: String) ->
     let header = stored(tree, Range::Headers, item.account_key)?;
     let (account, _) = Item::parse(Range::Headers, item.account_key, &header)?.account()?;
     Ok(Parked { account: account.to_owned(), entry: item.entry.map(<[u8]>::to_vec), reason })
+}
+
+fn open(system: &mut System) -> &mut Migration {
+    system.migration.as_mut().expect("a step has a migration")
 }
 
 fn broken(reason: &str) -> Fault {

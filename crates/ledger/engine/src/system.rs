@@ -74,6 +74,9 @@ pub struct SinceV4 {
     pub way_back: Option<WayBack>,
     /// Whether the pending code is stored, and has an inverse.
     pub pending_reverts: bool,
+    /// The registers. They end the record, unless they are the default.
+    #[borsh(skip)]
+    pub catalog: crate::registers::Catalog,
 }
 
 /// The protocol in force, those before it, and its latest change. Every version encodes this alike.
@@ -268,6 +271,7 @@ impl System {
         let inverses = self.provisional().filter(|_| mode == Mode::Return).map(|way| &way.inverses[..]);
         let converters = [&[code_hash], inverses.unwrap_or_default()].concat();
         self.lead_way_back(&upgrade, converts_from);
+        let filing = self.lead_registers(&upgrade, converts_from);
         if layout != self.layout {
             // Before F, a return finds these in its layout already.
             let Progress { remaining, parked, .. } = self.progress();
@@ -286,6 +290,8 @@ impl System {
                 progress: Progress { total: items, remaining: items, ..Progress::default() },
                 jobs: Jobs::default(),
                 reversible: 0,
+                definers: Default::default(),
+                filing,
             });
         } else if let Some(migration) = self.open_migration_mut()
             && converts_from == Some(migration.from)
@@ -296,7 +302,7 @@ impl System {
             migration.settle(height);
         }
         (self.code_hash, self.layout) = (code_hash, layout);
-        self.count_reversible();
+        self.inform_migration();
         self.end(height, Ending::Enacted);
     }
 
@@ -324,7 +330,7 @@ impl System {
             return;
         };
         let lack = if pending.code_stored {
-            pending.reports.shortfall(validators)
+            self.unmet_need().or(pending.reports.shortfall(validators))
         } else {
             Some(Reason::NoCode.into())
         };
@@ -334,7 +340,7 @@ impl System {
     }
 
     pub(crate) fn end(&mut self, height: Height, ending: Ending) {
-        self.v4.pending_reverts = false;
+        (self.v4.pending_reverts, self.v4.catalog.pending) = Default::default();
         self.ended = self.pending.take().map(|pending| Ended { pending, height, ending });
     }
 }

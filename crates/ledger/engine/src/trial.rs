@@ -7,6 +7,7 @@ use crate::{
     governance::fits,
     item::Item,
     records::{self, Changes},
+    registers::Defined,
     sweep::describe,
 };
 use std::sync::Arc;
@@ -187,6 +188,9 @@ impl State {
         if let Err(reason) = system.allows(&upgrade).map_err(stepwise_types::reason::in_words).and(fits) {
             return Ok(Err(reason));
         }
+        if let Some(reason) = system.refuses_registers(&self.tree, &manifest, mode)? {
+            return Ok(Err(reason));
+        }
         let mut state = self.unhindered(params)?;
         let mut system = (*state.system).clone();
         if let Some(migration) = system.open_migration_mut() {
@@ -194,6 +198,10 @@ impl State {
         }
         system.pending = Some(self.pending(upgrade, manifest.converts_from));
         system.v4.pending_reverts = manifest.reverts;
+        system.v4.catalog.pending = Defined::by(upgrade.code_hash, &manifest);
+        if let Some(reason) = system.unmet_need() {
+            return Ok(Err(stepwise_types::reason::in_words(reason)));
+        }
         let mut changes = Changes::default();
         changes.code(code);
         state.tree = changes.apply(&self.tree)?;

@@ -7,6 +7,7 @@ use crate::{
     Conversion, Converter, Cursor, Fault, Unfolded,
     fold::{FoldedRun, InOrder, Placed},
     item::Item,
+    registers::{CellList, Cells},
     weight,
 };
 use std::{
@@ -66,6 +67,8 @@ pub(crate) struct Pass {
     pub bytes: u64,
     /// If they were asked for: some of the units' keys, each with the sums over those before it.
     pub marks: Vec<(Vec<u8>, Sums)>,
+    /// What they add to the registers that are being built, each tagged with the number of the last mark up to its unit.
+    pub cells: Cells,
 }
 
 /// A unit that a pass left in the old layout.
@@ -78,8 +81,19 @@ pub(crate) struct Left {
 /// What became of a unit, apart from the item that stands for it.
 pub(crate) enum Note {
     /// It had this many entries, which these replace.
-    Entries(u64, Slice),
+    Entries(u64, Slice, CellList),
+    /// It has no entries to replace, but it too adds cells to the registers that are being built.
+    Cells(CellList),
     Left(Unfolded),
+}
+
+impl Note {
+    pub fn cells(&self) -> Option<&CellList> {
+        match self {
+            Self::Entries(.., cells) | Self::Cells(cells) => Some(cells),
+            Self::Left(_) => None,
+        }
+    }
 }
 
 /// Converts units on one thread.
@@ -125,16 +139,21 @@ impl<'a> Units<'a> {
         let rewritten = tree.rewrite(extent, limit, || self.worker(tree, extent.range))?;
         let (mut left, mut entries, mut old_entries) = (Vec::new(), Vec::new(), 0);
         let (mut notes, mut marks) = (rewritten.flagged.into_iter().peekable(), Vec::new());
+        let (mut cells, mut ended) = (Cells::default(), 0u32);
         let mut old_entries_before = |end: Option<&[u8]>| {
             while let Some((key, note)) = notes.next_if(|(key, _)| end.is_none_or(|end| &key[..] < end)) {
+                note.cells().into_iter().for_each(|own| cells.list.add(own));
                 match note {
-                    Note::Entries(old, new) => {
+                    Note::Cells(_) => {}
+                    Note::Entries(old, new, _) => {
                         old_entries += old;
                         entries.push(Replacement { prefix: key, old_items: old, items: new });
                     }
                     Note::Left(why) => left.push(Left { key, why }),
                 }
             }
+            cells.tag(ended.saturating_sub(1));
+            ended += 1;
             old_entries
         };
         for mark in rewritten.marks {
@@ -150,26 +169,30 @@ impl<'a> Units<'a> {
             tree: rewritten.tree.replace_under(Range::Entries, &entries)?,
             left,
             marks,
+            cells,
         })
     }
 
-    /// The sums of the same pass and the first key that it would not reach, on this thread and with no new tree.
+    /// The sums and the cells of the same pass and the first key that it would not reach, on this thread and with no new tree.
     pub fn weigh(
         &self,
         tree: &Tree,
         extent: Extent<'_>,
         limit: Limit,
-    ) -> Result<(Sums, Option<Vec<u8>>), Fault> {
+    ) -> Result<(Sums, CellList, Option<Vec<u8>>), Fault> {
+        let mut cells = CellList::default();
         let (mut worker, mut sums, mut next) = (self.worker(tree, extent.range)?, Sums::default(), None);
         tree.scan::<Fault>(extent.range, extent.from, |key, value| {
             if sums.leave(limit).is_spent() || extent.until.is_some_and(|until| key >= until) {
                 next = Some(key.to_vec());
             } else {
-                sums = sums + worker.visit(key, value)?.0;
+                let (own, note) = worker.visit(key, value)?;
+                sums = sums + own;
+                note.iter().filter_map(Note::cells).for_each(|own| cells.add(own));
             }
             Ok(next.is_none())
         })?;
-        Ok((sums, next))
+        Ok((sums, cells, next))
     }
 
     /// A worker on the units that the items of `range` in `tree` stand for.
@@ -195,7 +218,7 @@ impl Worker<'_> {
             Verdict::Flag(note) => (0, Some(note)),
             Verdict::ReplaceAndFlag(note) => (1, Some(note)),
         };
-        let old_entries = if let Some(Note::Entries(old, _)) = note { old } else { 0 };
+        let old_entries = if let Some(Note::Entries(old, ..)) = note { old } else { 0 };
         Ok((Sums { weight, visited: 1, converted: converted + old_entries }, note))
     }
 
@@ -215,10 +238,14 @@ impl Worker<'_> {
         let Some(accounts) = &mut self.accounts else {
             let converted = self.converter.convert(item, out)?;
             let flag = |reason| Verdict::Flag(Note::Left(Unfolded::Failed(reason)));
-            return Ok((converted.weight, converted.failure.map_or(Verdict::Replace, flag)));
+            return Ok((
+                converted.weight,
+                converted.failure.map_or(replaced(self.converter.entering().clone()), flag),
+            ));
         };
         let run = accounts.convert(&mut self.converter, &[*item], &[], out)?;
-        Ok(verdicts(run).next().expect("the first account is always converted").0)
+        let cells = entering(&mut self.converter, &[*item], &run, out)?;
+        Ok(verdicts(run, cells).next().expect("the first account is always converted").0)
     }
 
     /// [`Rewriter::ahead`] in a fold. It leaves a fault to the unit that has it.
@@ -239,9 +266,9 @@ impl Worker<'_> {
             .or(old.last().map(|it| &it.account_key[..]))
             .unwrap_or_default();
         let Some(accounts) = &mut self.accounts else { return };
-        let mut verdicts = verdicts(
-            accounts.convert(&mut self.converter, &old, last, &mut decided.values).unwrap_or_default(),
-        );
+        let run = accounts.convert(&mut self.converter, &old, last, &mut decided.values).unwrap_or_default();
+        let Ok(cells) = entering(&mut self.converter, &old, &run, &decided.values) else { return };
+        let mut verdicts = verdicts(run, cells);
         for (scan, is_old) in scans {
             let next = if is_old { verdicts.next() } else { Some(((0, Verdict::Keep), 0..0)) };
             let Some(((weight, verdict), value)) = next else { break };
@@ -253,24 +280,47 @@ impl Worker<'_> {
     /// [`Self::weigh`], for a unit that is light if its items are on average.
     fn weigh_unit(&mut self, conversion: u64, scan: u64, verdict: &Verdict<Note>) -> u64 {
         let weight = self.weigh(conversion, scan);
-        if let Verdict::ReplaceAndFlag(Note::Entries(old, _)) = verdict {
+        if let Verdict::ReplaceAndFlag(Note::Entries(old, ..)) = verdict {
             self.last_weight /= 1 + old;
         }
         weight
     }
 }
 
+/// The verdict on a unit without entries that was converted.
+#[inline]
+fn replaced(cells: CellList) -> Verdict<Note> {
+    if cells.is_empty() { Verdict::Replace } else { Verdict::ReplaceAndFlag(Note::Cells(cells)) }
+}
+
+/// The entering cells of each of these accounts that was folded.
+fn entering(
+    converter: &mut Converter,
+    old: &[Item<'_>],
+    run: &FoldedRun,
+    values: &[u8],
+) -> Result<Vec<CellList>, Fault> {
+    let folded =
+        old.iter().zip(&run.accounts).filter_map(|(old, (_, folded))| Some((old, folded.as_ref().ok()?)));
+    folded.map(|(old, placed)| converter.entering_by_fold(old, &values[placed.header.clone()])).collect()
+}
+
 /// Each folded account's weight and verdict, and where its new header is.
 fn verdicts(
     FoldedRun { accounts, entries }: FoldedRun,
+    cells: Vec<CellList>,
 ) -> impl Iterator<Item = ((u64, Verdict<Note>), Span<usize>)> {
-    let batch = Arc::new(entries);
+    let (batch, mut cells) = (Arc::new(entries), cells.into_iter());
+    let mut cells = move || cells.next().unwrap_or_default();
     accounts.into_iter().map(move |(weight, folded)| match folded {
         Ok(Placed { header, entries, old_entries: 0 }) if entries.is_empty() => {
-            ((weight, Verdict::Replace), header)
+            ((weight, replaced(cells())), header)
         }
         Ok(Placed { header, entries, old_entries }) => (
-            (weight, Verdict::ReplaceAndFlag(Note::Entries(old_entries, Slice(batch.clone(), entries)))),
+            (
+                weight,
+                Verdict::ReplaceAndFlag(Note::Entries(old_entries, Slice(batch.clone(), entries), cells())),
+            ),
             header,
         ),
         Err(why) => ((weight, Verdict::Flag(Note::Left(why))), 0..0),
@@ -308,12 +358,16 @@ impl Rewriter for Worker<'_> {
             scans.push((weight::of_scan(key, value), is_old));
             bytes += value.len();
         }
-        let mut converted = self.converter.convert_by_length(&old, &mut decided.values).into_iter();
+        let mut converted =
+            self.converter.convert_by_length(&old, &mut decided.values).into_iter().enumerate();
         for (scan, is_old) in scans {
-            let Some((weight, value)) = (if is_old { converted.next() } else { Some((0, 0..0)) }) else {
+            let Some((index, (weight, value))) =
+                (if is_old { converted.next() } else { Some((0, (0, 0..0))) })
+            else {
                 break;
             };
-            let verdict = if is_old { Verdict::Replace } else { Verdict::Keep };
+            let verdict =
+                if is_old { replaced(self.converter.entering_in_run(index)) } else { Verdict::Keep };
             decided.push(self.weigh(weight, scan), verdict, value);
         }
     }

@@ -54,7 +54,9 @@ impl System {
         &self,
         compiled: impl Fn(&Hash) -> Result<Runtime, Fault>,
     ) -> Result<Option<Inverse>, Fault> {
-        self.provisional().map(|way| inverse_of(&way.old_code, &way.inverses, compiled)).transpose()
+        self.provisional()
+            .map(|way| inverse_of(&way.old_code, &way.inverses, &self.definers(), compiled))
+            .transpose()
     }
 
     /// Whether these terms may be authorized now. At most two layouts ever exist.
@@ -89,8 +91,10 @@ impl System {
         Ok(())
     }
 
-    /// Tells the migration which of its converters must pass the round trip.
-    pub(crate) fn count_reversible(&mut self) {
+    /// Tells the migration which of its converters must pass the round trip, and which modules define cells.
+    pub(crate) fn inform_migration(&mut self) {
+        let definers = self.definers();
+        self.migration.iter_mut().for_each(|migration| migration.definers.clone_from(&definers));
         if let Some((migration, way)) = self.migration.as_mut().zip(self.v4.way_back.as_ref()) {
             migration.reversible = way.inverses.len().min(migration.converters.len());
         }
@@ -130,8 +134,11 @@ impl State {
 pub(crate) fn inverse_of(
     old: &Hash,
     modules: &[Hash],
+    [lower, higher]: &[Vec<Hash>; 2],
     compiled: impl Fn(&Hash) -> Result<Runtime, Fault>,
 ) -> Result<Inverse, Fault> {
     let first = Inverse::new(compiled(old)?, compiled(&modules[0])?);
+    let all = |hashes: &[Hash]| hashes.iter().map(&compiled).collect::<Result<_, _>>();
+    let first = first.counted_by([all(lower)?, all(higher)?]);
     modules[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(compiled(hash)?)))
 }

@@ -40,6 +40,21 @@ pub const UNSETTLED_BYTE: u64 = 10;
 /// Reading and rewriting a page of entries, for a large account's new entries that land apart.
 pub const ENTRY_PAGE: u64 = 32_000;
 
+/// A cell that a conversion adds to a new register: sorting it, and storing it in a run. Its bytes count too.
+pub const NEW_CELL: u64 = 200;
+
+/// Merging such a cell into its register.
+pub const MERGED_CELL: u64 = 400;
+
+/// A call's change to a cell, or its guard on one. The first in a block also weighs a random read, and a change a write.
+pub const CELL_CHANGE: u64 = 200;
+
+/// Deleting some cells in a row, apart from their bytes.
+pub const DELETION: u64 = 64_000;
+
+/// The bytes of deleted cells that weigh one unit. Only their branches are read.
+pub const DELETED_BYTES_PER_UNIT: u64 = 8;
+
 /// A turn of a large account's job: finding its place again, and its records.
 pub const TURN: u64 = 4_000;
 

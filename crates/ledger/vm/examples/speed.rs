@@ -70,7 +70,7 @@ fn measure(old: &mut Instance, new: &mut Instance) -> Result<(), Box<dyn Error>>
     let account = format!(r#"{{"account":"{FROM}","owner":"{owner}","balance":1234567}}"#);
     let header = old.import(None, &account)?.result?.header;
     time("convert and audit an account", migration(old, new, None, &header));
-    let records = [Record { entry: None, settings: false, body: &header }; 100];
+    let records = [Record { entry: None, settings: false, id: &[], body: &header }; 100];
     let (mut made, mut scratch) = (Vec::new(), Vec::new());
     time("the same for 100 accounts in runs", || {
         made.clear();

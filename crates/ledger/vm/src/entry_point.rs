@@ -16,10 +16,11 @@ pub(crate) enum EntryPoint {
     FoldFinish,
     Kinds,
     Revert,
+    Cells,
 }
 
 impl EntryPoint {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Prepare,
         Self::Execute,
         Self::Query,
@@ -32,6 +33,7 @@ impl EntryPoint {
         Self::FoldFinish,
         Self::Kinds,
         Self::Revert,
+        Self::Cells,
     ];
 
     pub fn name(self) -> &'static str {
@@ -48,6 +50,7 @@ impl EntryPoint {
             Self::FoldFinish => "fold_finish",
             Self::Kinds => "kinds",
             Self::Revert => "revert",
+            Self::Cells => "cells",
         }
     }
 
@@ -63,7 +66,7 @@ impl EntryPoint {
             Self::Convert | Self::Revert | Self::FoldBegin | Self::FoldStep | Self::FoldFinish => {
                 gas::CONVERT_LIMIT
             }
-            Self::Holdings => gas::HOLDINGS_LIMIT,
+            Self::Holdings | Self::Cells => gas::HOLDINGS_LIMIT,
             Self::Import | Self::Export => gas::ROW_LIMIT,
         }
     }

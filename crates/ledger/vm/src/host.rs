@@ -16,12 +16,13 @@ pub(crate) struct Import {
     pub results: usize,
 }
 
-pub(crate) const IMPORTS: [Import; 6] = [
+pub(crate) const IMPORTS: [Import; 7] = [
     Import { name: "get", parameters: 5, results: 1 },
     Import { name: "next", parameters: 5, results: 1 },
     Import { name: "put", parameters: 6, results: 0 },
     Import { name: "delete", parameters: 4, results: 0 },
     Import { name: "block", parameters: 1, results: 0 },
+    Import { name: "register", parameters: 3, results: 1 },
     Import { name: "panic", parameters: 2, results: 0 },
 ];
 
@@ -44,6 +45,9 @@ pub(crate) fn linker(engine: &Engine) -> wasmtime::Result<Linker<Host>> {
     })?;
     linker.func_wrap(HOST_MODULE, "block", |guest: Guest, buffer| {
         serve(guest, |request, lent| request.block(lent, buffer))
+    })?;
+    linker.func_wrap(HOST_MODULE, "register", |guest: Guest, address, length, buffer| {
+        serve(guest, |request, lent| request.register(lent, (address, length), buffer))
     })?;
     linker.func_wrap(HOST_MODULE, "panic", |guest: Guest, text, length| {
         serve(guest, |request, _| request.panic((text, length)))
@@ -151,6 +155,13 @@ impl Request<'_> {
         self.gas_left.pay(gas::BLOCK)?;
         let block = lent.with(|session| Ok(session.block()))?;
         self.deliver(buffer, &[], block.encode().as_flattened()).map(drop)
+    }
+
+    fn register(&mut self, lent: &mut LentSession, request: Span, buffer: u32) -> Result<u32, Interrupt> {
+        self.gas_left.pay(gas::READ + gas::WRITE_BYTE * u64::from(request.1))?;
+        let request = slice(self.memory, request)?;
+        lent.with(|session| session.register(request))?
+            .map_or(Ok(ABSENT), |answer| self.deliver(buffer, &[], &answer))
     }
 
     fn panic(&mut self, text: Span) -> Result<(), Interrupt> {

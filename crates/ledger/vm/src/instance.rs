@@ -1,15 +1,15 @@
 //! The typed calls into a module. A module's output is checked like any other untrusted input.
 
 use crate::entry_point::EntryPoint;
-use crate::host::at_most;
+
 use crate::ledger::Session;
-use crate::limits::{MAX_BODY_BYTES, MAX_DECLARED_BYTES, MAX_TEXT_BYTES};
+use crate::limits::{MAX_DECLARED_BYTES, MAX_TEXT_BYTES};
 use crate::machine::Machine;
 use crate::{Failure, Fault, Ledger, Metered, Places, Runtime, Stop, WriteSet, Writes, holdings};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 use stepwise_abi as abi;
-use stepwise_types::{Layout, PublicKey, reason::Reason};
+use stepwise_types::{Layout, PublicKey};
 
 /// Who authorized a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,8 +110,8 @@ impl Instance {
         let mut made = self.made.take().unwrap_or_default();
         let Made { writes, declared, .. } = &mut *made;
         writes.clear();
-        let mut session = Session::new(ledger, Some(writes));
-        let mut ran = self.call(EntryPoint::Execute, call.as_bytes(), Some(&mut session), |output| {
+        let session = Session::new(ledger, Some(writes));
+        let mut ran = self.call(EntryPoint::Execute, call.as_bytes(), Some(session), |output| {
             output[..output.len().min(MAX_DECLARED_BYTES)].clone_into(declared);
             Ok(())
         })?;
@@ -125,10 +125,10 @@ impl Instance {
 
     /// Answers a query.
     pub fn query(&mut self, request: &str, ledger: &mut dyn Ledger) -> Result<Metered<String>, Stop> {
-        self.call(EntryPoint::Query, request.as_bytes(), Some(&mut Session::new(ledger, None)), line)
+        self.call(EntryPoint::Query, request.as_bytes(), Some(Session::new(ledger, None)), line)
     }
 
-    /// Converts a body from the manifest's `converts_from`. On success, appends the new body to `out`.
+    /// [`Self::convert_giving`], without the account's id and the gifts.
     pub fn convert(
         &mut self,
         entry: Option<&[u8]>,
@@ -136,15 +136,7 @@ impl Instance {
         old: &[u8],
         out: &mut Vec<u8>,
     ) -> Result<Metered<()>, Fault> {
-        let Some(layout) = self.runtime.manifest().converts_from else {
-            return Err(Fault(format!("{:?} was asked to convert, which it cannot", self.runtime)));
-        };
-        abi::Item { layout, settings, entry }.write(&mut self.head);
-        self.call_pure(EntryPoint::Convert, old, |body| {
-            at_most(body.len() as u32, MAX_BODY_BYTES, Reason::LongBody)?;
-            out.extend_from_slice(body);
-            Ok(())
-        })
+        self.convert_giving(crate::Record { entry, settings, id: &[], body: old }, out, &mut Vec::new())
     }
 
     /// On success, appends an item's holdings to `out`. Equal holdings give equal bytes.
@@ -214,13 +206,14 @@ impl Instance {
         &mut self,
         entry: EntryPoint,
         tail: &[u8],
-        session: Option<&mut Session>,
+        session: Option<Session>,
         read: impl FnOnce(&[u8]) -> Result<T, Failure>,
     ) -> Result<Metered<T>, Stop> {
         // Taken, so that a ledger's panic cannot leave it in front of the next input.
         let mut head = std::mem::take(&mut self.head);
         let machine = self.machine.as_mut().expect("the instance has not been dropped");
-        let Metered { gas, result } = machine.call(entry, [&head, tail], session)?;
+        let mut session = session.map(|session| session.declaring(&self.runtime.manifest().registers));
+        let Metered { gas, result } = machine.call(entry, [&head, tail], session.as_mut())?;
         head.clear();
         self.head = head;
         Ok(Metered { gas, result: result.and_then(read) })

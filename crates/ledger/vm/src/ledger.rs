@@ -4,7 +4,7 @@ use crate::limits::{MAX_READS, MAX_WRITES};
 use crate::{Failure, PlaceRef, WriteSet};
 use bytes::Bytes;
 use std::borrow::Cow;
-use stepwise_abi::Block;
+use stepwise_abi::{Block, Register, Request};
 use stepwise_types::reason::Reason;
 
 /// A header or one entry. A header sorts just before its account's entries.
@@ -49,6 +49,11 @@ pub trait Ledger {
     /// The sub-key and body of the account's first entry whose sub-key is greater than `after`.
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort>;
 
+    /// Answers a request to read a register, which it fits. By default, the call is stopped.
+    fn register(&mut self, _: &Register, _: Request<'_>) -> Result<Option<Vec<u8>>, Abort> {
+        Err(Abort)
+    }
+
     /// The block that the call runs in. A ledger outside any chain is at height and time 0.
     fn block(&self) -> Block {
         Block::default()
@@ -72,17 +77,27 @@ impl From<Abort> for Interrupt {
 
 /// One call's view of the ledger.
 pub(crate) struct Session<'a> {
-    ledger: &'a mut dyn Ledger,
+    pub ledger: &'a mut dyn Ledger,
+    /// What the module declares.
+    pub registers: &'a [Register],
     /// Absent in a query.
     changes: Option<&'a mut WriteSet>,
-    reads: usize,
+    pub reads: usize,
     writes: usize,
 }
 
 impl<'a> Session<'a> {
     /// `changes` must be empty.
     pub fn new(ledger: &'a mut dyn Ledger, changes: Option<&'a mut WriteSet>) -> Self {
-        Self { ledger, changes, reads: 0, writes: 0 }
+        Self { ledger, registers: &[], changes, reads: 0, writes: 0 }
+    }
+
+    /// The same for a module that declares these registers.
+    pub fn declaring<'b>(self, registers: &'b [Register]) -> Session<'b>
+    where
+        'a: 'b,
+    {
+        Session { registers, ..Session::new(self.ledger, self.changes) }
     }
 
     pub fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Interrupt> {
@@ -130,13 +145,13 @@ impl<'a> Session<'a> {
         self.ledger.block()
     }
 
-    fn changes(&mut self) -> Result<&mut WriteSet, Failure> {
+    pub fn changes(&mut self) -> Result<&mut WriteSet, Failure> {
         self.changes.as_deref_mut().ok_or_else(|| Failure::trapped("a query cannot write"))
     }
 }
 
 #[inline]
-fn count(counter: &mut usize, limit: usize, reason: Reason) -> Result<(), Failure> {
+pub(crate) fn count(counter: &mut usize, limit: usize, reason: Reason) -> Result<(), Failure> {
     *counter += 1;
     if *counter > limit { Err(Failure::Trapped(reason.with(&[&limit]))) } else { Ok(()) }
 }

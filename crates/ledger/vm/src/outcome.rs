@@ -38,6 +38,11 @@ impl Failure {
         }
     }
 
+    /// A refusal in a module's own words.
+    pub fn rejected(reason: &[u8]) -> Self {
+        Self::Rejected(message(reason))
+    }
+
     pub(crate) fn trapped(reason: impl Into<String>) -> Self {
         Self::Trapped(reason.into())
     }

@@ -10,7 +10,7 @@ use stepwise_types::reason::Reason;
 impl Instance {
     /// Takes a record of the module's layout back to the one that it converts from. On success, appends the body to `out`.
     pub fn revert(&mut self, record: Record<'_>, out: &mut Vec<u8>) -> Result<Metered<()>, Fault> {
-        let Record { entry, settings, body } = record;
+        let Record { entry, settings, body, .. } = record;
         abi::Item { layout: self.runtime().manifest().layout, settings, entry }.write(&mut self.head);
         self.call_pure(EntryPoint::Revert, body, |body| {
             at_most(body.len() as u32, MAX_BODY_BYTES, Reason::LongBody)?;

@@ -4,7 +4,6 @@
 //! that fails or is heavy, and may end sooner.
 
 use crate::entry_point::EntryPoint;
-use crate::limits::MAX_BODY_BYTES;
 use crate::{Instance, holdings};
 use stepwise_types::Layout;
 
@@ -15,22 +14,13 @@ pub struct Record<'a> {
     pub entry: Option<&'a [u8]>,
     /// Whether it is in the settings account.
     pub settings: bool,
+    /// A header's account id. An entry has none.
+    pub id: &'a [u8],
     /// The runtime's bytes.
     pub body: &'a [u8],
 }
 
 impl Instance {
-    /// A run of [`Self::convert`].
-    #[inline]
-    pub fn convert_run<'a>(
-        &mut self,
-        records: impl Iterator<Item = Record<'a>>,
-    ) -> impl Iterator<Item = (u64, &[u8])> {
-        let layout = self.runtime().manifest().converts_from;
-        let inputs = records.map_while(move |record| Some(record.input(layout?)));
-        self.machine().run(EntryPoint::Convert, inputs).take_while(|(_, body)| body.len() <= MAX_BODY_BYTES)
-    }
-
     /// A run of [`Self::holdings`] in the module's own layout. The outputs are unchecked, and only for [`same_holdings`].
     #[inline]
     pub fn holdings_run<'a>(
@@ -58,6 +48,13 @@ pub fn same_holdings(before: &[u8], after: &[u8], scratch: &mut Vec<u8>) -> bool
 }
 
 impl<'a> Record<'a> {
+    /// The record with this body at a place.
+    #[inline]
+    pub fn at(crate::PlaceRef { account, entry }: crate::PlaceRef<'a>, body: &'a [u8]) -> Self {
+        let id = if entry.is_none() { account.as_bytes() } else { &[] };
+        Self { entry, settings: account == stepwise_abi::SETTINGS_ACCOUNT, id, body }
+    }
+
     /// What [`stepwise_abi::Item`] writes, and then the body.
     #[inline]
     pub(crate) fn input(self, layout: Layout) -> ([u8; 4], [&'a [u8]; 2]) {

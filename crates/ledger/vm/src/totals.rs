@@ -47,10 +47,12 @@ impl Instance {
         let sides = &writes.held.sides;
         let Some(buckets) = self.runtime().buckets() else { return Ok(Metered { gas, result }) };
         let result = result.and_then(|()| {
-            if only_moves([&sides[0], &sides[1]]) == Some(true) {
+            let mut before = std::borrow::Cow::from(&sides[0]);
+            writes.taken().for_each(|taken| taken.money.write(before.to_mut()));
+            if only_moves([&before, &sides[1]]) == Some(true) {
                 return Ok(());
             }
-            let imbalance = abi::imbalance(buckets, [&sides[0], &sides[1]], declared);
+            let imbalance = abi::imbalance(buckets, [&before, &sides[1]], declared);
             imbalance.map_or(Ok(()), |imbalance| Err(Failure::Unbalanced(coded(imbalance))))
         });
         Ok(Metered { gas, result })

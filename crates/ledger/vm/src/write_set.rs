@@ -8,7 +8,9 @@ use std::ops::Range;
 pub struct WriteSet {
     writes: Vec<Write>,
     accounts: String,
-    bytes: Vec<u8>,
+    pub(crate) bytes: Vec<u8>,
+    /// Where its guards and takings are in `bytes`.
+    pub(crate) requests: Vec<Range<usize>>,
     pub(crate) held: Held,
 }
 
@@ -51,8 +53,7 @@ impl WriteSet {
     pub fn audited(&self) -> impl Iterator<Item = Audited<'_>> {
         let Held { sides, spans } = &self.held;
         self.iter().zip(spans).map(|((place, body), [before, after])| {
-            let (entry, settings) = (place.entry, place.account == stepwise_abi::SETTINGS_ACCOUNT);
-            let record = body.map(|body| Record { entry, settings, body });
+            let record = body.map(|body| Record::at(place, body));
             Audited {
                 place,
                 record,
@@ -96,6 +97,7 @@ impl WriteSet {
 
     pub(crate) fn clear(&mut self) {
         self.writes.clear();
+        self.requests.clear();
         self.accounts.clear();
         self.bytes.clear();
         self.held.sides.iter_mut().for_each(Vec::clear);
@@ -120,7 +122,7 @@ impl WriteSet {
         range.clone().map(|range| &self.bytes[range])
     }
 
-    fn append(&mut self, bytes: &[u8]) -> Range<usize> {
+    pub(crate) fn append(&mut self, bytes: &[u8]) -> Range<usize> {
         self.bytes.extend_from_slice(bytes);
         self.bytes.len() - bytes.len()..self.bytes.len()
     }

@@ -36,6 +36,9 @@ fn the_manifest_is_read() {
         buckets: None,
         names_kinds: false,
         reads_block: false,
+        is_located: false,
+        reads_registers: false,
+        registers: Vec::new(),
         reverts: false,
     };
     assert_eq!(check(&declaring("")), Ok(expected));

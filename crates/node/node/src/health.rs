@@ -105,6 +105,9 @@ pub enum Unanswered {
     /// It touches a large account that is being converted. Retryable.
     #[error("{0}")]
     Converting(String),
+    /// It reads a register that is being built. Retryable.
+    #[error("{0}")]
+    Building(String),
     /// Retryable.
     #[error(transparent)]
     Unavailable(#[from] Unavailable),

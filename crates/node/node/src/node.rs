@@ -161,6 +161,7 @@ impl Node {
             Ok(answer) => Ok((state.height(), answer)),
             Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
             Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
+            Err(error @ QueryError::Building(_)) => Err(Unanswered::Building(error.to_string())),
             Err(ref error @ QueryError::Converting(ref account)) => {
                 // It is refused if the account is in demand already, or too many are.
                 let _ = self.0.messages.admit(&state, Message::Demand(account.clone()), true);

@@ -85,6 +85,9 @@ impl From<Unanswered> for Refusal {
             Unanswered::Parked(reason) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Parked, reason) }
             }
+            Unanswered::Building(reason) => {
+                Problem { retry_after: Some(5), ..Problem::new(Cause::Building, reason) }
+            }
             Unanswered::Converting(reason) => Problem::new(Cause::Converting, reason),
             Unanswered::Unavailable(unavailable) => return unavailable.into(),
         })

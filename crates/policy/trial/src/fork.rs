@@ -211,6 +211,14 @@ impl Ledger for View<'_, '_> {
         self.next(account, after).map_err(|why| self.stop(why))
     }
 
+    fn register(
+        &mut self,
+        _: &stepwise_vm::abi::Register,
+        _: stepwise_vm::abi::Request<'_>,
+    ) -> Result<Option<Vec<u8>>, Abort> {
+        Err(self.stop(Stopped::Large))
+    }
+
     fn block(&self) -> Block {
         self.fork.block
     }

@@ -92,7 +92,7 @@ async fn blocks_in(nodes: &Nodes, tip: Tip, life: Duration) -> Result<Height> {
     };
     let blocks = life.as_millis().div_ceil(nodes.renewed().agree(ask).await?.max(1).into());
     ensure!(
-        blocks <= MAX_LIFE_BLOCKS.into(),
+        blocks <= u128::from(MAX_LIFE_BLOCKS),
         "that life is {blocks} blocks, and the limit is {MAX_LIFE_BLOCKS}"
     );
     Ok((blocks as Height).max(PROMISED_EXPIRY))

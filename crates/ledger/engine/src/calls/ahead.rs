@@ -13,6 +13,7 @@ use crate::{
     Fault,
     item::SETTINGS,
     ledger::{Body, Ledger, Spot, Version, Write},
+    registers::Effects,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -76,6 +77,7 @@ struct Guess {
     /// Absent if it needed more than those.
     ran: Option<Metered<()>>,
     postings: CallPostings,
+    effects: Effects,
 }
 
 /// What a call did with one item.
@@ -97,6 +99,7 @@ pub(super) struct Right<'g> {
     pub result: Result<SmallVec<[Write<'g>; 4]>, &'g Failure>,
     pub version: Version,
     pub postings: &'g CallPostings,
+    pub effects: &'g Effects,
 }
 
 impl Ahead {
@@ -146,7 +149,8 @@ impl Ahead {
         ledger: &mut Ledger<'_>,
     ) -> Option<Right<'g>> {
         let Turn { items, guess, .. } = &self.turns[index];
-        let Guess { uses, ran, postings } = guess.get().expect("a round runs the call whose turn it is");
+        let Guess { uses, ran, postings, effects } =
+            guess.get().expect("a round runs the call whose turn it is");
         let Metered { gas, result } = ran.as_ref()?;
         if !items.iter().zip(uses).all(|(item, used)| ledger.version(item.spot.slot) == used.read) {
             return None;
@@ -158,7 +162,13 @@ impl Ahead {
             Some(Write { spot: item.spot, sub_key, body })
         });
         let version = self.first_version + index as Version;
-        Some(Right { gas: *gas, result: result.as_ref().map(|()| writes.collect()), version, postings })
+        Some(Right {
+            gas: *gas,
+            result: result.as_ref().map(|()| writes.collect()),
+            version,
+            postings,
+            effects,
+        })
     }
 
     /// Makes the guess at call `index` unless it is there. Each must be asked for in its turn, when `ledger` has all earlier calls' writes.
@@ -255,15 +265,20 @@ impl Round<'_> {
         let (call, items) = (&self.calls[index as usize], &self.ahead.turns[index as usize].items);
         let mut uses: SmallVec<[Use; 2]> = items.iter().map(|item| self.start(item)).collect();
         if items.iter().any(|item| self.ledger.is_blocked(item.spot.slot)) {
-            return Ok(Guess { uses, ran: None, postings: CallPostings::default() });
+            return Ok(Guess {
+                uses,
+                ran: None,
+                postings: CallPostings::default(),
+                effects: Effects::default(),
+            });
         }
         let seen = |(item, used): (&Item, &Use)| {
             let guessed = used.source.and_then(|source| self.used(source).written.as_ref());
             (item.name(call), guessed.map_or_else(|| self.ledger.body(item.spot.slot), Option::as_deref))
         };
         let mut view = View { items: items.iter().zip(&uses).map(seen).collect(), block: self.ledger.block };
-        let mut postings = CallPostings::default();
-        let ran = match executor.execute(call, &mut view) {
+        let (mut postings, mut effects) = Default::default();
+        let ran = match executor.execute(call, &mut view, &mut effects) {
             Ok(Metered { gas, result }) => {
                 postings = call.postings(&result);
                 let mut writes = result.iter().flat_map(|writes| writes.iter());
@@ -277,7 +292,7 @@ impl Round<'_> {
             Err(Stop::Aborted) => None,
             Err(Stop::Fault(fault)) => return Err(fault.into()),
         };
-        Ok(Guess { uses, ran, postings })
+        Ok(Guess { uses, ran, postings, effects })
     }
 
     /// The item as the earlier calls will probably leave it.

@@ -3,7 +3,10 @@
 //! A check sees the call's own writes and nothing of other calls, so a guess at a call includes it.
 
 use super::prepare::Prepared;
-use crate::{Fault, Inverse, Reverter};
+use crate::{
+    Fault, Inverse, Reverter,
+    registers::{Cells, Counter, Effects},
+};
 use stepwise_types::Rules;
 use stepwise_vm::{Instance, Ledger, Metered, Runtime, Stop, WriteSet};
 
@@ -13,6 +16,8 @@ pub(crate) struct Logic<'a> {
     pub rules: &'static Rules,
     /// While an upgrade is provisional, what every written record must pass.
     pub inverse: Option<Inverse>,
+    /// The modules that define the layout's cells, if it has registers.
+    pub definers: Vec<Runtime>,
 }
 
 /// Runs calls on one thread.
@@ -21,11 +26,13 @@ pub(super) struct Executor<'a> {
     instance: Instance,
     checks_totals: bool,
     reverter: Option<Reverter>,
+    /// With room for its work.
+    counter: Option<(Counter, Cells)>,
 }
 
 impl<'a> Logic<'a> {
     pub(super) fn executor(&self) -> Result<Executor<'a>, Fault> {
-        let Self { runtime, rules, inverse } = self;
+        let Self { runtime, rules, inverse, definers } = self;
         let may_check = rules.checks_first_module || runtime.manifest().buckets.is_some();
         Ok(Executor {
             runtime,
@@ -34,20 +41,30 @@ impl<'a> Logic<'a> {
             checks_totals: rules.commits_postings
                 || rules.checks_totals && may_check && runtime.buckets().is_some(),
             reverter: inverse.as_ref().map(Inverse::reverter).transpose()?,
+            counter: (!definers.is_empty())
+                .then(|| Counter::new(definers))
+                .transpose()?
+                .map(|it| (it, Cells::default())),
         })
     }
 }
 
 impl Executor<'_> {
     /// The call's writes, if it succeeds and they pass every check. The gas includes the checks.
+    /// It then also gives its `effects` on the registers.
     pub fn execute(
         &mut self,
         call: &Prepared<'_>,
         ledger: &mut dyn Ledger,
+        effects: &mut Effects,
     ) -> Result<Metered<&WriteSet>, Stop> {
         let mut ran = self.instance.execute_in_place(call.signer, call.call, ledger, self.checks_totals)?;
         if let (Some(reverter), &Ok(writes)) = (&mut self.reverter, &ran.result) {
             let Metered { gas, result } = reverter.check_writes(self.runtime, writes)?;
+            ran = Metered { gas: ran.gas + gas, result: result.map(|()| writes) };
+        }
+        if let (Some((counter, scratch)), &Ok(writes)) = (&mut self.counter, &ran.result) {
+            let Metered { gas, result } = counter.effects(writes, ledger, scratch, effects)?;
             ran = Metered { gas: ran.gas + gas, result: result.map(|()| writes) };
         }
         Ok(ran)

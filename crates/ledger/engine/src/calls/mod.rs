@@ -13,6 +13,7 @@ use crate::{
     error::clipped,
     fold::Obstacle,
     ledger::{Halted, Ledger, Stored, Version, Write, Written},
+    registers::Effects,
     weight,
 };
 use ahead::{Ahead, Right};
@@ -75,6 +76,8 @@ pub(crate) enum Deferred {
     Parked(String),
     #[error("it needs account {0:?}, which is being converted")]
     Converting(String),
+    #[error("it reads the register {0}, which is being built")]
+    Building(String),
     #[error("the operators hold calls of its kind")]
     Held,
     #[error("its weight of {0} does not fit")]
@@ -138,16 +141,16 @@ impl<'a> Calls<'a> {
     pub fn run(&mut self, batch: &mut Loaded<'_>) -> Result<Ran, Fault> {
         let index = batch.advance(self)?;
         let call = &batch.calls[index];
-        if let Some(Right { gas, result, version, postings }) =
+        if let Some(Right { gas, result, version, postings, effects }) =
             batch.ahead.as_ref().and_then(|it| it.right(index, call, &mut self.ledger))
         {
-            return Ok(self.settle(
+            return self.settle(
                 call,
                 gas,
                 result.as_deref().map_err(|failure| *failure),
-                postings,
+                (postings, effects),
                 version,
-            ));
+            );
         }
         self.run_now(call)
     }
@@ -179,6 +182,7 @@ impl<'a> Calls<'a> {
                 self.awaited.insert(account.clone());
                 Deferred::Converting(account)
             }
+            Err(Halted::Building(register)) => Deferred::Building(register),
             Err(Halted::Fault(fault)) => return Err(fault),
         };
         self.ledger.discard();
@@ -190,7 +194,8 @@ impl<'a> Calls<'a> {
         for (id, entry) in call.places.names() {
             self.ledger.touch(id, entry).map_err(Halted::Fault)?;
         }
-        let ran = executor.execute(call, &mut self.ledger);
+        let mut effects = Effects::default();
+        let ran = executor.execute(call, &mut self.ledger, &mut effects);
         let Metered { gas, result } = ran.map_err(|stop| halted(stop, &mut self.ledger))?;
         let postings = call.postings(&result);
         let result = match result {
@@ -198,7 +203,7 @@ impl<'a> Calls<'a> {
             Err(failure) => Err(failure),
         };
         let version = self.ledger.new_versions(1);
-        Ok(self.settle(call, gas, result.as_deref(), &postings, version))
+        self.settle(call, gas, result.as_deref(), (&postings, &effects), version).map_err(Halted::Fault)
     }
 
     /// Puts a call that has run into the block, if it fits. The ledger has charged it for what it touched.
@@ -207,9 +212,11 @@ impl<'a> Calls<'a> {
         call: &Prepared<'_>,
         gas: u64,
         result: Result<&[Write<'_>], &Failure>,
-        postings: &CallPostings,
+        (postings, effects): (&CallPostings, &Effects),
         version: Version,
-    ) -> Ran {
+    ) -> Result<Ran, Fault> {
+        let unmet = if result.is_ok() { self.ledger.judge(effects)? } else { None };
+        let result = unmet.as_ref().map_or(result, Err);
         let rules = self.logic.rules;
         let (outcome, writes) = match result {
             Ok(writes) => (Outcome::Succeeded, writes),
@@ -221,7 +228,7 @@ impl<'a> Calls<'a> {
             + self.ledger.weight(writes);
         if weight > self.room - self.weight || !self.journal.fits(call.signer, call.call, postings) {
             self.ledger.discard();
-            return Err(Deferred::TooHeavy(weight));
+            return Ok(Err(Deferred::TooHeavy(weight)));
         }
         if let Some(trace) = self.trace.as_mut().filter(|_| result.is_ok()) {
             let named = |write: &Write<'_>| {
@@ -232,9 +239,12 @@ impl<'a> Calls<'a> {
             trace.push(Traced { operators_call, writes: writes.iter().map(named).collect() });
         }
         self.journal.push(call.signer, call.call, &outcome, postings);
+        if result.is_ok() {
+            self.ledger.keep_effects(effects);
+        }
         self.ledger.keep(writes, version);
         self.weight += weight;
-        Ok(outcome)
+        Ok(Ok(outcome))
     }
 }
 
@@ -256,7 +266,7 @@ impl State {
     }
 
     /// Tries `transactions` on this state, which it leaves as it is, up to the first that has an outcome. For each
-    /// before that, it says whether it needs a repair. The others wait for a large account.
+    /// before that, it says whether it needs a repair or a register. The others wait for a large account.
     pub fn try_blocked(&self, transactions: &[&Transaction]) -> Result<Vec<bool>, Fault> {
         self.trying(|calls| {
             let mut blocked = Vec::new();
@@ -265,7 +275,7 @@ impl State {
                 else {
                     break;
                 };
-                blocked.push(matches!(deferred, Deferred::Parked(_)));
+                blocked.push(matches!(deferred, Deferred::Parked(_) | Deferred::Building(_)));
             }
             Ok(blocked)
         })
@@ -282,7 +292,12 @@ impl State {
     fn trying<T>(&self, work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>) -> Result<T, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
-        let logic = Logic { runtime: &runtime, rules: self.rules(), inverse: self.inverse()? };
+        let logic = Logic {
+            runtime: &runtime,
+            rules: self.rules(),
+            inverse: self.inverse()?,
+            definers: self.definers()?,
+        };
         work(&mut Calls::new(logic, self.stored(conversion.as_ref()), block, u64::MAX)?)
     }
 }

@@ -199,8 +199,10 @@ impl Converter {
         self.replace(&mut fold, header, Some(&body), output)?;
         let mut value = Vec::new();
         output.add_header(self.to, &fold, header, &body, &mut value)?;
+        let (weight, failure) = self.enter_header(fold.converter as usize + 1, header, &body)?;
+        output.weight += weight;
         self.spare = [fold.accumulator, body];
-        Ok(value)
+        failure.map_or(Ok(value), |reason| Err(Broken::Failed(reason)))
     }
 
     /// Takes what the last call made in place of `old`, and books the holdings of both.

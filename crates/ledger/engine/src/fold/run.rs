@@ -113,10 +113,12 @@ impl Converter {
                 own = own.end..own.end + entries.len() + 1;
                 let (first, start, mut fold) = (run.entries.len(), headers.len(), Fold::default());
                 let scans: u64 = entries.iter().map(|(key, value)| weight::of_scan(key, value)).sum();
-                let (prefix, weight) = (header.entry_start(1)?, lane.weight + scans);
+                let (cells, failure) = self.enter_header(1, header, &made[lane.state.clone()])?;
+                let (prefix, weight) = (header.entry_start(1)?, lane.weight + scans + cells);
                 let mut output = Output { prefix, entries: take(&mut run.entries), weight };
                 let mut book = |at| audits.book(at, &trades[at], self.to, &mut fold, &mut output);
-                let is_folded = own.clone().all(|at| matches!(book(at), Some(Ok(()))))
+                let is_folded = failure.is_none()
+                    && own.clone().all(|at| matches!(book(at), Some(Ok(()))))
                     && output.add_header(self.to, &fold, header, &made[lane.state], headers).is_ok()
                     && sort(&mut output.entries, first).is_none();
                 run.entries = output.entries;

@@ -3,6 +3,7 @@
 //! Prefetching fills the same slots as an access does, but only an access is charged. So the weight
 //! does not depend on how a block is cut into batches.
 
+mod registers;
 mod stored;
 mod written;
 
@@ -13,6 +14,7 @@ use crate::{
     Fault,
     fold::{Obstacle, Restructured},
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
+    registers::{Books, CellList},
     weight,
 };
 use bytes::Bytes;
@@ -25,7 +27,10 @@ use std::{
 };
 use stepwise_state::Range;
 use stepwise_types::Hash;
-use stepwise_vm::{Abort, Block, PlaceRef, WriteSet};
+use stepwise_vm::{
+    Abort, Block, PlaceRef, WriteSet,
+    abi::{Register, Request},
+};
 
 /// The bytes of an account's id. Most ids and bodies are short, and a block copies tens of thousands.
 pub(crate) type Id = SmallVec<[u8; 24]>;
@@ -40,6 +45,8 @@ pub(crate) type Version = u32;
 pub(crate) enum Halted {
     /// The call needs an old item of this account that cannot be converted now.
     Blocked(String, Obstacle),
+    /// It reads the register of this name, which is being built.
+    Building(String),
     Fault(Fault),
 }
 
@@ -62,6 +69,7 @@ pub(crate) struct Ledger<'a> {
     /// About how many bytes the writes so far add to the roots and the commit.
     pub written_bytes: u64,
     halted: Option<Halted>,
+    books: Books,
 }
 
 #[derive(Default)]
@@ -95,6 +103,8 @@ struct Slot {
     obstacle: Option<Obstacle>,
     /// Whether the stored item has the old layout.
     is_old: bool,
+    /// What its conversion adds to the registers that are being built, once a write replaces it.
+    entering: Option<Box<CellList>>,
     is_charged: bool,
 }
 
@@ -127,6 +137,7 @@ impl<'a> Ledger<'a> {
             weight: 0,
             written_bytes: 0,
             halted: None,
+            books: Books::default(),
         }
     }
 
@@ -411,6 +422,10 @@ impl Slot {
         Self { body: Some(Body::from_slice(body)), load_weight, ..Self::default() }
     }
 
+    fn entering(self, cells: CellList) -> Self {
+        Self { entering: (!cells.is_empty()).then(|| cells.into()), ..self }
+    }
+
     fn absent() -> Self {
         Self { load_weight: weight::RANDOM_READ, ..Self::default() }
     }
@@ -428,6 +443,10 @@ impl stepwise_vm::Ledger for Ledger<'_> {
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
         self.entry_after(account, after).map_err(|halted| self.abort(halted))
+    }
+
+    fn register(&mut self, register: &Register, request: Request<'_>) -> Result<Option<Vec<u8>>, Abort> {
+        self.read_register(register, request).map_err(|halted| self.abort(halted))
     }
 
     fn block(&self) -> Block {

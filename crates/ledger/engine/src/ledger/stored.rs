@@ -184,8 +184,9 @@ impl Stored<'_> {
                     self.restructure(self.converter(converter)?, &header, read.entries.take())?;
                 let mut slot = Slot::default();
                 match folded {
-                    Ok((header, restructured)) => {
-                        slot = Slot::of(Item::parse(Range::Headers, &key.0, &header)?.body, 0);
+                    Ok((new, restructured)) => {
+                        let cells = self.converter(converter)?.entering_by_fold(&header, &new)?;
+                        slot = Slot::of(Item::parse(Range::Headers, &key.0, &new)?.body, 0).entering(cells);
                         account.entries = (!restructured.is_empty())
                             .then(|| Entries { restructured, ..Entries::default() }.into());
                     }
@@ -218,11 +219,13 @@ impl Stored<'_> {
             return Ok(Slot::of(item.body, load_weight));
         }
         let mut new = Vec::with_capacity(2 * value.len());
-        let converted = self.converter(converter)?.convert(&item, &mut new)?;
+        let converter = self.converter(converter)?;
+        let converted = converter.convert(&item, &mut new)?;
         let load_weight = load_weight + converted.weight.min(self.step_weight);
         let slot = match converted.failure {
             Some(_) => Slot { obstacle: Some(Obstacle::Parked), load_weight, ..Slot::default() },
-            None => Slot::of(Item::parse(range, key, &new)?.body, load_weight),
+            None => Slot::of(Item::parse(range, key, &new)?.body, load_weight)
+                .entering(converter.entering().clone()),
         };
         Ok(Slot { is_old: true, ..slot })
     }

@@ -5,6 +5,7 @@ use crate::{
     Fault,
     fold::Restructured,
     item::{self, ENTRY_PREFIX_BYTES},
+    registers::CellList,
 };
 use rayon::prelude::*;
 use smallvec::SmallVec;
@@ -17,6 +18,8 @@ const SHARE: usize = 1024;
 pub(crate) struct Written {
     pub tree: Tree,
     pub old: Vec<Replaced>,
+    /// What the conversions of those add to the registers that are being built.
+    pub entering: CellList,
 }
 
 /// An old item that a write replaced. In a fold it is a header, and stands for its account.
@@ -32,12 +35,13 @@ struct Changes {
     headers: Vec<Change>,
     entries: Vec<Change>,
     old: Vec<Replaced>,
+    entering: CellList,
 }
 
 impl Ledger<'_> {
     /// Stores the writes, on all cores.
     pub fn finish(self) -> Result<Written, Fault> {
-        let Self { stored, mut accounts, slots, .. } = self;
+        let Self { stored, mut accounts, slots, books, .. } = self;
         let is_written = |it: &&mut Account| {
             slots[it.header as usize].is_written()
                 || it.entries.as_ref().is_some_and(|it| !it.written.is_empty())
@@ -51,24 +55,28 @@ impl Ledger<'_> {
             changes
         };
         let mut all = Changes { headers: Vec::with_capacity(written.len()), ..Changes::default() };
-        for Changes { headers, entries, old } in written.par_chunks_mut(SHARE).map(share).collect::<Vec<_>>()
+        for Changes { headers, entries, old, entering } in
+            written.par_chunks_mut(SHARE).map(share).collect::<Vec<_>>()
         {
             all.headers.extend(headers);
             all.entries.extend(entries);
             all.old.extend(old);
+            all.entering.add(&entering);
         }
-        let Changes { headers, entries, old } = all;
-        let apply = || stored.tree.apply(Range::Headers, headers)?.apply(Range::Entries, entries);
+        let Changes { headers, entries, old, entering } = all;
+        let apply =
+            || books.finish(stored.tree.apply(Range::Headers, headers)?.apply(Range::Entries, entries)?);
         let (tree, _) = rayon::join(apply, || rayon::join(|| drop(accounts), || drop(slots)));
-        Ok(Written { tree: tree?, old })
+        Ok(Written { tree: tree?, old, entering })
     }
 }
 
 impl Changes {
     fn add(&mut self, stored: Stored<'_>, account: &mut Account, slots: &[Slot]) {
-        let Self { headers, entries, old } = self;
+        let Self { headers, entries, old, entering } = self;
         let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
             if slot.is_old {
+                slot.entering.iter().for_each(|cells| entering.add(cells));
                 old.push(Replaced {
                     key: SmallVec::from_slice(&key),
                     items: items as u64,

@@ -170,7 +170,9 @@ impl Stager {
 
     /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.
     pub fn can_stage(&self, state: &State) -> bool {
-        state.next_system().is_ok_and(|system| system.open_migration().is_some_and(|it| it.retry.is_none()))
+        state
+            .next_system()
+            .is_ok_and(|system| system.open_migration().is_some_and(crate::Migration::can_be_staged))
     }
 
     /// Whether something has changed a staged file that a fork may use.
@@ -219,7 +221,7 @@ impl Stager {
     /// What is staged for the migration that is open in `system`. After a repair nothing counts until the parked units
     /// have been retried, so that those steps cost every node the same.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
-        system.open_migration().filter(|migration| migration.retry.is_none())?;
+        system.open_migration().filter(|migration| migration.can_be_staged())?;
         Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
     }
 }

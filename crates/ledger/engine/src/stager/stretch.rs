@@ -2,9 +2,10 @@
 
 use crate::{
     Fault, Unfolded,
+    registers::{CellList, Cells, Packed},
     unit::{Left, Note, Pass, Sums, Unit, Units},
 };
-use std::{collections::BTreeMap, ops::Range as Span};
+use std::{collections::BTreeMap, ops::Range as Span, sync::Arc};
 use stepwise_state::{Difference, Excerpt, Extent, Limit, Range, Seal, Spans, Tree};
 
 /// A step has about this many groups. The one that its edge cuts is weighed in the block.
@@ -27,6 +28,9 @@ pub(super) struct Stretch {
     /// Where it ends, unless with its range.
     pub until: Option<Vec<u8>>,
     pub left: Vec<Left>,
+    /// The cells of the groups as they were staged, in key order, and the tag of each.
+    cells: Arc<[u8]>,
+    tags: Arc<[u32]>,
     /// That version.
     base: Tree,
     pub excerpt: Excerpt,
@@ -42,6 +46,10 @@ pub(super) struct Group {
     pub sums: Sums,
     /// How often one of them has changed since it was staged.
     redone: u64,
+    /// The tag of its staged cells, unless it has lost its first units.
+    tag: Option<u32>,
+    /// What its cells are besides those.
+    amends: CellList,
 }
 
 /// A pass over a committed tree, which is yet to become a stretch.
@@ -66,11 +74,21 @@ impl Converted {
 
 impl Stretch {
     /// What was made of `base`, still in memory.
-    pub fn new(unit: Unit, base: &Tree, Converted { range, from, pass }: Converted) -> Result<Self, Fault> {
+    pub fn new(
+        unit: Unit,
+        base: &Tree,
+        Converted { range, from, mut pass }: Converted,
+    ) -> Result<Self, Fault> {
         let (mut groups, mut start) = (Vec::with_capacity(pass.marks.len()), (from.clone(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
             let sums = end.1 - start.1;
-            groups.push(Group { from: std::mem::replace(&mut start, end).0, sums, redone: 0 });
+            groups.push(Group {
+                from: std::mem::replace(&mut start, end).0,
+                sums,
+                redone: 0,
+                tag: Some(groups.len() as u32),
+                amends: CellList::default(),
+            });
         }
         let (keys, mut spans) =
             (Spans::between(&from, pass.next.as_deref()), <[Spans; Range::ALL.len()]>::default());
@@ -80,12 +98,20 @@ impl Stretch {
             spans[Range::Entries as usize] = keys.without(&Spans::under(large.map(|left| &left.key[..])));
         }
         spans[range as usize] = keys;
+        let (mut packed, mut tags) = (Packed::default(), Vec::new());
+        pass.cells.add_up(|key, tag, amount| {
+            packed.push(key, amount);
+            tags.push(tag);
+        });
+
         let (excerpt, seal) = (pass.tree.excerpt(spans)?, Seal::default());
         Ok(Self {
             range,
             groups,
             until: pass.next,
             left: pass.left,
+            cells: packed.bytes.into(),
+            tags: tags.into(),
             base: base.clone(),
             excerpt,
             seal,
@@ -111,6 +137,27 @@ impl Stretch {
         sum(&self.groups)
     }
 
+    /// The memory that its cells take.
+    pub fn cell_bytes(&self) -> u64 {
+        (self.cells.len() + size_of_val(&*self.tags)) as u64
+    }
+
+    /// The cells of its first `count` groups.
+    fn cells_of(&self, count: usize) -> CellList {
+        let (groups, mut cells) = (&self.groups[..count], CellList::default());
+        let wanted = groups.iter().filter_map(|group| group.tag);
+        if let Some((first, last)) = wanted.clone().min().zip(wanted.max()) {
+            let mut tags = self.tags.iter();
+            Packed::unpack(&self.cells, |key, amount| {
+                if tags.next().is_some_and(|tag| (first..=last).contains(tag)) {
+                    cells.push_stored(key, amount);
+                }
+            });
+        }
+        groups.iter().for_each(|group| cells.add(&group.amends));
+        cells
+    }
+
     pub fn redone(&self) -> u64 {
         self.groups.iter().map(|group| group.redone).sum()
     }
@@ -129,22 +176,24 @@ impl Stretch {
         let end = (start + 3 + self.fitting(start + 1, limit)).min(self.groups.len());
         let mut part = self.part(start..end);
         if from != part.from() {
-            let (sums, _) = units.weigh(
+            let (sums, amends, _) = units.weigh(
                 &self.base,
                 Extent { until: part.edge(1), ..Extent::from(self.range, from) },
                 UNLIMITED,
             )?;
-            part.groups[0] = Group { from: from.to_vec(), sums, ..part.groups[0] };
+            part.groups[0] = Group { from: from.to_vec(), sums, tag: None, amends, ..part.groups[0] };
             part = part.part(0..end - start);
         }
         let Some(part) = part.rebased(units, tree)? else { return Ok(None) };
 
         let whole = part.fitting(0, limit);
         let (mut sums, mut next) = (sum(&part.groups[..whole]), part.until.clone());
+        let mut cells = part.cells_of(whole);
         if let Some(group) = part.groups.get(whole) {
             let extent = Extent { until: part.edge(whole + 1), ..Extent::from(self.range, &group.from) };
-            let cut;
-            (cut, next) = units.weigh(tree, extent, sums.leave(limit))?;
+            let (cut, its_cells);
+            (cut, its_cells, next) = units.weigh(tree, extent, sums.leave(limit))?;
+            cells.add(&its_cells);
             sums = sums + cut;
         }
         let keys = Spans::between(from, next.as_deref());
@@ -154,6 +203,7 @@ impl Stretch {
             bytes: part.groups[..whole].iter().map(|group| group.redone.min(GROUP_BRANCHES)).sum::<u64>()
                 * REDONE_BYTES,
             marks: Vec::new(),
+            cells: Cells::from(cells),
             sums,
             next,
         }))
@@ -177,6 +227,8 @@ impl Stretch {
             until: until.map(<[u8]>::to_vec),
             left: self.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
             base: self.base.clone(),
+            cells: self.cells.clone(),
+            tags: self.tags.clone(),
             excerpt: self.excerpt.within(&keys),
             seal: self.seal.clone(),
             bytes: self.bytes * groups.len() as u64 / self.groups.len() as u64,
@@ -195,14 +247,15 @@ impl Stretch {
             let (was, note) = ours.map(|value| before.visit(&key, &value)).transpose()?.unwrap_or_default();
             let is = theirs.as_ref().map(|value| after.visit(&key, value)).transpose()?.unwrap_or_default();
             let (is @ Sums { converted: 0, .. }, None) = is else { return Ok(None) };
+            let group = self.group_of(&key);
+            note.iter().filter_map(Note::cells).for_each(|cells| self.groups[group].amends.subtract(cells));
             match note {
-                Some(Note::Entries(_, made)) => {
+                Some(Note::Entries(_, made, _)) => {
                     entries.extend(made.iter().map(|(key, _)| (key.to_vec(), None)))
                 }
                 Some(Note::Left(_)) => self.left.retain(|left| left.key != key),
-                None => {}
+                Some(Note::Cells(_)) | None => {}
             }
-            let group = self.group_of(&key);
             self.groups[group].sums = self.groups[group].sums + is - was;
             self.groups[group].redone += 1;
             changes.push((key, theirs.map(Vec::from)));

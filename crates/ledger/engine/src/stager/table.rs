@@ -61,7 +61,15 @@ impl Table {
         adopted: &mut Adopted,
     ) -> Result<Pass, Fault> {
         let (tree, next, sums) = (tree.clone(), Some(from.to_vec()), Sums::default());
-        let mut all = Pass { tree, next, sums, left: Vec::new(), bytes: 0, marks: Vec::new() };
+        let mut all = Pass {
+            tree,
+            next,
+            sums,
+            left: Vec::new(),
+            bytes: 0,
+            marks: Vec::new(),
+            cells: Default::default(),
+        };
         while let limit = all.sums.leave(limit)
             && !limit.is_spent()
             && let Some(from) = all.next.take()
@@ -82,6 +90,7 @@ impl Table {
             };
             (all.tree, all.next, all.sums) = (pass.tree, pass.next, all.sums + pass.sums);
             all.left.extend(pass.left);
+            all.cells.list.add(&pass.cells.list);
             all.bytes += pass.bytes;
         }
         Ok(all)
@@ -114,6 +123,11 @@ impl Table {
     /// What it takes on disk.
     pub(super) fn bytes(&self) -> u64 {
         self.written().map(|(bytes, _)| bytes).sum()
+    }
+
+    /// The memory that its cells take.
+    pub(super) fn cell_bytes(&self) -> u64 {
+        self.stretches.iter().map(|stretch| stretch.cell_bytes()).sum()
     }
 
     /// All its files.

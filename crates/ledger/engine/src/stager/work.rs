@@ -35,6 +35,9 @@ const LOOKAHEAD_BLOCKS: u64 = 3;
 const LOOKAHEAD_PART: u64 = 5;
 const LEAST_LOOKAHEAD_BYTES: u64 = 2 << 30;
 
+/// The cells of staged units wait in memory, up to this much.
+const LOOKAHEAD_CELL_BYTES: u64 = 256 << 20;
+
 /// It leaves this much of the device to the commits.
 const RESERVE_BYTES: u64 = 512 << 20;
 
@@ -232,7 +235,7 @@ impl Piece<'_> {
         let ceiling = migration.ceiling.items.filter(|_| !migration.is_overdue(state.height() + 1));
         let is_short = u64::from(ahead.steps) < most_steps.min(self.work.lookahead.into())
                 && ceiling.is_none_or(|most| ahead.visited < most.saturating_mul(LOOKAHEAD_BLOCKS))
-                && ahead.bytes < most_bytes
+                && ahead.bytes < most_bytes && self.work.table.cell_bytes() < LOOKAHEAD_CELL_BYTES
                 // An account in demand goes before work that is staged already.
                 && self.work.table.bytes() < 2 * most_bytes;
         // The count of steps is an estimate. A block that waits needs the disk for its commit anyway.

@@ -52,6 +52,7 @@ causes! {
     NotYet, "not-yet", 503, "The node has not reached the height that this needs";
     Parked, "parked", 503, "The item waits for a repair of its conversion";
     Converting, "converting", 503, "The account is large, and is being converted";
+    Building, "building", 503, "The index or sum is being built, and can be read once the migration has finished";
     Held, "held", 503, "The operators hold all calls, or those of this kind";
     Queued, "queued", 503, "The transaction waits for its member's turn, and may run";
     AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";

@@ -52,6 +52,19 @@ pub struct Manifest {
     pub names_kinds: bool,
     /// Whether it reads the block's height or time.
     pub reads_block: bool,
+    /// Whether its conversion gets a header's id, and may give money away.
+    pub is_located: bool,
+    /// Whether it can make requests of registers.
+    pub reads_registers: bool,
+    /// Its layout's registers.
+    pub registers: Vec<abi::Register>,
+}
+
+impl Manifest {
+    /// Whether nodes without registers would refuse it.
+    pub fn needs_registers(&self) -> bool {
+        self.is_located || self.reads_registers
+    }
 }
 
 /// Why a module cannot be a runtime. Whether it is refused is protocol. The text is not: it can
@@ -89,6 +102,8 @@ pub(crate) struct Outline<'a> {
     table_slots: usize,
     manifest: Option<&'a [u8]>,
     buckets: Option<&'a [u8]>,
+    registers: Option<&'a [u8]>,
+    reads_registers: bool,
     reads_block: bool,
 }
 
@@ -162,6 +177,10 @@ impl<'a> Outline<'a> {
                 self.buckets = Some(section.data());
                 Ok(())
             }
+            Payload::CustomSection(section) if section.name() == abi::REGISTERS_SECTION => {
+                self.registers = Some(section.data());
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -196,6 +215,7 @@ impl<'a> Outline<'a> {
             self.function_types.push(index);
             self.imports += 1;
             self.reads_block |= offered.name == "block";
+            self.reads_registers |= offered.name == "register";
         }
         Ok(())
     }
@@ -228,7 +248,8 @@ impl<'a> Outline<'a> {
             };
             let fits = export.kind == ExternalKind::Func && *self.type_of(export.index) == expected;
             // A module that has no use for these may give their names to anything.
-            let is_optional = entry.is_fold() || matches!(entry, EntryPoint::Kinds | EntryPoint::Revert);
+            let is_optional = entry.is_fold()
+                || matches!(entry, EntryPoint::Kinds | EntryPoint::Revert | EntryPoint::Cells);
             require(fits || is_optional, &format!("`{}` must have the type {expected}", export.name))?;
             self.entry_points[entry as usize] = fits.then_some(export.index);
         }
@@ -274,7 +295,7 @@ impl<'a> Outline<'a> {
                 abi::MANIFEST_SECTION
             ));
         };
-        let Some(abi::Manifest { name, layout, converts_from, audits_previous, folds, is_located: false }) =
+        let Some(abi::Manifest { name, layout, converts_from, audits_previous, folds, is_located }) =
             abi::Manifest::decode(section)
         else {
             return refuse(&format!("the manifest is malformed, or not for ABI version {}", abi::VERSION));
@@ -292,8 +313,12 @@ impl<'a> Outline<'a> {
             self.memory_pages >= MIN_MEMORY_PAGES,
             &format!("the module needs a memory of at least {MIN_MEMORY_PAGES} pages"),
         )?;
+        // In any other module the section means nothing, as it did to earlier releases.
+        let registers = abi::Register::decode(self.registers.filter(|_| is_located).unwrap_or_default())
+            .or_else(refuse)?;
         for entry in EntryPoint::ALL {
             let optional = match entry {
+                EntryPoint::Cells => registers.is_empty(),
                 EntryPoint::Convert => converts_from.is_none() || folds,
                 EntryPoint::Kinds | EntryPoint::Revert => true,
                 _ => entry.is_fold() && !folds,
@@ -302,6 +327,7 @@ impl<'a> Outline<'a> {
             require(present || optional, &format!("the module does not export `{}`", entry.name()))?;
         }
         let buckets = self.buckets.and_then(abi::Bucket::decode);
+        require(buckets.is_some() || registers.is_empty(), UNCHECKED)?;
         Ok(Manifest {
             name: name.to_owned(),
             layout,
@@ -314,6 +340,9 @@ impl<'a> Outline<'a> {
             names_kinds: buckets.is_some() && self.entry_points[EntryPoint::Kinds as usize].is_some(),
             buckets,
             reads_block: self.reads_block,
+            is_located,
+            reads_registers: self.reads_registers,
+            registers,
         })
     }
 }

@@ -25,13 +25,14 @@ pub(crate) const CARDS: &str = "cards";
 /// The export of the memory from which a run of calls works.
 pub(crate) const TRAY: &str = "tray";
 /// The entry points that can be called in runs, with the exports that do so.
-pub(crate) const RUNS: [(EntryPoint, &str); 6] = [
+pub(crate) const RUNS: [(EntryPoint, &str); 7] = [
     (EntryPoint::FoldBegin, "fold-begin-run"),
     (EntryPoint::FoldStep, "fold-step-run"),
     (EntryPoint::FoldFinish, "fold-finish-run"),
     (EntryPoint::Convert, "convert-run"),
     (EntryPoint::Holdings, "holdings-run"),
     (EntryPoint::Revert, "revert-run"),
+    (EntryPoint::Cells, "cells-run"),
 ];
 /// The export of the gas that is left. It is negative after running out.
 pub(crate) const GAS: &str = "gas";

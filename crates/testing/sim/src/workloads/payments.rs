@@ -181,7 +181,7 @@ impl World {
             Some((Err(Unanswered::Converting(_)), heights)) => {
                 (*heights.end(), Said::Converting(question, *heights.start()))
             }
-            Some((Err(Unanswered::Unavailable(_)), _)) | None => return false,
+            Some((Err(Unanswered::Unavailable(_) | Unanswered::Building(_)), _)) | None => return false,
         };
         let is_final = matches!(said, Said::Read(..));
         self.count(match said {

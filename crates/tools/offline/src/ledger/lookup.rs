@@ -21,6 +21,7 @@ pub fn look_up(state: &State, request: &str) -> Result<Option<String>, Error> {
         Err(QueryError::Rejected(_)) => return Ok(None),
         Err(QueryError::Fault(fault)) => return Err(fault.into()),
         Err(QueryError::Parked(_) | QueryError::Converting(_)) => {}
+        Err(error @ QueryError::Building(_)) => return Err(Error::Refused(error.to_string())),
     }
     let Some((old, _)) = Logic::of(state)?.migration else { return Ok(None) };
     let mut items =

@@ -279,8 +279,12 @@ impl Counter {
     /// Counts the first of some items in its own layout together, or else the very first alone. Gives how many.
     fn run(&mut self, stored: &[Borrowed], sums: &mut Sums) -> Result<usize, Error> {
         let parsed = stored.iter().map_while(|(range, key, value)| Item::parse(*range, key, value).ok());
-        let records =
-            parsed.map(|item| Record { entry: item.entry, settings: item.is_settings(), body: item.body });
+        let records = parsed.map(|item| Record {
+            entry: item.entry,
+            settings: item.is_settings(),
+            id: &[],
+            body: item.body,
+        });
         let counted = self.instance.holdings_run(records).map(|(_, held)| sums.add(held)).count();
         if let (0, (range, key, value)) = (counted, stored[0]) {
             self.add(&Item::parse(range, key, value)?, sums)?;

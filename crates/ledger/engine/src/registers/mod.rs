@@ -1,0 +1,39 @@
+//! Indexes, sums and pots, which the host keeps across accounts.
+//!
+//! All three are *cells*: keys with signed amounts, of which zero is never stored. An index or a sum always means the
+//! total of its layout's `cells` over all records, and a pot holds what conversions gave and no call has taken.
+//! Every change is an addition, so the order of changes never matters:
+//!
+//! - A call adds the cells of the records that it leaves, and subtracts those of the records that it found.
+//! - Wherever an old item leaves storage, its conversion's cells enter the registers that are being built. That happens
+//!   exactly once for each item.
+//!
+//! Cells that enter wait in sorted runs, and the sweep merges those before the migration ends. Until then, nothing can
+//! read a register that is being built.
+//!
+//! | Key in `Range::Cells` | Value |
+//! |---|---|
+//! | Sum's number, key | The total |
+//! | Index's number, key, 20 bytes of the account's key, sub-key | 1 |
+//! | Pot's number, key, asset, bucket | The money |
+//! | 0, 0, ... | The [runs](runs) |
+//! | 0, 1, ... | The [record of gifts](gifts) |
+
+mod books;
+mod catalog;
+mod cells;
+mod counter;
+mod gifts;
+mod read;
+mod runs;
+
+pub(crate) use books::{Books, Effects};
+pub use catalog::{Catalog, Defined, refusal};
+pub use cells::{Amount, CellList, decode_amount, encode_amount};
+pub(crate) use cells::{Cells, Packed};
+pub use counter::Counter;
+pub(crate) use counter::{Crossing, Plan};
+pub use gifts::{Given, is_gift_record};
+pub use read::{Listing, listed};
+pub use runs::Filing;
+pub(crate) use runs::{Filed, add};
