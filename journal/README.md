@@ -76,6 +76,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fold-unnoticed.md](decisions/fold-unnoticed.md) | Start a fold with its giants, and take its census before H |
 | [item-cost.md](decisions/item-cost.md) | The cost of an item |
 | [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
+| [member-keys.md](decisions/member-keys.md) | Members that outlive their keys |
+| [privacy.md](decisions/privacy.md) | Privacy between members |
 
 | File | Findings of |
 |---|---|

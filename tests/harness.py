@@ -124,12 +124,14 @@ def running(command, log, ending=signal.SIGTERM, **options):
 
 
 def follower(network, home):
-    """Writes a follower's home, and gives its API's address."""
+    """Writes the home of a follower that asks for no token, and gives its API's address."""
     api = f"127.0.0.1:{own_ports(1)[0]}"
     chain = network.run("status")["chain_id"]
     network.run(
         "node", "follow", "--home", home, "--upstream", network.apis[0], "--chain-id", chain, "--api", api
     )
+    config = Path(network.folder, home, "config.toml")
+    config.write_text(config.read_text().replace("api_open = false", "api_open = true"))
     return api
 
 

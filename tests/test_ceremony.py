@@ -107,7 +107,7 @@ def test_the_network_runs_upgrades_and_leaks_no_key(tmp_path, count):
             # Node 0 has no genesis folder, and fetches the accounts.
             ceremony.run(*ceremony.join(index, "--chain-id", chain, *["--genesis=genesis"] * (index > 0)))
         for index, own in enumerate(ceremony.operators):
-            command = [PROGRAM, "node", "--home", own / "home", "--threads=1"]
+            command = [PROGRAM, "node", "--home", own / "home", "--threads=1", "--api-open"]
             environment = os.environ | ({"STEPWISE_LOG": "trace"} if index == 0 else {})
             nodes.enter_context(running(command, own / "log", env=environment))
         eventually("every node", lambda: all(fetch(f"http://{api}/readyz") for api in ceremony.apis))

@@ -7,3 +7,6 @@ scrape_configs:
   - job_name: stepwise
     static_configs:
       - targets: ["127.0.0.1:7700"]
+    # Unless the home is open, copy its api.token to a file that only Prometheus can read, and name it here.
+    # authorization:
+    #   credentials_file: /etc/prometheus/stepwise.token

@@ -145,7 +145,13 @@ class Bench:
         """Times a node from its start until it is ready, and stops it after the block."""
         start, command = time.monotonic(), [str(self.program), "node", "--home", home]
         with (self.folder / f"{name}.log").open("w") as log:
-            process = subprocess.Popen(command, cwd=self.folder, stdout=log, stderr=log)
+            process = subprocess.Popen(
+                command,
+                cwd=self.folder,
+                env=os.environ | {"STEPWISE_API_OPEN": "true"},
+                stdout=log,
+                stderr=log,
+            )
         try:
             until(lambda: process.poll() is not None or ask(api, "/v1/status"))
             peak = ask(api, "/v1/node")["peak_rss_bytes"]

@@ -93,6 +93,8 @@ class Validator:
             command = [OPTIONS.stepwise, "node", "join", "--home", self.home, "--keys", OPTIONS.newcomer]
             command += ["--peers", old / "config.toml", "--node", OPTIONS.follower, "--chain-id", chain]
             subprocess.run([*command, "--api", api], check=True, stdout=subprocess.DEVNULL)
+            config = self.home / "config.toml"
+            config.write_text(config.read_text().replace("api_open = false", "api_open = true"))
 
         api = f"0.0.0.0:{urlsplit(OPTIONS.api).port}"
         self.kill(0, join)

@@ -3,6 +3,7 @@
 from . import calls
 from .answers import Account, FeedCall, FeedPage, Funds, Hold, Read, Status
 from .client import Client
+from .credentials import Tls
 from .nodes import Pruned, Refused, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .signing import Key, Transaction
@@ -24,6 +25,7 @@ __all__ = [
     "Rejected",
     "Status",
     "Succeeded",
+    "Tls",
     "Transaction",
     "Unavailable",
     "Unknown",

@@ -10,6 +10,8 @@ import urllib3
 
 from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
 from .calls import digits
+from .credentials import Tls
+from .members import Members
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .seen import NOTHING_SEEN
@@ -26,7 +28,7 @@ class Client:
 
     A read raises Unavailable after `timeout` seconds. A node that is silent for `patience` seconds is
     left for the next. No read is older than `min_height`, or from a history that lacks the block `seen`.
-    `http` can carry certificates.
+    `tls` is for https URLs, and a node's token goes in its URL, as in `http://:TOKEN@127.0.0.1:7700`.
 
     It checks no validator's signature. A payment's outcome and a page of the feed count once `witnesses` nodes agree:
     by default more than a third of `urls`, and both of two. A read believes the node that answers.
@@ -41,9 +43,12 @@ class Client:
         patience: float = 5,
         min_height: int = 0,
         seen: str = NOTHING_SEEN,
+        tls: Tls | None = None,
         http: urllib3.PoolManager | None = None,
         witnesses: int | None = None,
     ) -> None:
+        if tls and http:
+            raise ValueError("give either tls, or an http pool with its own certificates")
         self.chain_id = bytes.fromhex(chain_id).hex()
         self._timeout = timeout
         self._nodes = Nodes(
@@ -52,9 +57,10 @@ class Client:
             patience,
             min_height,
             seen,
-            http or urllib3.PoolManager(maxsize=32),
+            http or urllib3.PoolManager(maxsize=32, ssl_context=tls and tls.context()),
             witnesses,
         )
+        self.members = Members(self._nodes, self.chain_id, timeout)
 
     @property
     def height(self) -> int:
@@ -100,7 +106,7 @@ class Client:
         refused = ""
         try:
             height, block_seconds, _ = self._nodes.tip(deadline)
-            if never_sent and (rejected := self._vet(transaction, height, deadline)):
+            if never_sent and (rejected := self._vet(transaction, max(height, self.height), deadline)):
                 return rejected
             while height < transaction.expires:
                 try:
@@ -206,6 +212,7 @@ class Client:
         unsigned = {"signer": transaction.signer, "expires": transaction.expires, "call": transaction.call}
         if transaction.starts is not None:
             unsigned["starts"] = transaction.starts
+        unsigned |= {"key": transaction.key} if transaction.key else {}
         request = Request("/v1/check", {"min_height": height}, json.dumps(unsigned))
         passed = flawed = 0
         for answer in self._nodes.each(request, lambda _: None, deadline):

@@ -12,6 +12,7 @@ from urllib.parse import urlencode
 import urllib3
 
 from .answers import Json, T
+from .credentials import split_login
 from .seen import SEEN_HEADER, SeenHeight, checkpoint_height
 
 PROBLEM = "urn:stepwise:"
@@ -19,7 +20,7 @@ PROBLEM = "urn:stepwise:"
 ABOUT_THE_REQUEST = {
     PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "not-found", "pool-full")
 }
-ABOUT_THE_NODE = {PROBLEM + name for name in ("wrong-host", "other-history")}
+ABOUT_THE_NODE = {PROBLEM + name for name in ("wrong-host", "unauthorized", "other-history")}
 REST_SECONDS = 1.0
 # Nodes that are up to date differ by no more than this.
 CLOSE_BLOCKS = 2
@@ -81,6 +82,7 @@ STATUS = Request("/v1/status")
 @dataclass(eq=False)
 class _Node:
     url: str
+    login: dict[str, str] = field(repr=False)
     chain_checked: bool = False
     rests_until: float = 0
     trouble: str = "not asked"
@@ -109,7 +111,7 @@ class Nodes:
         self.seen = seen
         self._seen, self._seen_lately = SeenHeight(max(height, checkpoint_height(seen))), SeenHeight(0)
         self._kept_height: int | None = None
-        self._nodes = [_Node(url) for url in dict.fromkeys(url.rstrip("/") for url in urls)]
+        self._nodes = [_Node(url, login) for url, login in dict(map(split_login, urls)).items()]
         self.witnesses = len(self._nodes) // 3 + 1 if witnesses is None else witnesses
         if not 1 <= self.witnesses <= len(self._nodes):
             raise ValueError("witnesses must be from 1 to the number of nodes")
@@ -382,7 +384,7 @@ class Nodes:
                 "GET" if request.body is None else "POST",
                 node.url + request.path + ("?" + urlencode(parameters) if parameters else ""),
                 body=None if request.body is None else request.body.encode(),
-                headers={**self._http.headers, SEEN_HEADER: shown},
+                headers={**self._http.headers, **node.login, SEEN_HEADER: shown},
                 timeout=min(wait + self._patience, left),
                 retries=False,
             )

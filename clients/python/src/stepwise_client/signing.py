@@ -3,9 +3,10 @@
 import hashlib
 import json
 import os
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
@@ -17,7 +18,10 @@ MAX_LIFE_BLOCKS = 1_000_000
 
 @dataclass(frozen=True)
 class Transaction:
-    """One payment. However often it is sent, it runs at most once. Bytes are in hex."""
+    """One payment. However often it is sent, it runs at most once. Bytes are in hex.
+
+    `signer` is the member's id. `key` is the key that signed, if that is not the member's first.
+    """
 
     chain_id: str
     signer: str
@@ -26,6 +30,7 @@ class Transaction:
     call: str
     signature: str
     starts: int | None = None
+    key: str | None = None
 
     @property
     def id(self) -> str:
@@ -41,7 +46,7 @@ class Transaction:
     @property
     def is_signed(self) -> bool:
         """Whether the signature holds."""
-        signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.signer))
+        signer = Ed25519PublicKey.from_public_bytes(bytes.fromhex(self.key or self.signer))
         try:
             signer.verify(bytes.fromhex(self.signature), self._signed_bytes())
         except InvalidSignature:
@@ -50,7 +55,7 @@ class Transaction:
 
     def to_json(self) -> str:
         """Gives the body that is sent. Store it before sending."""
-        fields = ("signer", "starts", "expires", "nonce", "call", "signature")
+        fields = ("signer", "starts", "expires", "nonce", "call", "signature", "key")
         return json.dumps({name: getattr(self, name) for name in fields if getattr(self, name) is not None})
 
     @classmethod
@@ -75,17 +80,40 @@ class Transaction:
         )
 
 
-class Key:
-    """A member's private key. `public` is its public half in hex."""
+class PrivateKey(Protocol):
+    """Whatever makes plain Ed25519 signatures."""
 
-    def __init__(self, seed: bytes) -> None:
-        self._private = Ed25519PrivateKey.from_private_bytes(seed)
+    def public_key(self) -> Ed25519PublicKey:
+        """Gives the public half."""
+
+    def sign(self, data: bytes) -> bytes:
+        """Signs the bytes as they are."""
+
+
+class Key:
+    """A member's private key. `public` is its public half in hex.
+
+    `member` is the id of the member that it signs for. By default the key is that member's first, and so its id.
+    """
+
+    def __init__(self, seed: bytes | PrivateKey, member: str | None = None) -> None:
+        self._private: PrivateKey = (
+            Ed25519PrivateKey.from_private_bytes(seed)
+            if isinstance(seed, bytes | bytearray | memoryview)
+            else seed
+        )
         self.public = self._private.public_key().public_bytes_raw().hex()
+        self.member = public_key(member or self.public)
 
     @classmethod
-    def load(cls, path: str | Path) -> Self:
-        """Reads a file that `stepwise keys new` wrote."""
-        return cls(bytes.fromhex(Path(path).read_text(encoding="utf-8-sig")))
+    def load(cls, path: str | Path, member: str | None = None) -> Self:
+        """Reads a file that `stepwise keys new` wrote, or one that holds a PKCS#11 URI."""
+        text = Path(path).read_text(encoding="utf-8-sig").strip()
+        if text.startswith("pkcs11:"):
+            from .hsm import TokenKey  # Its library is optional.
+
+            return cls(TokenKey(text), member)
+        return cls(bytes.fromhex(text), member)
 
     def sign(
         self,
@@ -107,5 +135,29 @@ class Key:
         chain = bytes.fromhex(chain_id)
         if len(chain) != 32 or len(nonce) != 16:
             raise ValueError("a chain id has 32 bytes, and a nonce 16")
-        draft = Transaction(chain.hex(), self.public, expires, nonce.hex(), call, signature="", starts=starts)
-        return replace(draft, signature=self._private.sign(draft._signed_bytes()).hex())
+        draft = Transaction(chain.hex(), self.member, expires, nonce.hex(), call, signature="", starts=starts)
+        return self.resign(draft)
+
+    def resign(self, transaction: Transaction) -> Transaction:
+        """Puts this key's signature on a payment of its member. The id stays, so this can never pay twice."""
+        if public_key(transaction.signer) != self.member:
+            raise ValueError(f"the transaction is of the member {transaction.signer}, not {self.member}")
+        signature = self._private.sign(transaction._signed_bytes()).hex()
+        return replace(
+            transaction, signature=signature, key=None if self.public == self.member else self.public
+        )
+
+    def sign_keys(self, keys: Iterable[str], chain_id: str, sequence: int, branch: str | None) -> str:
+        """Gives the body of `POST /v1/keys` that lets only these keys sign for the member."""
+        listed = sorted({public_key(key) for key in keys})
+        parts = [chain_id, self.member, f"{sequence:016x}", branch or "0" * 64, *listed]
+        signature = self._private.sign(b"stepwise-keys-v1" + bytes.fromhex("".join(parts))).hex()
+        change = {"to": {"member": self.member, "keys": listed}, "sequence": sequence, "branch": branch}
+        return json.dumps(change | {"key": self.public, "signature": signature})
+
+
+def public_key(text: str) -> str:
+    """Gives a key as nodes write it."""
+    if len(key := bytes.fromhex(text)) != 32:
+        raise ValueError("a public key has 64 hex digits")
+    return key.hex()

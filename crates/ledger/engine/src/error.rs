@@ -116,6 +116,11 @@ pub enum QueryError {
     /// The runtime refused the request.
     #[error("{0}")]
     Rejected(String),
+    /// It reads something that is not the asking member's.
+    #[error(
+        "the query reads an account that is absent or another member's, or a record that is not for members"
+    )]
+    Private,
     /// It needs an item that waits for a repair. Retry later.
     #[error("an item of {} could not be converted, and waits for a repair", stepwise_types::account_in_words(.0))]
     Parked(String),

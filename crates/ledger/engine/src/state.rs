@@ -8,6 +8,7 @@ use crate::{
     fold::{KnownGiants, Obstacle},
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
+    privacy::Guard,
     recent::Recent,
     records::{self, Changes},
     way_back::inverse_of,
@@ -346,6 +347,11 @@ impl State {
 
     /// Has the runtime answer a request, from the fully converted state.
     pub fn query(&self, request: &str) -> Result<String, QueryError> {
+        self.query_as(None, request)
+    }
+
+    /// The same, reading `only` what is one member's, if one is named.
+    pub fn query_as(&self, only: Option<PublicKey>, request: &str) -> Result<String, QueryError> {
         if request.len() > MAX_CALL_BYTES {
             return Err(QueryError::Rejected(format!(
                 "the query is longer than the limit of {MAX_CALL_BYTES} bytes"
@@ -354,8 +360,18 @@ impl State {
         let conversion = self.conversion()?;
         let block = stepwise_vm::Block { height: self.height(), time_ms: self.header.time_ms };
         let mut ledger = Ledger::new(self.stored(conversion.as_ref()), block);
-        let mut instance = self.runtime()?.instance().map_err(Fault::from)?;
-        match instance.query(request, &mut ledger).map_err(|stop| halted(stop, &mut ledger)) {
+        let runtime = &self.runtime()?;
+        let mut instance = runtime.instance().map_err(Fault::from)?;
+        let ran = match only {
+            None => instance.query(request, &mut ledger),
+            Some(member) => {
+                let (ledger, owners) = (&mut ledger, self.owners()?);
+                let mut guard = Guard { ledger, member, owners, runtime, owned: None, stopped: None };
+                let ran = instance.query(request, &mut guard);
+                guard.stopped.transpose()?.map_or(Ok(ran), |()| Err(QueryError::Private))?
+            }
+        };
+        match ran.map_err(|stop| halted(stop, &mut ledger)) {
             Ok(answer) => answer.result.map_err(|failure| QueryError::Rejected(clipped(failure))),
             Err(Halted::Blocked(account, Obstacle::Parked)) => Err(QueryError::Parked(account)),
             Err(Halted::Blocked(account, Obstacle::Converting)) => Err(QueryError::Converting(account)),

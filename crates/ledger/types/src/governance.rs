@@ -3,7 +3,7 @@
 use crate::correction::{Correction, CorrectionCall};
 use crate::{
     BlockTimeChange, Hash, Height, KeyChange, MemberKeys, Protocol, PublicKey, RosterChange, Rules,
-    SecretKey, Signature, encode,
+    SecretKey, Signature, Signing, encode,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -311,12 +311,18 @@ impl Motion {
 
     /// The same on a `branch`, which is the hash of the chain's latest accepted loss.
     pub fn approve_on(&self, branch: Option<Hash>, key: &SecretKey) -> Approval {
-        Approval {
+        let Ok(approval) = self.approve_with(branch, key);
+        approval
+    }
+
+    /// The same with any kind of key.
+    pub fn approve_with<K: Signing>(&self, branch: Option<Hash>, key: &K) -> Result<Approval, K::Error> {
+        Ok(Approval {
             motion: self.clone(),
             operator: key.public(),
-            signature: key.sign(&self.hash().0),
-            branch_signature: branch.map(|branch| key.sign(&self.hash_on(&branch).0)),
-        }
+            signature: key.try_sign(&self.hash().0)?,
+            branch_signature: branch.map(|branch| key.try_sign(&self.hash_on(&branch).0)).transpose()?,
+        })
     }
 
     fn hash_on(&self, branch: &Hash) -> Hash {

@@ -2,7 +2,7 @@
 
 use crate::{HexError, PublicKey, Signature};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
-use std::{fmt, str::FromStr};
+use std::{convert::Infallible, fmt, str::FromStr};
 
 /// A private key. It has no `Display`, and its `Debug` form shows only the public half.
 #[derive(Clone)]
@@ -27,6 +27,30 @@ impl SecretKey {
     /// Signs `message` as it is.
     pub fn sign(&self, message: &[u8]) -> Signature {
         Signature(self.0.sign(message).to_bytes())
+    }
+}
+
+/// A private key that may be outside this process, and so may fail to sign.
+pub trait Signing {
+    /// Why it did not sign.
+    type Error;
+
+    /// The public half.
+    fn public(&self) -> PublicKey;
+
+    /// Signs `message` as it is.
+    fn try_sign(&self, message: &[u8]) -> Result<Signature, Self::Error>;
+}
+
+impl Signing for SecretKey {
+    type Error = Infallible;
+
+    fn public(&self) -> PublicKey {
+        self.public()
+    }
+
+    fn try_sign(&self, message: &[u8]) -> Result<Signature, Infallible> {
+        Ok(self.sign(message))
     }
 }
 

@@ -33,7 +33,7 @@ pub use block_time::{BlockTimeChange, rescaled};
 pub use bytes::{Hash, HexError, Nonce, NonceTag, PublicKey, Signature};
 pub use epoch::{Epoch, Newcomer, RosterChange};
 pub use genesis::{Genesis, GenesisError, Params, Validator};
-pub use keys::SecretKey;
+pub use keys::{SecretKey, Signing};
 pub use member_keys::{KeyChange, MemberKeys};
 pub use names::Names;
 pub use progress::{Phase, Progress};

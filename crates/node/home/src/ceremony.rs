@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_signer::Keys;
 use stepwise_trust::Committee;
-use stepwise_types::{Genesis, Hash, Names, Params, PublicKey, SecretKey, Signature, Validator, encode};
+use stepwise_types::{Genesis, Hash, Names, Params, PublicKey, Signature, Signing, Validator, encode};
 
 /// Everything that is wrong with a card or a charter, one fault a line.
 #[derive(Debug, thiserror::Error)]
@@ -54,7 +54,12 @@ pub struct Card {
 
 impl Card {
     /// Signs a card.
-    pub fn new(name: &str, address: &str, operator: &SecretKey, keys: &Keys) -> Result<Self, CeremonyError> {
+    pub fn new(
+        name: &str,
+        address: &str,
+        operator: &impl Signing<Error: std::fmt::Display>,
+        keys: &Keys,
+    ) -> Result<Self, CeremonyError> {
         let mut card = Self {
             format: CardFormat::V1,
             name: name.to_owned(),
@@ -63,7 +68,9 @@ impl Card {
             validator: keys.validator(),
             signatures: Default::default(),
         };
-        card.signatures = [operator, &keys.identity].map(|key| key.sign(&card.signed_bytes()));
+        let by_operator =
+            operator.try_sign(&card.signed_bytes()).map_err(|error| fault(format!("{error:#}")))?;
+        card.signatures = [by_operator, keys.identity.sign(&card.signed_bytes())];
         card.check().map(|()| card)
     }
 
@@ -190,6 +197,7 @@ fn absent<'a>(names: &'a [String], from: &[String]) -> impl Iterator<Item = &'a 
 mod tests {
     use super::*;
     use std::time::Duration;
+    use stepwise_types::SecretKey;
 
     fn card(name: &str, host: u8, seed: u8) -> Card {
         let (operator, keys) = (SecretKey::from_seed([seed; 32]), Keys::from_seed([seed; 32]));

@@ -15,6 +15,11 @@ use stepwise_types::PublicKey;
 pub struct Config {
     /// Where the HTTP API listens.
     pub api: SocketAddr,
+    /// Whether that listener answers without the home's token. Homes from before tokens lack the line, and stay open.
+    #[serde(default = "before_tokens")]
+    pub api_open: bool,
+    /// Where the API listens for clients with certificates.
+    pub tls_api: Option<SocketAddr>,
     /// The public names by which clients may address the API.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub api_hosts: Vec<String>,
@@ -41,6 +46,10 @@ pub struct Config {
     pub log_json: Option<bool>,
     /// Each validator's `host:port`, by its identity.
     pub peers: BTreeMap<PublicKey, String>,
+}
+
+fn before_tokens() -> bool {
+    true
 }
 
 impl Config {
@@ -70,6 +79,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             api: ([127, 0, 0, 1], 7700).into(),
+            api_open: false,
+            tls_api: None,
             api_hosts: Vec::new(),
             listen: ([127, 0, 0, 1], 7701).into(),
             address: None,

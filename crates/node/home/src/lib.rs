@@ -6,6 +6,7 @@ mod founding;
 mod keys;
 mod lock;
 mod names;
+mod secrets;
 mod witness;
 
 pub use ceremony::{Card, CeremonyError, Charter};
@@ -90,6 +91,7 @@ impl Home {
             write_keys(dir, keys)?;
         }
         write(&dir.join(GENESIS), 0o644, &serde_json::to_string_pretty(genesis).map_err(at(dir))?)?;
+        self.required_token()?;
         // Last, so that a half-written home never opens.
         write(&dir.join(CONFIG), 0o644, &toml::to_string(config).map_err(at(dir))?)?;
         File::open(dir).and_then(|folder| folder.sync_all()).map_err(at(dir))?;

@@ -1,28 +1,18 @@
 //! What a node needs on disk to be a witness: a key, and no mark.
 
-use crate::{CONFIG, Config, GENESIS, HomeError, KEYS, Lock, at, check_unused, write};
+use crate::{CONFIG, Config, GENESIS, HomeError, KEYS, Lock, at, check_unused, secrets::secret, write};
 use std::{
     fs,
-    io::ErrorKind,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
-use stepwise_state::{Disk, OsDisk};
-use stepwise_types::{Hash, SecretKey};
+use stepwise_types::SecretKey;
 
 const KEY: &str = "witness.key";
 
 /// The key with which the node in `dir` signs as a witness. The first call makes it.
 pub fn witness_key(dir: &Path) -> Result<SecretKey, HomeError> {
-    let path = dir.join(KEY);
-    match fs::read_to_string(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            let seed = Hash(rand::random());
-            OsDisk::new(dir).replace(KEY, format!("{seed}\n").as_bytes()).map_err(at(&path))?;
-            Ok(SecretKey::from_seed(seed.0))
-        }
-        text => text.map_err(at(&path))?.trim().parse().map_err(at(&path)),
-    }
+    secret(dir, KEY).map(|seed| SecretKey::from_seed(seed.0))
 }
 
 /// The folder of a node that is only a witness. It belongs to no chain, so it can exist before one is founded.

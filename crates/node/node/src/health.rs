@@ -96,6 +96,9 @@ pub enum Refused {
 /// Why a query has no answer.
 #[derive(Debug, thiserror::Error)]
 pub enum Unanswered {
+    /// The query reads something that is not the asking member's.
+    #[error("{0}")]
+    Private(String),
     /// The runtime does not accept the request.
     #[error("{0}")]
     Rejected(String),

@@ -151,23 +151,27 @@ impl Node {
 
     /// Has the runtime answer a request from the latest finalized state, and names its height.
     pub async fn query(&self, request: String) -> Result<(Height, String), Unanswered> {
-        self.0.env.blocking(self, move |node| node.query_here(&request)).await
+        let state = self.serving()?;
+        let answer = move |node: &Self| match state.query(&request) {
+            Ok(answer) => Ok((state.height(), answer)),
+            Err(error) => Err(node.unanswered(&state, error)),
+        };
+        self.0.env.blocking(self, answer).await
     }
 
-    /// The same as [`Self::query`], on the calling thread, which it may block.
-    pub fn query_here(&self, request: &str) -> Result<(Height, String), Unanswered> {
-        let state = self.serving()?;
-        match state.query(request) {
-            Ok(answer) => Ok((state.height(), answer)),
-            Err(QueryError::Rejected(reason)) => Err(Unanswered::Rejected(reason)),
-            Err(error @ QueryError::Parked(_)) => Err(Unanswered::Parked(error.to_string())),
-            Err(error @ QueryError::Building(_)) => Err(Unanswered::Building(error.to_string())),
-            Err(ref error @ QueryError::Converting(ref account)) => {
+    /// Acts on the reason for which `state` gave no answer, and gives the refusal. It may block.
+    pub fn unanswered(&self, state: &State, error: QueryError) -> Unanswered {
+        match error {
+            QueryError::Rejected(reason) => Unanswered::Rejected(reason),
+            QueryError::Private => Unanswered::Private(error.to_string()),
+            QueryError::Parked(_) => Unanswered::Parked(error.to_string()),
+            QueryError::Building(_) => Unanswered::Building(error.to_string()),
+            QueryError::Converting(ref account) => {
                 // It is refused if the account is in demand already, or too many are.
-                let _ = self.0.messages.admit(&state, Message::Demand(account.clone()), true);
-                Err(Unanswered::Converting(error.to_string()))
+                let _ = self.0.messages.admit(state, Message::Demand(account.clone()), true);
+                Unanswered::Converting(error.to_string())
             }
-            Err(QueryError::Fault(fault)) => Err(self.fault(fault).into()),
+            QueryError::Fault(fault) => self.fault(fault).into(),
         }
     }
 

@@ -1,15 +1,17 @@
 //! Accepts connections, and bounds their number and how long a silent one may stay.
 
+use crate::access::{Door, Viewer};
 use axum::{
     Router,
     extract::Request,
-    http::{HeaderValue, header},
+    http::{HeaderMap, HeaderValue, header},
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
 use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     task::JoinSet,
@@ -53,7 +55,7 @@ pub fn widen_backlog(listener: &TcpListener) -> io::Result<()> {
 }
 
 /// Serves up to `limit` connections and a few spare ones. It never returns; dropping it closes them all.
-pub async fn accept(listener: TcpListener, router: Router, limit: usize) {
+pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: usize) {
     let (ordinary, spare) = (Arc::new(Semaphore::new(limit)), Arc::new(Semaphore::new(limit.div_ceil(16))));
     let mut tasks = JoinSet::new();
     loop {
@@ -73,19 +75,39 @@ pub async fn accept(listener: TcpListener, router: Router, limit: usize) {
                 Err(_) => continue,
             },
         };
-        let router = router.clone();
+        let (door, router) = (door.clone(), router.clone());
         tasks.spawn(async move {
-            converse(stream, router, Origin { address, is_spare }).await;
+            greet(stream, door, router, Origin { address, is_spare }).await;
             drop(permit);
         });
     }
 }
 
-async fn converse(stream: TcpStream, router: Router, origin: Origin) {
+async fn greet(stream: TcpStream, door: Door, router: Router, origin: Origin) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_STALL));
+    let stream = Box::pin(stream);
+    match door {
+        Door::Open => converse(stream, router, origin, &|_| Viewer::Operator).await,
+        Door::Token(token) => converse(stream, router, origin, &|headers| token.viewer(headers)).await,
+        Door::Tls(tls) => {
+            if let Some((stream, peer)) = tls.accept(stream).await {
+                converse(stream, router, origin, &|_| peer.viewer()).await;
+            }
+        }
+    }
+}
+
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    origin: Origin,
+    viewer_of: &(dyn Fn(&HeaderMap) -> Viewer + Sync),
+) {
     let service = service_fn(|mut request: Request<Incoming>| {
+        let viewer = viewer_of(request.headers());
+        request.extensions_mut().insert(viewer);
         request.extensions_mut().insert(origin);
         let response = router.clone().oneshot(request);
         async move {
@@ -103,6 +125,6 @@ async fn converse(stream: TcpStream, router: Router, origin: Origin) {
         .header_read_timeout(if origin.is_spare { SPARE_IDLE } else { IDLE })
         .keep_alive(!origin.is_spare)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(Box::pin(stream)), service)
+        .serve_connection(TokioIo::new(stream), service)
         .await;
 }

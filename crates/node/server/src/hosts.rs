@@ -3,17 +3,8 @@
 //! A web page can point its own name at 127.0.0.1, and its script may then read every answer of a node
 //! on the visitor's machine. Only the `Host` header gives that away.
 
-use crate::{lanes, refusal::Refusal};
-use axum::{
-    extract::{Request, State},
-    http::{header, uri::Authority},
-    middleware::Next,
-    response::Response,
-};
-use std::{
-    net::{IpAddr, Ipv4Addr},
-    sync::Arc,
-};
+use axum::http::{HeaderMap, header, uri::Authority};
+use std::net::{IpAddr, Ipv4Addr};
 use stepwise_types::api::{Cause, Problem};
 
 /// The names by which clients may address a node.
@@ -45,22 +36,17 @@ impl Hosts {
             || name.rsplit('.').next() == Some("localhost")
             || names.iter().any(|listed| listed.eq_ignore_ascii_case(name))
     }
-}
 
-/// A request without the header passes, since a browser always sends it.
-pub async fn check(
-    State(hosts): State<Arc<Hosts>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Refusal> {
-    let Some(host) = request.headers().get(header::HOST).filter(|host| !hosts.allows(host.as_bytes())) else {
-        return Ok(next.run(request).await);
-    };
-    let detail = format!(
-        "the request is for {host:?}; if that is this node, add the name to its `api_hosts`, without a port"
-    );
-    lanes::discard(request.into_body().into_data_stream());
-    Err(Problem::new(Cause::WrongHost, detail).into())
+    /// A request without the header passes, since a browser always sends it.
+    pub fn check(&self, headers: &HeaderMap) -> Result<(), Problem> {
+        let Some(host) = headers.get(header::HOST).filter(|host| !self.allows(host.as_bytes())) else {
+            return Ok(());
+        };
+        let detail = format!(
+            "the request is for {host:?}; if that is this node, add the name to its `api_hosts`, without a port"
+        );
+        Err(Problem::new(Cause::WrongHost, detail))
+    }
 }
 
 #[cfg(test)]

@@ -225,6 +225,7 @@ mod tests {
             let address = listener.local_addr().unwrap();
             tokio::spawn(connections::accept(
                 listener,
+                crate::access::Door::Open,
                 ordinary.layer(lane(ORDINARY)).merge(reserved),
                 connections,
             ));

@@ -1,13 +1,15 @@
 //! The HTTP API of a node.
 //!
-//! A request passes three stages. `connections` bounds the sockets, `lanes` bounds the requests and
-//! bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
+//! A request passes four stages. `connections` bounds the sockets, `access` decides who may use which route,
+//! `lanes` bounds the requests and bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
 //! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
 
+mod access;
 mod cgroups;
 mod checkpoints;
 mod connections;
 mod extract;
+mod gate;
 mod hosts;
 mod lanes;
 mod limiter;
@@ -26,8 +28,10 @@ mod views;
 mod voters;
 mod witness;
 
+pub use access::Tls;
 pub use witness::{Desk, serve_witness};
 
+use access::{Door, Sent, Token};
 use hosts::Hosts;
 use metrics::Metrics;
 use payments::Payments;
@@ -36,7 +40,7 @@ use refusal::Refusal;
 use std::{io, num::NonZeroU32, sync::Arc};
 use stepwise_engine::State;
 use stepwise_node::Node;
-use stepwise_types::{Height, Names, api::MAX_BATCH};
+use stepwise_types::{Height, Names, SecretKey, api::MAX_BATCH};
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
@@ -48,20 +52,37 @@ use turns::Turns;
 /// bytes is not enough.
 const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
 
-/// Serves `node`'s API until the future is dropped. One address may make `requests_per_second` of each kind.
-/// `hosts` are the public names by which clients may address it.
-pub async fn serve(
-    node: Node,
-    listener: TcpListener,
-    requests_per_second: NonZeroU32,
-    hosts: Vec<String>,
-    names: Names,
-    desk: Desk,
-) -> io::Result<()> {
-    connections::widen_backlog(&listener)?;
-    let limit = connections::limit();
+/// Where and to whom a node serves its API.
+pub struct Options {
+    /// The plain listener.
+    pub listener: TcpListener,
+    /// The secret that it asks for, unless it is open.
+    pub token: Option<String>,
+    /// The TLS listener, and its certificates.
+    pub tls: Option<(TcpListener, Arc<Tls>)>,
+    /// The requests of each kind that one address may make in a second.
+    pub requests_per_second: NonZeroU32,
+    /// The public names by which clients may address the plain listener.
+    pub hosts: Vec<String>,
+    /// What the node calls operators and validators.
+    pub names: Names,
+    /// The node's work as a witness.
+    pub desk: Desk,
+    /// The key with which a validator signs answers.
+    pub identity: Option<SecretKey>,
+}
+
+/// Serves `node`'s API until the future is dropped.
+pub async fn serve(node: Node, options: Options) -> io::Result<()> {
+    let Options { listener, token, tls, requests_per_second, hosts, names, desk, identity } = options;
+    tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(connections::widen_backlog)?;
+    // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
+    let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
     let app = Arc::new(App {
         names,
+        identity,
+        desk,
+        sent: Sent::default(),
         recent: Recent::default(),
         testimony: Default::default(),
         tip: Default::default(),
@@ -74,13 +95,22 @@ pub async fn serve(
         feed: Turns::new(2),
         copies: Turns::new(4),
         messages: Turns::new(2),
+        key_changes: Turns::new(1),
         system: Turns::new(2),
         array_elements: Semaphore::new(ARRAY_ELEMENTS),
         node,
     });
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
-    let router = routes::router(app.clone(), requests_per_second, hosts).layer(axum::Extension(desk));
-    tokio::join!(recent::follow(&app), payments::follow(&app), connections::accept(listener, router, limit));
+    let router = routes::router(&app, requests_per_second);
+    let secure = async {
+        let Some((listener, tls)) = tls else { return };
+        // A client checks the name itself, by the node's certificate.
+        let router = gate::around(router.clone(), &app, Hosts::Any);
+        tokio::join!(tls.clone().follow(), connections::accept(listener, Door::Tls(tls), router, limit));
+    };
+    let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
+    let plain = connections::accept(listener, door, gate::around(router.clone(), &app, hosts), limit);
+    tokio::join!(recent::follow(&app), payments::follow(&app), plain, secure);
     Ok(())
 }
 
@@ -88,6 +118,9 @@ pub async fn serve(
 struct App {
     node: Node,
     names: Names,
+    identity: Option<SecretKey>,
+    sent: Sent,
+    desk: Desk,
     recent: Recent,
     testimony: routes::LastTestimony,
     tip: routes::LastRound,
@@ -99,6 +132,7 @@ struct App {
     feed: Turns,
     copies: Turns,
     messages: Turns,
+    key_changes: Turns,
     system: Turns,
     array_elements: Semaphore,
 }

@@ -75,6 +75,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
     let applied_height = health.header.as_ref().map_or(0, |header| header.height);
     let since_last_block_ms = health.since_last_block.map(|time| time.as_millis() as u64);
     let node = api::NodeStatus {
+        abridged: false,
         version: env!("CARGO_PKG_VERSION").to_owned(),
         block_time_ms: Some(app.node.params().block_time_ms),
         condition: match health.unavailable {

@@ -26,6 +26,11 @@ impl IntoResponse for Refusal {
         let headers = response.headers_mut();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(PROBLEM_JSON));
         headers.extend(self.0.retry_after.map(|seconds| (header::RETRY_AFTER, seconds.into())));
+        if self.0.is(Cause::Unauthorized) {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Stepwise\""));
+        }
+        // For the gate, which shortens it for those who are not operators.
+        response.extensions_mut().insert(self.0);
         response
     }
 }
@@ -82,6 +87,7 @@ impl From<Unanswered> for Refusal {
     fn from(unanswered: Unanswered) -> Self {
         Self(match unanswered {
             Unanswered::Rejected(reason) => Problem::new(Cause::BadQuery, reason),
+            Unanswered::Private(reason) => Problem::new(Cause::Forbidden, reason),
             Unanswered::Parked(reason) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Parked, reason) }
             }

@@ -1,12 +1,16 @@
 //! The route by which a node is a validator's witness, and a server that has only that route.
 
 use crate::{
+    App,
+    access::Door,
     connections,
     lanes::{self, Lane, Limits},
     refusal::Refusal,
 };
 use axum::{
-    Extension, Router, middleware,
+    Router,
+    extract::State,
+    middleware,
     routing::{get, post},
 };
 use bytes::Bytes;
@@ -27,8 +31,8 @@ pub type Desk = Arc<dyn Fn(&[u8]) -> Result<Vec<u8>, Problem> + Send + Sync>;
 /// It answers in every condition of the node.
 #[utoipa::path(post, path = "/v1/witness", request_body(content_type = "application/octet-stream"),
     responses((status = 200, description = "The answer", content_type = "application/octet-stream")))]
-pub async fn witness(Extension(desk): Extension<Desk>, body: Bytes) -> Result<Vec<u8>, Refusal> {
-    Ok(desk(&body)?)
+pub async fn witness(State(app): State<Arc<App>>, body: Bytes) -> Result<Vec<u8>, Refusal> {
+    Ok((app.desk)(&body)?)
 }
 
 /// Serves a node that is only a witness, until the future is dropped.
@@ -39,10 +43,9 @@ pub async fn serve_witness(
 ) -> io::Result<()> {
     let lane = middleware::from_fn_with_state(Lane::new(LIMITS, requests_per_second), lanes::admit);
     let router = Router::new()
-        .route("/v1/witness", post(witness).route_layer(lane))
+        .route("/v1/witness", post(async move |body: Bytes| desk(&body).map_err(Refusal)).route_layer(lane))
         .route("/livez", get("ok\n"))
-        .route("/readyz", get("ok\n"))
-        .layer(Extension(desk));
-    connections::accept(listener, router, connections::limit()).await;
+        .route("/readyz", get("ok\n"));
+    connections::accept(listener, Door::Open, router, connections::limit()).await;
     Ok(())
 }

@@ -70,11 +70,22 @@ pub fn call(input: &[u8]) {
     }
 }
 
+fn two_keys() -> stepwise_types::MemberKeys {
+    stepwise_types::MemberKeys {
+        member: member().public(),
+        keys: [member().public(), validator(9).public()].into(),
+    }
+}
+
 fn sample_messages(state: &State) -> Vec<Message> {
     let motion = Motion { chain_id: *state.chain_id(), sequence: 0, expires: 9, action: Action::Pause };
     let report = Readiness::sign(state.chain_id(), &validator(0), 0, Some("no disk".to_owned()));
+    let (key, signature) = (member().public(), Default::default());
+    let mut change = stepwise_types::KeyChange { to: two_keys(), sequence: 0, branch: None, key, signature };
+    change.signature = member().sign(&change.signed_bytes(state.chain_id()));
     [
         approvals(&motion, 0..1),
+        vec![Message::Keys(change)],
         vec![Message::Upload(vec![0; 8]), Message::Readiness(report), Message::Demand("a0".into())],
     ]
     .concat()
@@ -92,7 +103,11 @@ pub fn transaction(input: &[u8]) {
     if let Ok(transaction) = serde_json::from_slice::<Transaction>(input) {
         assert_eq!(transaction.encoded_size(), encode(&transaction).len());
         if state.admit(vec![transaction.clone()]).unwrap()[0].is_ok() {
-            assert_eq!(transaction, signed(state, &transfer("a1", "a2", 5).to_string()), "a forgery");
+            assert_eq!(
+                encode(&transaction),
+                encode(&signed(state, &transfer("a1", "a2", 5).to_string())),
+                "a forgery"
+            );
         }
     }
     if let Ok(message) = serde_json::from_slice::<Message>(input) {
@@ -137,6 +152,7 @@ pub fn agendas() -> Vec<Vec<u8>> {
         Action::AddMembers(vec![validator(9).public()]),
         Action::RemoveMembers(vec![member().public()]),
         Action::Call(add.to_string()),
+        Action::MemberKeys(two_keys()),
         Action::Cancel,
         Action::Confirm(6),
         // Mutation seldom arrives at the very end of a range.

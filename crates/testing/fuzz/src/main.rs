@@ -39,7 +39,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 21] = [
+const TARGETS: [Target; 22] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -57,6 +57,7 @@ const TARGETS: [Target; 21] = [
     Target { name: "home", seeds: disks::damages, run: disks::home, heap_mib: 32 },
     Target { name: "snapshot", seeds: disks::damages, run: disks::snapshot, heap_mib: 32 },
     Target { name: "rows", seeds: text::files, run: text::rows, heap_mib: 4 },
+    Target { name: "keys", seeds: text::key_texts, run: text::key_text, heap_mib: 2 },
     Target { name: "json", seeds: text::documents, run: text::json, heap_mib: 1 },
     Target { name: "trial", seeds: trial::inputs, run: trial::input, heap_mib: 64 },
     Target { name: "module", seeds: wasm::modules, run: wasm::module, heap_mib: 64 },

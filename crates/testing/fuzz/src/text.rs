@@ -1,8 +1,9 @@
-//! Files of rows, and the SDK's JSON.
+//! Files of rows and of keys, and the SDK's JSON.
 
 use serde::{Deserialize, Serialize};
 use stepwise_offline::{read_rows, rows_as_csv};
 use stepwise_sdk::json;
+use stepwise_types::api::SignedAnswer;
 
 pub fn files() -> Vec<Vec<u8>> {
     let owner = stepwise_fixtures::ledger::member().public();
@@ -48,4 +49,18 @@ pub fn json(input: &[u8]) {
     let written = json::to_string(&shape).unwrap();
     assert_eq!(serde_json::from_str::<Shape>(&written).unwrap(), shape);
     assert_eq!(json::from_str::<Shape>(&written).unwrap(), shape);
+}
+
+pub fn key_texts() -> Vec<Vec<u8>> {
+    let answer = SignedAnswer { result: "null".into(), signatures: [Default::default()].into() };
+    vec![b"pkcs11:token=a%20b;id=%01;type=private?module-path=/a.so&pin-value=1".into(), answer.to_proof()]
+}
+
+/// A key's URI, and the list of keys that signed an answer.
+pub fn key_text(input: &[u8]) {
+    let _ = String::from_utf8_lossy(input).parse::<stepwise_client::KeyUri>();
+    assert!(
+        SignedAnswer::from_proof(input).is_none_or(|answer| answer.to_proof() == input),
+        "a second encoding"
+    );
 }

@@ -42,6 +42,8 @@ enum Family {
     WayBack,
     /// Changes of the block time amid a migration and ordinary faults, with long-lived transactions
     BlockTimes,
+    /// A migration or disasters, while members' keys change
+    Keys,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -73,6 +75,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Disasters => Scenario::disasters(seed),
             Family::Everything => Scenario::everything(seed),
             Family::BlockTimes => Scenario::block_times(seed),
+            Family::Keys => Scenario::keys(seed),
             Family::WayBack => Scenario::way_back(seed),
         };
         Scenario {

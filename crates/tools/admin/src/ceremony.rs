@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_client::{
-    Client,
+    Client, Signer,
     files::{MAX_FILE_BYTES, read_text},
     keys,
 };
@@ -90,13 +90,19 @@ pub struct Seat {
     witness_key: Option<PublicKey>,
 }
 
-/// Writes an operator's keys and card. The validator's first mark stays in this machine's memory.
-pub fn card(name: &str, address: &str, out: &Path) -> anyhow::Result<Card> {
+/// Writes an operator's keys and card. The validator's first mark stays in this machine's memory. It makes the
+/// operator's key too, unless the file of an `existing` one is named.
+pub fn card(name: &str, address: &str, existing: Option<&Path>, out: &Path) -> anyhow::Result<Card> {
     let (operator, validator, memory) = (keys::generate(), Keys::generate(), Memory::own()?);
-    let card = Card::new(name, address, &operator, &validator)?;
+    let card = match existing {
+        Some(path) => Card::new(name, address, &Signer::read_file(path)?, &validator)?,
+        None => Card::new(name, address, &operator, &validator)?,
+    };
     home::write_keys(out, &validator)?;
     note_new_key(&memory, &validator.identity)?;
-    keys::write_folder(&out.join(OPERATOR), &[operator])?;
+    if existing.is_none() {
+        keys::write_folder(&out.join(OPERATOR), &[operator])?;
+    }
     write_json(&out.join(CARD), &card).map(|()| card)
 }
 

@@ -26,7 +26,9 @@ pub fn init(hosts: &Path, peer_port: u16, out: &Path, founding: &Founding) -> Re
     let sites = founding.sites(&addresses, |index, host| out.join(host).join(format!("node{index}")))?;
     let shared = machines.iter().any(|(_, count)| *count > 1);
     let threads = if shared { founding.terms.cores as usize } else { 0 };
-    let chain_id = founding.found(&sites, &Config { threads, ..Config::default() })?[0].genesis().chain_id();
+    let chain_id = founding.found(&sites, &Config { threads, api_open: true, ..Config::default() })?[0]
+        .genesis()
+        .chain_id();
 
     let hosts = machines.iter().flat_map(|(host, count)| std::iter::repeat_n(host, *count));
     let urls: Vec<_> =

@@ -1,9 +1,8 @@
 //! What operators do about a validator's mark: `node vouch` and `node release`.
 
-use crate::{may_stop::own_node, processes::local_url};
+use crate::{may_stop::own_node, processes::local_client};
 use anyhow::{Context, Result, anyhow, bail};
 use std::time::{Duration, Instant};
-use stepwise_client::Client;
 use stepwise_consensus::check_word;
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
@@ -67,7 +66,7 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
 
 /// A running node checks its vote record itself. A word that it refuses or does not read is taken back.
 async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
-    let client = Client::new(&local_url(home))?;
+    let client = local_client(home)?;
     let deadline = Instant::now() + PATIENCE + stale_after(crate::blocks::block_time(home, &client).await);
     while let Err(error) = stepwise_signer::vouch(custody).await {
         if error != WitnessError::Conflict || Instant::now() > deadline {

@@ -207,8 +207,14 @@ pub fn stop(nodes: &[Validator]) -> Result<usize> {
     )
 }
 
+/// A client for the node of a home on this machine, with its token.
+pub fn local_client(home: &Home) -> Result<Client> {
+    let login = home.token()?.map(|token| format!(":{token}@")).unwrap_or_default();
+    Ok(Client::new(&local_url(home).replace("//", &format!("//{login}")))?)
+}
+
 /// Where this machine reaches a node's API. One that listens everywhere is asked on loopback.
-pub fn local_url(home: &Home) -> String {
+fn local_url(home: &Home) -> String {
     match home.config().api {
         api if !api.ip().is_unspecified() => format!("http://{api}"),
         SocketAddr::V4(api) => format!("http://{}:{}", Ipv4Addr::LOCALHOST, api.port()),

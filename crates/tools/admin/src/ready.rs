@@ -1,6 +1,6 @@
 //! `node ready`: whether the node on this machine is fit for its work and for a coming upgrade.
 
-use crate::{blocks::held_blocks, may_stop, processes::local_url};
+use crate::{blocks::held_blocks, may_stop, processes::local_client};
 use anyhow::Context;
 use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
@@ -58,7 +58,7 @@ impl Expected {
         if home.keys().is_some() {
             checks.push(witness(home).await.unwrap_or_else(|error| check("witness", false, error)));
         }
-        let client = Client::new(&local_url(home))?;
+        let client = local_client(home)?;
         let asked = self.ask(home, &client, &mut checks).await;
         checks.extend(asked.as_ref().err().map(|error| check("node", false, format!("{error:#}"))));
         Ok((checks, asked.ok()))

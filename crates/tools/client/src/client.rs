@@ -1,17 +1,17 @@
 //! One attempt at one node.
 
-use crate::{Error, Paging, Seen, Verifier};
+use crate::{Certificates, Error, Paging, Seen, Verifier, credentials::local_token};
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{borrow::Borrow, net::IpAddr, str::FromStr, sync::Arc, time::Duration};
 use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
-    Genesis, Hash, Height, Transaction,
+    Genesis, Hash, Height, KeyChange, PublicKey, Transaction,
     api::{
         Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
-        Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, NodeStatus, ParkedItems, Problem,
-        ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
+        Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, Member, NodeStatus, ParkedItems,
+        Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -49,16 +49,23 @@ impl FromStr for Client {
 }
 
 impl Client {
-    /// A client for the node at `url`. A bare `HOST:PORT` means HTTP. It connects on first use.
+    /// A client for the node at `url`. A bare `HOST:PORT` means HTTP. It connects on first use, with the
+    /// certificates or the token that the environment names.
     pub fn new(url: &str) -> Result<Self, Error> {
+        Self::with_certificates(url, &Certificates::from_env())
+    }
+
+    /// The same with these certificates.
+    pub fn with_certificates(url: &str, certificates: &Certificates) -> Result<Self, Error> {
         let shown = without_login(url);
         let refuse = |reason: String| Error::Address(format!("{shown:?} is not a node's URL: {reason}"));
         let full = if url.contains("://") { url.to_owned() } else { format!("http://{url}") };
-        let parsed = Url::parse(&full).map_err(|error| refuse(error.to_string()))?;
+        let mut parsed = Url::parse(&full).map_err(|error| refuse(error.to_string()))?;
         if !matches!(parsed.scheme(), "http" | "https") {
             return Err(refuse("it must start with http:// or https://".to_owned()));
         }
         let mut builder = reqwest::Client::builder()
+            .http1_only()
             .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(IDLE_TIMEOUT)
             .redirect(redirect::Policy::none());
@@ -69,8 +76,14 @@ impl Client {
         if parsed.scheme() == "http" {
             // Loading the system's certificates is slow, and fails on a machine that has none.
             builder = builder.tls_certs_only([]);
+        } else {
+            builder = certificates.apply(builder).map_err(unusable)?;
         }
-        let http = builder.build().map_err(|error| refuse(error.to_string()))?;
+        let http = builder.build().map_err(|error| unusable(error.into()))?;
+        // The token is for this machine's node, and no other machine is told it.
+        if parsed.scheme() == "http" && is_loopback(&parsed) && parsed.password().is_none() {
+            let _ = parsed.set_password(local_token().map_err(|error| unusable(error.into()))?.as_deref());
+        }
         let mut name = parsed.clone();
         name.set_password(None).map_err(|()| refuse("it has no host".to_owned()))?;
         let [secret_url, url] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
@@ -190,8 +203,25 @@ impl Client {
         min_height: Height,
         verifier: &Verifier,
     ) -> Result<ProvenAnswer, Error> {
-        let path = format!("/v1/proof?min_height={min_height}");
-        let answer = self.send(self.post_text(&path, request.to_owned())).await?;
+        let proven = self.proof_as(request, min_height, None, None, verifier).await?;
+        verifier.check_enough(&proven).map_err(|lack| Error::Address(lack.0))?;
+        Ok(proven)
+    }
+
+    /// The same in any form. A signed answer has true signatures, but perhaps too few.
+    pub(crate) async fn proof_as(
+        &self,
+        request: &str,
+        min_height: Height,
+        form: Option<ProofForm>,
+        wait: Option<Duration>,
+        verifier: &Verifier,
+    ) -> Result<ProvenAnswer, Error> {
+        let mut path = format!("/v1/proof?min_height={min_height}");
+        path.extend(form.map(|form| format!("&form={form}")));
+        path.extend(wait.map(|wait| format!("&wait={}", wait.as_secs_f64())));
+        let timeout = self.timeout.saturating_add(wait.unwrap_or_default());
+        let answer = self.send(self.post_text(&path, request.to_owned()).timeout(timeout)).await?;
         let lie = |reason: String| Error::FalseProof { url: self.url.to_string(), reason };
         let proven: ProvenAnswer = serde_json::from_slice(&answer).map_err(|error| lie(error.to_string()))?;
         if proven.height < min_height || proven.query != request.trim_ascii() {
@@ -200,8 +230,28 @@ impl Client {
         verifier.learn(&proven.handovers).map_err(|error| lie(error.0))?;
         // An honest node that is behind gives such a block too.
         verifier.check_term(proven.height).map_err(|reason| Problem::new(Cause::Stale, reason))?;
-        verifier.check(&proven).map_err(|error| lie(error.0))?;
+        for hash in verifier.lacks(&proven).map_err(|error| lie(error.0))? {
+            verifier.runtimes().compile(&self.code(hash).await?).map_err(|error| lie(error.to_string()))?;
+        }
+        verifier.check_part(&proven).map_err(|error| lie(error.0))?;
         Ok(proven)
+    }
+
+    /// The keys that sign for a member, at `min_height` or later.
+    pub async fn member(&self, member: &PublicKey, min_height: Height) -> Result<Member, Error> {
+        let shown: Member =
+            self.json(self.get(&format!("/v1/members/{member}?min_height={min_height}"))).await?;
+        self.check_chain(shown.chain_id)?;
+        if shown.member == *member {
+            Ok(shown)
+        } else {
+            Err(self.unexpected("it shows another member".to_owned()))
+        }
+    }
+
+    /// Hands over a member's change of its keys. Sending it again is safe.
+    pub async fn change_keys(&self, change: &KeyChange) -> Result<(), Error> {
+        self.send(self.post("/v1/keys", change)).await.map(drop)
     }
 
     /// A page of finalized calls. The node waits up to `wait` for its first block.
@@ -361,6 +411,10 @@ impl Client {
 /// Text that may be a mistyped URL, without what may be its user and password.
 pub fn without_login(text: &str) -> String {
     text.rsplit_once('@').map_or(text.to_owned(), |(_, host)| format!("...@{host}"))
+}
+
+fn unusable(error: anyhow::Error) -> Error {
+    Error::Address(format!("cannot use the certificates or the token: {error:#}"))
 }
 
 fn header_of<T: FromStr>(response: &Response, name: &str) -> Option<T> {

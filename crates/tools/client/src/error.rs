@@ -69,7 +69,7 @@ impl Error {
     /// Whether this node will never do better, though another may.
     pub fn rules_out_node(&self) -> bool {
         matches!(self, Self::Unexpected { .. } | Self::FalseProof { .. } | Self::OtherChain { .. })
-            || [Cause::Pruned, Cause::NotFound, Cause::WrongHost, Cause::OtherHistory]
+            || [Cause::Pruned, Cause::NotFound, Cause::WrongHost, Cause::Unauthorized, Cause::OtherHistory]
                 .into_iter()
                 .any(|cause| self.is(cause))
     }

@@ -8,7 +8,7 @@ use std::{
     fs::{self, DirBuilder, File, OpenOptions},
     io::{self, ErrorKind, Write},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     thread,
 };
 use stepwise_types::SecretKey;
@@ -56,11 +56,15 @@ pub fn write_folder(dir: &Path, keys: &[SecretKey]) -> io::Result<()> {
 
 /// Reads every `*.key` file of a folder, in the order in which they were written.
 pub fn read_folder(dir: &Path) -> io::Result<Vec<SecretKey>> {
+    files_in(dir)?.iter().map(|file| read_file(file)).collect()
+}
+
+fn files_in(dir: &Path) -> io::Result<Vec<PathBuf>> {
     let names = key_names(dir)?;
     if names.is_empty() {
         return Err(at(dir)(io::Error::new(ErrorKind::NotFound, "it holds no *.key file")));
     }
-    names.iter().map(|name| read_file(&dir.join(name))).collect()
+    Ok(names.iter().map(|name| dir.join(name)).collect())
 }
 
 /// Reads one key file.
@@ -71,11 +75,15 @@ pub fn read_file(path: &Path) -> io::Result<SecretKey> {
 
 /// Reads a key file, or every key of a folder. A genesis folder or a devnet stands for its members' keys.
 pub fn read(path: &Path) -> io::Result<Vec<SecretKey>> {
+    files(path)?.iter().map(|file| read_file(file)).collect()
+}
+
+pub(crate) fn files(path: &Path) -> io::Result<Vec<PathBuf>> {
     if !path.is_dir() {
-        return Ok(vec![read_file(path)?]);
+        return Ok(vec![path.to_owned()]);
     }
     let members = path.join(MEMBERS_FOLDER);
-    read_folder(if members.is_dir() && key_names(path)?.is_empty() { &members } else { path })
+    files_in(if members.is_dir() && key_names(path)?.is_empty() { &members } else { path })
 }
 
 fn seed_line(key: &SecretKey) -> String {

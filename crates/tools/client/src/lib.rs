@@ -5,27 +5,35 @@
 
 mod client;
 pub mod correction;
+mod credentials;
 mod error;
 mod feed;
 pub mod files;
 mod genesis;
 pub mod governance;
 pub mod keys;
+mod member;
 mod nodes;
 mod pairs;
 pub mod payment;
+mod pkcs11;
 mod proof;
 mod same_json;
 mod seen;
 mod sending;
+mod signed_answers;
+mod signer;
 mod source;
 mod witnesses;
 
 pub use client::{Client, without_login};
+pub use credentials::Certificates;
 pub use error::Error;
 pub use feed::Paging;
 pub use genesis::served_genesis;
 pub use nodes::Nodes;
+pub use pkcs11::KeyUri;
 pub use proof::{FalseProof, Verifier, age};
 pub use seen::Seen;
+pub use signer::Signer;
 pub use witnesses::Tip;

@@ -1,11 +1,11 @@
 //! Makes a transaction so that a repeat of the same request is never a second payment.
 
-use crate::{Client, Error, Nodes, Tip, keys};
+use crate::{Client, Error, Nodes, Signer, Tip};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::{path::Path, time::Duration};
 use stepwise_types::{
-    Hash, Height, Nonce, PublicKey, SecretKey, Transaction, Void,
+    Hash, Height, Nonce, PublicKey, Signing, Transaction, Void,
     limits::{MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
 };
 
@@ -18,6 +18,8 @@ pub struct Order<'a> {
     pub call: &'a str,
     /// A key file, or a folder in which to find the key that owns the call's account.
     pub keys: &'a Path,
+    /// The member to sign for, if the key is not its first.
+    pub member: Option<PublicKey>,
     /// The only chain to sign for.
     pub chain_id: Option<Hash>,
     /// The first height at which it may run, which makes it long-lived.
@@ -40,11 +42,37 @@ pub struct Payment {
     pub void: Option<Void>,
 }
 
+/// A key, and the member that it signs for.
+pub struct MemberKey {
+    /// The member's id.
+    pub member: PublicKey,
+    /// The key.
+    pub key: Signer,
+}
+
+impl MemberKey {
+    /// Without a `member`, the key is taken for a member's first.
+    pub fn new(key: Signer, member: Option<PublicKey>) -> Self {
+        Self { member: member.unwrap_or(key.public()), key }
+    }
+
+    /// Signs a transaction of its member. Any earlier signature is replaced, and the id stays.
+    pub fn sign(&self, chain_id: &Hash, transaction: Transaction) -> Result<Transaction> {
+        let signature = self.key.try_sign(&transaction.signed_bytes(chain_id))?;
+        Ok(transaction.with_signature(self.key.public(), signature))
+    }
+}
+
 impl Order<'_> {
     /// Signs it, and sends no signature. A first copy with a flaw is refused.
     pub async fn sign(&self, nodes: &Nodes) -> Result<Payment> {
-        let Self { call, keys: path, chain_id, starts, life, expires, nonce } = *self;
-        let keys = keys::read(path)?;
+        let Self { call, keys: path, member, chain_id, starts, life, expires, nonce } = *self;
+        let keys = Vec::from_iter(Signer::read(path)?.into_iter().map(|key| MemberKey::new(key, member)));
+        ensure!(
+            member.is_none() || keys.len() == 1,
+            "with --member, name one key file of {}",
+            path.display()
+        );
         let (tip, key) = match nonce {
             Some(nonce) => find_first_signer(nodes, nonce, starts, chain_id, keys, path).await?,
             None => {
@@ -58,8 +86,8 @@ impl Order<'_> {
         };
         check_life(starts, expires)?;
         let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
-        let unsigned = Transaction::unsigned(key.public(), expires, nonce, call.to_owned());
-        let transaction = Transaction { starts, ..unsigned }.signed_by(&tip.chain_id, &key);
+        let unsigned = Transaction::unsigned(key.member, expires, nonce, call.to_owned());
+        let transaction = key.sign(&tip.chain_id, Transaction { starts, ..unsigned })?;
         if self.nonce.is_none() {
             nodes.vet(tip, &transaction).await.map_err(Error::from)?;
         }
@@ -111,21 +139,21 @@ pub fn check_life(starts: Option<Height>, expires: Height) -> Result<()> {
     Ok(())
 }
 
-/// A nonce that names its chain, key and start. A repeat signs anew, and with others it would be a second payment.
-fn new_nonce(chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> Nonce {
+/// A nonce that names its chain, member and start. A repeat signs anew, and with others it would be a second payment.
+fn new_nonce(chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> Nonce {
     let mut nonce: [u8; 16] = rand::random();
     nonce[..4].copy_from_slice(&NONCE_MARK);
     nonce[4..8].copy_from_slice(&binding(chain_id, key, starts));
     Nonce(nonce)
 }
 
-fn binding(chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> [u8; 4] {
+fn binding(chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> [u8; 4] {
     let starts = Vec::from_iter(starts.into_iter().flat_map(Height::to_be_bytes));
-    Hash::of_parts(&[&chain_id.0, &key.public().0, &starts]).0.as_chunks().0[0]
+    Hash::of_parts(&[&chain_id.0, &key.member.0, &starts]).0.as_chunks().0[0]
 }
 
-/// Whether a nonce names this chain, key and start, or none.
-fn suits(nonce: Nonce, chain_id: &Hash, key: &SecretKey, starts: Option<Height>) -> bool {
+/// Whether a nonce names this chain, member and start, or none.
+fn suits(nonce: Nonce, chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> bool {
     nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key, starts))
 }
 
@@ -135,9 +163,9 @@ async fn find_first_signer(
     nonce: Nonce,
     starts: Option<Height>,
     named: Option<Hash>,
-    mut keys: Vec<SecretKey>,
+    mut keys: Vec<MemberKey>,
     path: &Path,
-) -> Result<(Tip, SecretKey)> {
+) -> Result<(Tip, MemberKey)> {
     ensure!(
         named.is_some() || nonce.0.starts_with(&NONCE_MARK),
         "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
@@ -151,7 +179,7 @@ async fn find_first_signer(
         format!("cannot find a chain that suits the nonce, the start if any, and {}", path.display())
     })?;
     keys.retain(|key| suits(nonce, &tip.chain_id, key, starts));
-    keys.dedup_by_key(|key| key.public());
+    keys.dedup_by_key(|key| key.member);
     ensure!(
         keys.len() == 1,
         "the nonce does not say which key of {} to use; name one key file",
@@ -164,10 +192,10 @@ async fn find_first_signer(
 async fn find_key(
     nodes: &Nodes,
     tip: Tip,
-    mut keys: Vec<SecretKey>,
+    mut keys: Vec<MemberKey>,
     path: &Path,
     call: &str,
-) -> Result<SecretKey> {
+) -> Result<MemberKey> {
     let call: Value = serde_json::from_str(call)?;
     if keys.len() == 1 {
         return Ok(keys.remove(0));
@@ -183,6 +211,6 @@ async fn find_key(
     let owner = nodes.agree(ask).await?;
     let owner = owner.as_str().with_context(|| format!("account {account} does not exist"));
     let owner: PublicKey = owner.with_context(advice)?.parse()?;
-    let key = keys.into_iter().find(|key| key.public() == owner);
+    let key = keys.into_iter().find(|key| key.member == owner);
     key.with_context(|| format!("{} has no key for {owner}, which owns {account}", path.display()))
 }

@@ -6,11 +6,11 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 use stepwise_chain::{Epochs, Peers, Source};
-use stepwise_engine::{Runtimes, check_query};
+use stepwise_engine::{Runtimes, check_query, modules_of_proof};
 use stepwise_host::Host;
 use stepwise_types::{
     Genesis, Hash, Height,
-    api::{Cause, Problem, ProvenAnswer},
+    api::{Cause, Problem, ProofForm, ProvenAnswer, SignedAnswer},
 };
 
 /// How far a fresh block's stamp may be ahead of the reader's clock.
@@ -60,6 +60,7 @@ impl Verifier {
         request: &str,
         min_height: Height,
         max_age: Option<Duration>,
+        form: Option<ProofForm>,
         warn: impl Fn(&Error),
     ) -> anyhow::Result<ProvenAnswer> {
         let usual_age = Duration::from_secs(120).max(self.genesis.params.block_time().saturating_mul(10));
@@ -71,13 +72,16 @@ impl Verifier {
             self.learn(&peers.epochs().encoded())?;
         }
         let attempt = async |client: Client| {
-            let proven = client.proof(request, min_height, self).await;
+            let proven = client.proof_as(request, min_height, form, None, self).await;
             proven.as_ref().err().filter(|error| error.rules_out_node()).inspect(|error| warn(error));
             let proven = proven?;
             check_age(proven.header.time_ms, SystemTime::now(), max_age.unwrap_or(usual_age))?;
             Ok(proven)
         };
-        let proven = nodes.renewed().retry(attempt).await?;
+        let mut proven = nodes.renewed().retry(attempt).await?;
+        if self.check_enough(&proven).is_err() {
+            proven = self.gather(&nodes.renewed(), request, proven.height).await?;
+        }
         // It was checked with all the handovers that are known here.
         Ok(ProvenAnswer { handovers: self.learn(&[])?.encoded(), ..proven })
     }
@@ -103,13 +107,59 @@ impl Verifier {
     /// Succeeds only if `result` is the answer to `query` at the finalized block `height`. The caller
     /// must still see that this is the query that it asked, and that the block is recent enough.
     pub fn check(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
-        let ProvenAnswer { height, result, query, header, seal, proof, handovers } = proven;
+        self.check_enough(proven).and_then(|()| self.check_part(proven))
+    }
+
+    /// The modules that a compact proof needs, and that [`Self::runtimes`] has yet to compile.
+    pub fn lacks(&self, proven: &ProvenAnswer) -> Result<Vec<Hash>, FalseProof> {
+        if proven.proof.first() != Some(&(ProofForm::Compact as u8)) {
+            return Ok(Vec::new());
+        }
+        self.check_seal(proven)?;
+        let mut modules =
+            modules_of_proof(&self.genesis, &proven.header, &proven.proof).map_err(FalseProof)?;
+        modules.retain(|hash| self.runtimes.get(hash).is_none());
+        Ok(modules)
+    }
+
+    /// Refuses a signed answer with too few signatures for one to be an honest validator's.
+    pub(crate) fn check_enough(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
+        let Some(SignedAnswer { signatures, .. }) = SignedAnswer::from_proof(&proven.proof) else {
+            return Ok(());
+        };
+        let needed = self.learn(&proven.handovers)?.after(proven.height).committee.faults() + 1;
+        let lack =
+            || FalseProof(format!("it has {} of the {needed} signatures that it needs", signatures.len()));
+        (signatures.len() >= needed).then_some(()).ok_or_else(lack)
+    }
+
+    fn check_seal(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
+        let ProvenAnswer { height, header, seal, handovers, .. } = proven;
         self.check_term(*height)?;
         if *height != header.height || !self.learn(handovers)?.verify(header, seal) {
             let chain_id = self.genesis.chain_id();
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
         }
-        let answer = check_query(&self.runtimes, &self.genesis, header, query, proof).map_err(FalseProof)?;
+        Ok(())
+    }
+
+    /// All of [`Self::check`] but the number of signatures.
+    pub(crate) fn check_part(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
+        let ProvenAnswer { height, result, query, header, proof, .. } = proven;
+        self.check_seal(proven)?;
+        let answer = match SignedAnswer::from_proof(proof) {
+            None => check_query(&self.runtimes, &self.genesis, header, query, proof).map_err(FalseProof)?,
+            Some(signed) => {
+                // Those of the next block count, so validators that leave with this one prove nothing.
+                let epochs = self.learn(&[])?;
+                if !signed.is_by(epochs.after(*height).committee.members(), &self.chain_id(), header, query) {
+                    return Err(FalseProof(
+                        "a signature on the answer is false, or is no validator's".to_owned(),
+                    ));
+                }
+                signed.result
+            }
+        };
         if !same_json(&answer, result.get()) {
             return Err(FalseProof(format!("the proof shows another result: {answer}")));
         }

@@ -3,13 +3,14 @@
 use crate::{log, restart, upstream::Http, witness};
 use anyhow::Context;
 use sd_notify::NotifyState;
-use std::{io, mem::ManuallyDrop, process, sync::Arc, thread, time::Duration};
-use stepwise_client::Client;
+use std::{io, mem::ManuallyDrop, net::SocketAddr, process, sync::Arc, thread, time::Duration};
+use stepwise_client::{Certificates, Client};
 use stepwise_consensus::Network;
 use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
 use stepwise_lifecycle::FailedRuns;
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
+use stepwise_server::{Options, Tls};
 use stepwise_types::Height;
 use stepwise_witness::Custody;
 use tokio::{
@@ -59,20 +60,32 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         );
         restart::adopt(&node);
         let api = home.config().api;
-        let listener = api_threads
-            .spawn(TcpListener::bind(api))
-            .await?
-            .with_context(|| format!("cannot listen on {api}"))?;
+        let listen = async |address: SocketAddr| {
+            let bound = api_threads.spawn(TcpListener::bind(address)).await?;
+            bound.with_context(|| format!("cannot listen on {address}"))
+        };
+        let (listener, token) = (listen(api).await?, home.required_token()?);
+        let tls = match home.config().tls_api {
+            Some(address) => Some((listen(address).await?, Tls::open(home.tls_dir())?)),
+            None => None,
+        };
         let stopped = stop_requested(stop_with_stdin)?;
         let custody =
             home.keys().map(|_| Custody::open(home).map(Custody::hearing_word).map(Arc::new)).transpose()?;
         let desk = witness::desk(home, &node, custody.clone())?;
         let role = role(&host, home, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");
-        let rate = home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND);
-        let (hosts, names) = (home.config().api_hosts.clone(), home.names()?);
-        let server =
-            api_threads.spawn(stepwise_server::serve(node.clone(), listener, rate, hosts, names, desk));
+        let options = Options {
+            listener,
+            token,
+            tls,
+            requests_per_second: home.config().requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND),
+            hosts: home.config().api_hosts.clone(),
+            names: home.names()?,
+            desk,
+            identity: home.keys().map(|keys| keys.identity.clone()),
+        };
+        let server = api_threads.spawn(stepwise_server::serve(node.clone(), options));
         api_threads.spawn(tell_systemd(node.clone()));
         api_threads.spawn(restart::watch_votes(node.clone()));
         let runner = tokio::spawn({
@@ -119,7 +132,10 @@ async fn tell_systemd(node: Node) {
 async fn role(host: &Host, home: &Home, custody: Option<Arc<Custody>>) -> anyhow::Result<Role> {
     let config = home.config();
     let Some((keys, custody)) = home.keys().cloned().zip(custody) else {
-        let connect = |url: &String| Ok(Arc::new(Http(Client::new(url)?)) as Arc<dyn Upstream>);
+        let certificates = Certificates::of_home(home.dir());
+        let connect = |url: &String| {
+            Ok(Arc::new(Http(Client::with_certificates(url, &certificates)?)) as Arc<dyn Upstream>)
+        };
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start_at(

@@ -29,7 +29,13 @@ fn presence_and_absence_are_proven_at_every_height_of_a_migration() {
         for query in ["a0", "a7", "a299", "nobody"].into_iter().flat_map(queries) {
             let (answer, proof) = chain.state.prove_query(&query).unwrap();
             assert_eq!(answer, chain.state.query(&query).unwrap());
-            assert_eq!(check(&checker, &chain.state, &query, &proof), Ok(answer));
+            assert_eq!(check(&checker, &chain.state, &query, &proof).as_ref(), Ok(&answer));
+            let (_, compact) = chain.state.prove_query_without_code(&query).unwrap();
+            assert!(
+                compact.len() < 20_000
+                    && check(&Runtimes::default(), &chain.state, &query, &compact).is_err()
+            );
+            assert_eq!(check(&checker, &chain.state, &query, &compact), Ok(answer));
         }
         if chain.phase() == Phase::None {
             chain.prepare("marrow-v2");

@@ -143,14 +143,20 @@ pub struct ProvenAnswer {
     /// The validators' certificate that the header is final.
     #[schema(value_type = String)]
     pub seal: Seal,
-    /// All that the query read, the code included, with its Merkle paths.
-    #[serde(with = "hex")]
+    /// The evidence for the result, whose first byte gives its form.
+    #[serde(serialize_with = "in_hex", deserialize_with = "hex::deserialize")]
     #[schema(value_type = String)]
     pub proof: Vec<u8>,
     /// The signed changes of validators since the genesis document. Absent if there have been none.
-    #[serde(with = "hex", default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "in_hex", deserialize_with = "hex::deserialize")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = String, required = false)]
     pub handovers: Vec<u8>,
+}
+
+/// The usual encoder would take most of a proof's time.
+fn in_hex<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&const_hex::encode(bytes))
 }
 
 /// The answer of `GET /v1/blocks/HEIGHT`.

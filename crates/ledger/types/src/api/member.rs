@@ -29,3 +29,13 @@ impl Member {
         KeyChange { to: MemberKeys { member, keys }, sequence, branch, key, signature: Signature::default() }
     }
 }
+
+/// Whether a setting with this exported row is for `member` to see: it is its `owner`, or the row says `"public": true`.
+/// Released modules could not say so, and Marrow's rows of currencies are known by their fields.
+pub fn row_is_for(row: &str, member: &PublicKey) -> bool {
+    let Ok(serde_json::Value::Object(fields)) = serde_json::from_str(row) else { return false };
+    let currency = ["currency", "decimals", "issuer", "supply"];
+    fields.get("public") == Some(&true.into())
+        || super::row_owner(row) == Some(*member)
+        || fields.len() == currency.len() && currency.iter().all(|name| fields.contains_key(*name))
+}

@@ -159,12 +159,13 @@ pub enum PausedBy {
 }
 
 /// Whether a node answers clients.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
 pub enum Condition {
     /// It is up to date.
     Serving,
     /// It is catching up.
+    #[default]
     Syncing,
     /// It has not seen a recent block.
     Stale,
@@ -173,8 +174,11 @@ pub enum Condition {
 }
 
 /// The answer of `GET /v1/node`, which a node gives in every condition. It holds no ledger state.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
+    /// Set for a client that is no operator. Notices, voters, the pool and the node's resources are then left empty.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub abridged: bool,
     /// The program's version.
     pub version: String,
     /// The block time that it goes by, whether or not it answers clients. A release before 0.7.0 leaves it out.

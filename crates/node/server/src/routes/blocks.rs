@@ -2,13 +2,15 @@
 
 use super::Shared;
 use crate::{
-    App, checkpoints,
+    App,
+    access::{Sent, Viewer},
+    checkpoints,
     extract::{self, Parameters, Segment, Wait, Waiting},
     refusal::Refusal,
     views,
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     response::{IntoResponse, Response},
 };
@@ -63,6 +65,7 @@ pub async fn block(
     responses((status = 200, description = "The results", body = BlockResults)))]
 pub async fn results(
     State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
     Segment(height): Segment<Height>,
     Parameters(Waiting { wait }): Parameters<Waiting>,
 ) -> Result<Response, Refusal> {
@@ -73,7 +76,7 @@ pub async fn results(
         let results = list.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
         Json(BlockResults { height, results: results.collect(), postings, stale }).into_response()
     };
-    let read = move || history.receipts(height).map(|receipts| receipts.map(answer));
+    let read = move || Sent::receipts(&history, height, viewer.member()).map(|receipts| receipts.map(answer));
     app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))
 }
 

@@ -2,13 +2,14 @@
 
 use super::Shared;
 use crate::{
+    access::{Viewer, public_status},
     extract::{self, MinHeight, Parameters},
     metrics::CONTENT_TYPE,
     overview,
     refusal::Refusal,
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::header,
     response::{Html, IntoResponse},
@@ -39,12 +40,14 @@ const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
     responses((status = 200, description = "The chain", body = Status)))]
 pub async fn status(
     State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
     Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Status>, Refusal> {
     let state = app
         .state_from(wanted.min_height)
         .map_err(|Refusal(problem)| Problem { node: Some(Box::new(overview::node(&app))), ..problem })?;
-    Ok(Json(overview::status(&app, &state)))
+    let status = overview::status(&app, &state);
+    Ok(Json(if viewer == Viewer::Operator { status } else { public_status(status) }))
 }
 
 /// Get this node's condition, notices, lag, memory and disk, and who votes, whether or not it serves

@@ -3,14 +3,15 @@
 use super::Shared;
 use crate::{
     App,
+    access::{Viewer, public_problem},
     extract::{self, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
     openapi::Query,
-    refusal::{self, Refusal},
+    refusal::Refusal,
     views,
 };
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::{StatusCode, header},
     response::{AppendHeaders, IntoResponse, Response},
@@ -18,11 +19,10 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use stepwise_engine::QueryError;
 use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Problem, ProvenAnswer, Submitted, TransactionStatus, Unsigned},
+    api::{Accepted, Answer, Cause, Problem, Submitted, TransactionStatus, Unsigned},
 };
 
 /// The two forms of a submission, for the document.
@@ -48,9 +48,13 @@ enum Submissions {
 /// problem for each element, in order.
 #[utoipa::path(post, path = "/v1/transactions", request_body = Submission,
     responses((status = 202, description = "Taken, now or earlier", body = Submissions)))]
-pub async fn submit(State(app): Shared, body: Bytes) -> Result<Response, Refusal> {
+pub async fn submit(
+    State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
+    body: Bytes,
+) -> Result<Response, Refusal> {
     if !body.trim_ascii_start().starts_with(b"[") {
-        let id = submit_all(&app, vec![Ok(extract::transaction(&body)?)]).await.remove(0)?;
+        let id = submit_all(&app, viewer, vec![Ok(extract::transaction(&body)?)]).await.remove(0)?;
         return Ok((StatusCode::ACCEPTED, Json(Submissions::One(Accepted { id }))).into_response());
     }
     app.node.serving()?;
@@ -59,7 +63,7 @@ pub async fn submit(State(app): Shared, body: Bytes) -> Result<Response, Refusal
         .array_elements
         .try_acquire_many(elements.len() as u32)
         .map_err(|_| lanes::busy("array elements"))?;
-    let results = submit_all(&app, elements).await;
+    let results = submit_all(&app, viewer, elements).await;
     let retry_after = results.iter().filter_map(|result| result.as_ref().err()?.retry_after).max();
     let answers = results
         .into_iter()
@@ -69,14 +73,29 @@ pub async fn submit(State(app): Shared, body: Bytes) -> Result<Response, Refusal
 }
 
 /// Gives one result for each element, in order.
-async fn submit_all(app: &App, elements: Vec<Result<Transaction, Problem>>) -> Vec<Result<Hash, Problem>> {
+async fn submit_all(
+    app: &App,
+    viewer: Viewer,
+    elements: Vec<Result<Transaction, Problem>>,
+) -> Vec<Result<Hash, Problem>> {
     let mut transactions = Vec::new();
-    let slots: Vec<_> = elements.into_iter().map(|element| element.map(|it| transactions.push(it))).collect();
+    let mut take = |transaction: Transaction| {
+        viewer.acts_for(&transaction.signer)?;
+        if let Some(member) = viewer.member() {
+            app.sent.note(&member, &transaction.id(&app.node.chain_id()));
+        }
+        transactions.push(transaction);
+        Ok(())
+    };
+    let slots: Vec<_> = elements.into_iter().map(|element| element.and_then(&mut take)).collect();
     let mut verdicts = app.node.submit(transactions).await.into_iter();
     let mut next = || verdicts.next().expect("one for each").map_err(|refused| Refusal::from(refused).0);
     let answers = Vec::from_iter(slots.into_iter().map(|slot| slot.and_then(|()| next())));
     app.payments.note(&answers);
-    answers
+    match viewer {
+        Viewer::Operator => answers,
+        _ => answers.into_iter().map(|answer| answer.map_err(public_problem)).collect(),
+    }
 }
 
 /// Check a transaction before its signature leaves the sender
@@ -86,10 +105,12 @@ async fn submit_all(app: &App, elements: Vec<Result<Transaction, Problem>>) -> V
     responses((status = 204, description = "Nothing is wrong with it at this height")))]
 pub async fn check(
     State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
     Parameters(freshness): Parameters<Freshness>,
     body: Bytes,
 ) -> Result<StatusCode, Refusal> {
     let transaction = extract::json::<Unsigned>(&body)?.with_blanks();
+    viewer.acts_for(&transaction.signer)?;
     let state = freshness.reach(&app).await?;
     let flaw = app.queries.read(&app.node, move || state.flaw_before_signing(&transaction)).await?;
     flaw.map_or(Ok(StatusCode::NO_CONTENT), |rejection| Err(Refused::Invalid(rejection).into()))
@@ -100,12 +121,17 @@ pub async fn check(
     responses((status = 200, description = "Its status", body = TransactionStatus)))]
 pub async fn transaction(
     State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
     Segment(id): Segment<Hash>,
     Parameters(Waiting { wait }): Parameters<Waiting>,
 ) -> Result<Json<TransactionStatus>, Refusal> {
     let look = || Ok::<_, Refusal>(views::transaction(id, app.node.transaction(&id)?));
     let settled = app.until(wait.deadline(), || Ok(Some(look()?).filter(|it| it.status.is_final()))).await?;
-    settled.map_or_else(look, Ok).map(Json)
+    let status = settled.map_or_else(look, Ok)?;
+    Ok(Json(match viewer.member() {
+        Some(member) => app.own_status(member, status).await?,
+        None => status,
+    }))
 }
 
 /// Ask what became of a long-lived transaction
@@ -114,8 +140,13 @@ pub async fn transaction(
 /// Nothing is taken.
 #[utoipa::path(post, path = "/v1/outcome", request_body = Transaction,
     responses((status = 200, description = "Its status", body = TransactionStatus)))]
-pub async fn outcome(State(app): Shared, body: Bytes) -> Result<Json<TransactionStatus>, Refusal> {
+pub async fn outcome(
+    State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
+    body: Bytes,
+) -> Result<Json<TransactionStatus>, Refusal> {
     let (transaction, state) = (extract::transaction(&body)?, app.node.serving()?);
+    viewer.acts_for(&transaction.signer)?;
     let id = transaction.id(state.chain_id());
     match app.queries.read(&app.node, move || state.ending_of(&transaction)).await? {
         Some(ending) => Ok(Json(ending)),
@@ -130,10 +161,10 @@ pub struct Freshness {
     /// Refuse, retryably, rather than read a state older than this block.
     #[param(value_type = Option<u64>)]
     #[serde(default)]
-    min_height: Height,
+    pub min_height: Height,
     /// Seconds to wait for that block. By default 2 if it is the next one, and otherwise none.
     #[param(value_type = Option<f64>, minimum = 0)]
-    wait: Option<Wait>,
+    pub wait: Option<Wait>,
 }
 
 /// Read finalized state
@@ -143,49 +174,21 @@ pub struct Freshness {
     responses((status = 200, description = "The answer and its height", body = Answer)))]
 pub async fn query(
     State(app): Shared,
+    Extension(viewer): Extension<Viewer>,
     Parameters(freshness): Parameters<Freshness>,
     body: Bytes,
 ) -> Result<Json<Answer>, Refusal> {
     let request = extract::json::<&RawValue>(&body)?.get().to_owned();
-    freshness.reach(&app).await?;
-    let node = app.node.clone();
-    let (height, result) = app.queries.quick_read(move || node.query_here(&request)).await??;
-    refusal::unless_reached(height, freshness.min_height)?;
+    let (state, node) = (freshness.reach(&app).await?, app.node.clone());
+    let height = state.height();
+    let answer =
+        move || state.query_as(viewer.member(), &request).map_err(|error| node.unanswered(&state, error));
+    let result = app.queries.quick_read(answer).await??;
     Ok(Json(Answer { height, result: raw(result)? }))
 }
 
-/// Read finalized state, with a Merkle proof and the block's finality certificate
-///
-/// It takes the same queries as `/v1/query`. `stepwise proof check` verifies the answer.
-#[utoipa::path(post, path = "/v1/proof", params(Freshness), request_body = Query,
-    responses((status = 200, description = "The answer and its proof", body = ProvenAnswer)))]
-pub async fn proof(
-    State(app): Shared,
-    Parameters(freshness): Parameters<Freshness>,
-    body: Bytes,
-) -> Result<Json<ProvenAnswer>, Refusal> {
-    let query = extract::json::<&RawValue>(&body)?.get().to_owned();
-    let (state, history, request) = (freshness.reach(&app).await?, app.node.history()?, query.clone());
-    let (height, header) = (state.height(), state.header().clone());
-    let seal = app.proofs.read(&app.node, move || history.seal(height)).await?;
-    let seal =
-        seal.ok_or_else(|| Problem::new(Cause::NotYet, format!("block {height} has no seal of its own")))?;
-    let prove = move || match state.prove_query(&request) {
-        Err(QueryError::Fault(fault)) => Err(fault),
-        other => Ok(other.ok()),
-    };
-    let Some((result, proof)) = app.proofs.read(&app.node, prove).await? else {
-        // The plain query words the refusal, and asks for an account that waits for its conversion.
-        let node = app.node.clone();
-        app.proofs.run(async move { node.query(query).await }).await??;
-        return Err(Problem::new(Cause::NotYet, format!("block {height} could not answer it")).into());
-    };
-    let handovers = app.node.epochs()?.encoded();
-    Ok(Json(ProvenAnswer { height, result: raw(result)?, query, header, seal, proof, handovers }))
-}
-
 impl Freshness {
-    async fn reach(&self, app: &App) -> Result<stepwise_engine::State, Refusal> {
+    pub async fn reach(&self, app: &App) -> Result<stepwise_engine::State, Refusal> {
         let state = app.node.serving()?;
         if state.height() >= self.min_height {
             return Ok(state);
@@ -197,7 +200,7 @@ impl Freshness {
     }
 }
 
-fn raw(answer: String) -> Result<Box<RawValue>, Problem> {
+pub fn raw(answer: String) -> Result<Box<RawValue>, Problem> {
     RawValue::from_string(answer)
         .map_err(|error| Problem::new(Cause::BadQuery, format!("the runtime's answer is not JSON: {error}")))
 }

@@ -1,10 +1,12 @@
-//! Every route, and the lane in which it runs.
+//! Every route, and the lane in which it runs. `access::audience` says who may use it.
 
 mod blocks;
 mod feed;
 mod governance;
 mod health;
 mod ledger;
+mod members;
+mod proofs;
 mod recovery;
 mod tip;
 
@@ -13,7 +15,6 @@ pub use tip::LastRound;
 
 use crate::{
     App, checkpoints,
-    hosts::{self, Hosts},
     lanes::{self, Lane, Limits},
     openapi,
     refusal::Refusal,
@@ -21,16 +22,15 @@ use crate::{
 };
 use axum::{
     Router,
-    extract::{DefaultBodyLimit, MatchedPath, Request, State},
+    extract::{DefaultBodyLimit, Request, State},
     http::header,
-    middleware::{self, Next},
-    response::{IntoResponse, Response},
+    middleware,
     routing::get,
 };
 use bytes::Bytes;
 use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
-    api::{CHAIN_HEADER, Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
+    api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
     limits::MAX_CALL_BYTES,
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -50,20 +50,17 @@ const COPYING: Limits = Limits { requests: 128, body_bytes: stepwise_chain::MAX_
 const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserved: true, ..SUBMITTING };
 const RECOVERING: Limits =
     Limits { requests: 4, body_bytes: MAX_RECOVERY_BYTES, memory_bytes: MAX_RECOVERY_BYTES, reserved: true };
+const CHANGING_KEYS: Limits = Limits { body_bytes: 8 << 10, ..GOVERNING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
-pub fn router(app: Arc<App>, requests_per_second: NonZeroU32, hosts: Hosts) -> Router {
-    let (router, document) = routes(requests_per_second, Some(&app)).split_for_parts();
+pub fn router(app: &Arc<App>, requests_per_second: NonZeroU32) -> Router<Arc<App>> {
+    let (router, document) = routes(requests_per_second, Some(app)).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .fallback(async |request| refuse(request, Cause::NotFound))
         .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
         .layer(DefaultBodyLimit::disable())
-        .layer(middleware::from_fn_with_state(Arc::new(hosts), hosts::check))
-        .layer(middleware::from_fn_with_state(app.clone(), count))
-        .layer(middleware::map_response_with_state(app.node.chain_id().to_string(), name_chain))
-        .with_state(app)
 }
 
 /// Without an `app` they serve only for their document.
@@ -84,6 +81,7 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
         routes!(health::metrics),
         routes!(health::genesis),
         routes!(blocks::recent),
+        routes!(members::member),
         routes!(governance::upgrade),
         routes!(governance::decision),
         routes!(governance::parked),
@@ -91,11 +89,12 @@ fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
         .merge(lane(QUERYING, vec![routes!(ledger::query), routes!(ledger::check), routes!(ledger::outcome)]))
-        .merge(lane(PROVING, vec![routes!(ledger::proof), routes!(blocks::seals)]))
+        .merge(lane(PROVING, vec![routes!(proofs::proof), routes!(blocks::seals)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
         .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
+        .merge(lane(CHANGING_KEYS, vec![routes!(members::change_keys)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(witness::LIMITS, vec![routes!(witness::witness)]))
         .merge(lane(WATCHING, watching))
@@ -111,18 +110,6 @@ fn refuse(request: Request, cause: Cause) -> Refusal {
         format!("no route takes {} {}; /openapi.json lists them", request.method(), request.uri().path());
     lanes::discard(request.into_body().into_data_stream());
     Problem::new(cause, detail).into()
-}
-
-/// A URL can come to serve another chain between two requests.
-async fn name_chain(State(chain_id): State<String>, response: Response) -> impl IntoResponse {
-    ([(CHAIN_HEADER, chain_id)], response)
-}
-
-async fn count(State(app): Shared, request: Request, next: Next) -> Response {
-    let route = request.extensions().get().map_or("other", MatchedPath::as_str).to_owned();
-    let response = next.run(request).await;
-    app.metrics.count_answer(route, response.status().as_u16());
-    response
 }
 
 #[cfg(test)]

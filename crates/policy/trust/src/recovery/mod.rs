@@ -13,7 +13,7 @@ pub use verdict::{Assurance, Loss, Verdict};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, io, sync::Arc};
-use stepwise_types::{Block, Hash, Header, Height, PublicKey, SecretKey, Signature, encode, quorum};
+use stepwise_types::{Block, Hash, Header, Height, PublicKey, SecretKey, Signature, Signing, encode, quorum};
 
 /// Ends a term of consensus whose vote records are lost. The same validators begin a new one, in which
 /// nothing that they signed before counts. No state changes.
@@ -143,7 +143,7 @@ pub struct SignedRecovery {
 impl SignedRecovery {
     /// Adds an operator's signature.
     pub fn approve(&mut self, operator: &SecretKey) {
-        approve(&mut self.approvals, &self.recovery.hash(), operator);
+        let Ok(()) = approve(&mut self.approvals, &self.recovery.hash(), operator);
     }
 
     /// How many more of these operators must sign it.
@@ -152,9 +152,15 @@ impl SignedRecovery {
     }
 }
 
-fn approve(approvals: &mut Vec<(PublicKey, Signature)>, hash: &Hash, operator: &SecretKey) {
+fn approve<K: Signing>(
+    approvals: &mut Vec<(PublicKey, Signature)>,
+    hash: &Hash,
+    operator: &K,
+) -> Result<(), K::Error> {
+    let signature = operator.try_sign(&hash.0)?;
     approvals.retain(|(key, _)| *key != operator.public());
-    approvals.push((operator.public(), operator.sign(&hash.0)));
+    approvals.push((operator.public(), signature));
+    Ok(())
 }
 
 fn missing(approvals: &[(PublicKey, Signature)], hash: &Hash, operators: &[PublicKey]) -> usize {
@@ -241,11 +247,17 @@ impl RecoveryFile {
 
     /// Adds an operator's signatures.
     pub fn approve(&mut self, operator: &SecretKey) {
-        self.signed.approve(operator);
+        let Ok(()) = self.approve_with(operator);
+    }
+
+    /// The same with any kind of key.
+    pub fn approve_with<K: Signing>(&mut self, operator: &K) -> Result<(), K::Error> {
+        approve(&mut self.signed.approvals, &self.signed.recovery.hash(), operator)?;
         if let Some(basis) = &mut self.basis {
             let hash = basis.hash(&self.signed.recovery);
-            approve(&mut basis.approvals, &hash, operator);
+            approve(&mut basis.approvals, &hash, operator)?;
         }
+        Ok(())
     }
 
     /// Takes the signatures of another copy, and says whether that is of the same draft.

@@ -165,7 +165,7 @@ fn found(
         params,
         operators,
         &sites,
-        &Config { threads, ..Config::default() },
+        &Config { threads, api_open: true, ..Config::default() },
     )?;
     let mut witnesses = Vec::new();
     for (index, (home, port)) in homes.iter_mut().zip(witness_ports).enumerate() {

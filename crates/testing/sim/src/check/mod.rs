@@ -7,6 +7,7 @@ mod code;
 mod counters;
 mod halts;
 mod joins;
+mod keys;
 mod marks;
 mod offline;
 mod once;
@@ -30,8 +31,9 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 16] = [
+pub const ALL: [Checker; 17] = [
     Checker { name: "once", check: once::check },
+    Checker { name: "keys", check: keys::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },
     Checker { name: "code", check: code::check },

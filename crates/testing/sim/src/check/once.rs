@@ -37,6 +37,8 @@ pub fn check(record: &Record) -> Result<()> {
             Said::Rejected(_, Rejection::TooEarly { .. }) => {
                 record.drafts.iter().any(|draft| draft.admits_loss)
             }
+            // The checker of keys judges this.
+            Said::Rejected(_, Rejection::NotItsKey { .. }) => true,
             _ => false,
         };
         ensure!(is_right, "the chain has {truth:?}, against {answer:?}");

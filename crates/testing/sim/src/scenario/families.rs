@@ -118,6 +118,13 @@ impl Scenario {
         }
     }
 
+    /// [`Self::migration`] or [`Self::disasters`], while members' keys change.
+    pub fn keys(seed: u64) -> Self {
+        let mut scenario = if seed.is_multiple_of(2) { Self::migration(seed) } else { Self::disasters(seed) };
+        scenario.workloads.extend([Workload::Keys, Workload::LongLives]);
+        scenario
+    }
+
     /// A small ledger whose roster changes, while any number of validators lose their memory and their disks.
     pub fn disasters(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 1), Self::migration(seed));

@@ -2,6 +2,7 @@
 
 mod block_times;
 mod broken_upgrade;
+mod keys;
 mod motions;
 mod overload;
 mod payments;
@@ -50,6 +51,8 @@ pub enum Workload {
     },
     /// A client that signs long-lived transactions, and sends each again and again.
     LongLives,
+    /// Members that add and revoke keys, and motions that replace them.
+    Keys,
     /// Three times the calls that blocks hold, until pools refuse some.
     Overload,
     /// An upgrade that breaks every transfer, and must lapse. It needs payments, and no other upgrade.
@@ -62,7 +65,7 @@ impl Workload {
     /// What the cluster must do for it to end.
     pub(crate) fn goal(self) -> &'static str {
         match self {
-            Self::Payments { .. } | Self::Seals | Self::OddAmounts | Self::LongLives => {
+            Self::Payments { .. } | Self::Seals | Self::Keys | Self::OddAmounts | Self::LongLives => {
                 "settle every transaction"
             }
             Self::Upgrade(_) | Self::Returns { .. } => "finish the migration",
@@ -76,7 +79,7 @@ impl Workload {
 
     /// Whether it goes on until it is told to stop.
     pub(crate) fn is_background(self) -> bool {
-        matches!(self, Self::Payments { .. } | Self::Seals | Self::OddAmounts | Self::LongLives)
+        matches!(self, Self::Payments { .. } | Self::Seals | Self::Keys | Self::OddAmounts | Self::LongLives)
     }
 
     /// Runs it. Unless it is in the background, it starts over whenever operators have given up blocks,
@@ -87,6 +90,7 @@ impl Workload {
                 join_all((0..clients).map(|_| world.host.spawn("client", payments::client(world.clone()))))
                     .await;
             }
+            Self::Keys => keys::run(&world).await,
             Self::Seals => seals::run(&world).await,
             Self::Upgrade(migration) => upgrade::run(&world, migration).await,
             Self::Roster { changes } => roster::run(&world, changes).await,

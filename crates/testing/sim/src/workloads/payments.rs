@@ -6,6 +6,7 @@ use crate::{
 };
 use rand::RngExt;
 use std::sync::Arc;
+use stepwise_engine::Rejection;
 use stepwise_node::{Node, Refused, TransactionStatus, Unanswered};
 use stepwise_types::{Hash, Height, Nonce, Transaction};
 
@@ -36,8 +37,7 @@ pub async fn replay_long_lived(world: &World) {
             let ((account, call), starts) =
                 (draw_call(world), Some(world.latest().height() + world.pick(&[0, 5])));
             let brief = world.sign(account, call.clone(), world.pick(&[6, 30, 5000]));
-            let transaction =
-                Transaction { starts, ..brief }.signed_by(&chain_id, world.founding.owner(account));
+            let transaction = world.with_present_key(Transaction { starts, ..brief });
             world.record.lock().calls.insert(transaction.id(&chain_id), call);
             earlier.push(transaction);
         }
@@ -69,13 +69,19 @@ fn hear_ending(world: &World, site: usize, transaction: &Transaction) -> Option<
 /// Stays with a node for as long as that holds the transaction, and otherwise tries another.
 pub(super) async fn follow(world: &World, transaction: &Transaction) {
     let id = transaction.id(&world.founding.genesis.chain_id());
+    let mut transaction = transaction.clone();
     loop {
         let site = world.pick(&world.public());
-        let verdict = world.submit(site, transaction).await;
+        let verdict = world.submit(site, &transaction).await;
         loop {
             world.host.sleep(world.up_to(world.block_time())).await;
             world.read(world.pick(&world.public()), draw_question(world)).await;
             match (&verdict, world.status(site, id)) {
+                (Some(Err(Refused::Invalid(Rejection::NotItsKey { .. }))), _) => {
+                    world.count("payments signed again by another key");
+                    transaction = world.with_present_key(transaction);
+                    break;
+                }
                 (Some(Err(Refused::Invalid(_) | Refused::Void(_))), _) => return,
                 (Some(Ok(_)), Some(TransactionStatus::Pending)) => {}
                 (_, None | Some(TransactionStatus::Unknown | TransactionStatus::Pending)) => break,
@@ -140,7 +146,12 @@ impl World {
         let void = nodes.find_map(|node| node.void_after(node.serving().ok()?.header()));
         let (chain_id, nonce) = (self.founding.genesis.chain_id(), Nonce(self.random().random()).after(void));
         let (expires, text) = (self.latest.borrow().height() + blocks, call.text() + &" ".repeat(padding));
-        let transaction = Transaction::sign(&chain_id, self.founding.owner(account), expires, nonce, text);
+        let transaction = self.with_present_key(Transaction::unsigned(
+            self.founding.owner(account).public(),
+            expires,
+            nonce,
+            text,
+        ));
         self.record.lock().calls.insert(transaction.id(&chain_id), call);
         transaction
     }
@@ -172,7 +183,7 @@ impl World {
         };
         let (height, said) = match self.endpoints[site].request(read).await {
             Some((Ok((height, answer)), _)) => (height, Said::Read(question, Ok(answer))),
-            Some((Err(Unanswered::Rejected(reason)), heights)) => {
+            Some((Err(Unanswered::Rejected(reason) | Unanswered::Private(reason)), heights)) => {
                 (*heights.end(), Said::Read(question, Err(reason)))
             }
             Some((Err(Unanswered::Parked(_)), heights)) => {

@@ -5,6 +5,7 @@ mod checkers;
 mod churn;
 mod disasters;
 mod everything;
+mod keys;
 mod migrations;
 mod way_back;
 

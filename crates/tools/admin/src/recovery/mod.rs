@@ -10,7 +10,7 @@ use holders::Holder;
 use std::time::Duration;
 use stepwise_client::Client;
 use stepwise_trust::{Ending, RecoveryFile, Testimony};
-use stepwise_types::{Hash, Header, SecretKey, api::Cause};
+use stepwise_types::{Hash, Header, Signing, api::Cause};
 
 /// How often nodes are asked whether blocks come.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -91,14 +91,12 @@ pub async fn draft(nodes: &[Client], chain_id: Hash, accept_loss: bool) -> Resul
 }
 
 /// Adds the signatures of these operators.
-pub fn sign(file: &mut RecoveryFile, operators: &[SecretKey], accept_loss: bool) -> Result<()> {
-    if let Some(stranger) = operators.iter().map(SecretKey::public).find(|key| !file.operators.contains(key))
-    {
+pub fn sign(file: &mut RecoveryFile, operators: &[stepwise_client::Signer], accept_loss: bool) -> Result<()> {
+    if let Some(stranger) = operators.iter().map(Signing::public).find(|key| !file.operators.contains(key)) {
         bail!("{stranger} is not an operator's key");
     }
     check_loss_is_accepted(file, accept_loss)?;
-    operators.iter().for_each(|key| file.approve(key));
-    Ok(())
+    operators.iter().try_for_each(|key| file.approve_with(key))
 }
 
 fn check_loss_is_accepted(file: &RecoveryFile, accept_loss: bool) -> Result<()> {

@@ -15,7 +15,7 @@ use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make and inspect Ed25519 keys
+    /// Make and inspect Ed25519 keys, and change which sign for a member
     #[command(subcommand)]
     Keys(keys::Command),
     /// Sign and send transactions, and ask what became of them
@@ -43,7 +43,7 @@ pub enum Command {
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
-        Command::Keys(command) => keys::run(command, output),
+        Command::Keys(command) => keys::run(command, output).await,
         Command::Tx(command) => transaction::run(command, output).await,
         Command::Query(query) => query.run(output).await,
         Command::Proof(command) => proof::run(command, output).await,

@@ -14,10 +14,11 @@ use std::{
 use stepwise_admin::upgrade::{check_is_proposed, running_module, short_notice, way_back_closed_by};
 use stepwise_author::Report;
 use stepwise_client::{
+    Signer,
     governance::{self, Plan, Proposal, Tally, Wish},
-    keys,
 };
 use stepwise_types::{
+    Signing,
     api::Governance,
     governance::{Action, Approval, Mode},
 };
@@ -184,7 +185,7 @@ impl Replaced {
 
 /// Shows what is being signed and, at a terminal, asks first.
 fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
-    let keys = keys::read(key)?;
+    let keys = Signer::read(key)?;
     note(proposal_text(proposal));
     keys.iter().for_each(|key| note(text::row("signing as", key.public())));
     if !yes && io::stdin().is_terminal() {
@@ -193,7 +194,7 @@ fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approv
         // Somebody is there, though a pipe or a loop has the input.
         ask(BufReader::new(File::open("/dev/tty").context("cannot ask before signing; give --yes")?))?;
     }
-    Ok(keys.iter().map(|key| proposal.approve(key)).collect())
+    keys.iter().map(|key| proposal.approve(key)).collect()
 }
 
 fn ask(mut terminal: impl BufRead) -> anyhow::Result<()> {

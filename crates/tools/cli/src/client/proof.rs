@@ -3,7 +3,7 @@
 use super::read::Query;
 use crate::{
     arguments::{Connection, Trust, duration, served_genesis},
-    files::{read_genesis, read_json, write_json},
+    files::{read_code, read_genesis, read_json, write_json},
     output::{Exit, Output, note, text},
 };
 use anyhow::Context;
@@ -12,8 +12,11 @@ use std::{
     path::PathBuf,
     time::{Duration, SystemTime},
 };
-use stepwise_client::{Error, Verifier, age};
-use stepwise_types::{Hash, Height, api::ProvenAnswer};
+use stepwise_client::{Client, Error, FalseProof, Verifier, age};
+use stepwise_types::{
+    Hash, Height,
+    api::{ProofForm, ProvenAnswer},
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,6 +28,9 @@ pub enum Command {
     Check {
         /// What `proof get --out` or POST /v1/proof gave
         file: PathBuf,
+        /// A module that a compact proof needs [default: it is fetched from a node]
+        #[arg(long, value_name = "FILE")]
+        code: Vec<PathBuf>,
         #[command(flatten)]
         since: Since,
         #[command(flatten)]
@@ -43,6 +49,10 @@ pub struct Get {
     /// [default: 2m or 10 block times, whichever is longer]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     max_age: Option<Duration>,
+    /// full, compact or signed. A signed answer needs over a third of the validators among the nodes
+    /// [default: full, and signed with a member's certificate]
+    #[arg(long, value_parser = |form: &str| serde_json::from_value::<ProofForm>(form.into()))]
+    form: Option<ProofForm>,
     /// Save the proof in a new file
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -79,10 +89,20 @@ fn trust_is_required() -> clap::ArgGroup {
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let (proven, chain_id) = match command {
         Command::Get(get) => get.run().await?,
-        Command::Check { file, since, trust, connection } => {
+        Command::Check { file, code, since, trust, connection } => {
             let (proven, verifier) =
                 (read_json(&file, "a proof")?, since.verifier(&trust, &connection).await?);
-            verifier.check(&proven).map_err(|lie| Exit::CheckFailed(text::plain(&lie.0)))?;
+            let failed = |lie: FalseProof| Exit::CheckFailed(text::plain(&lie.0));
+            for path in code {
+                verifier.runtimes().compile(&read_code(&path)?)?;
+            }
+            for hash in verifier.lacks(&proven).map_err(failed)? {
+                let code = connection.for_reading()?.retry(async |node: Client| node.code(hash).await).await;
+                verifier
+                    .runtimes()
+                    .compile(&code.with_context(|| format!("give the module {hash} with --code"))?)?;
+            }
+            verifier.check(&proven).map_err(failed)?;
             (proven, verifier.chain_id())
         }
     };
@@ -119,8 +139,9 @@ impl Get {
         let Query { request, min_height, connection } = &self.query;
         let verifier = self.since.verifier(&self.trust, connection).await?;
         let warn = |error: &Error| note(format_args!("warning: {}", text::plain(&error.to_string())));
-        let proven =
-            verifier.read(&connection.for_reading()?, request, *min_height, self.max_age, warn).await?;
+        let proven = verifier
+            .read(&connection.for_reading()?, request, *min_height, self.max_age, self.form, warn)
+            .await?;
         self.out.iter().try_for_each(|path| write_json(path, &proven))?;
         Ok((proven, verifier.chain_id()))
     }

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use std::path::{Path, PathBuf};
 use stepwise_admin::recovery;
-use stepwise_client::{files::read_text, keys};
+use stepwise_client::{Signer, files::read_text};
 use stepwise_trust::{Loss, Recovery, RecoveryFile};
 use stepwise_types::{Hash, api::MAX_RECOVERY_BYTES};
 
@@ -56,7 +56,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Sign { file, key, out, accept_loss } => {
             let mut file = read(&file)?;
-            recovery::sign(&mut file, &keys::read(&key)?, accept_loss)?;
+            recovery::sign(&mut file, &Signer::read(&key)?, accept_loss)?;
             (file, out)
         }
         Command::Apply { files, nodes } => {

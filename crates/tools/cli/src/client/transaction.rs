@@ -13,11 +13,11 @@ use std::{
     time::Duration,
 };
 use stepwise_client::{
-    keys,
-    payment::{Order, Payment, check_life, check_text},
+    Signer,
+    payment::{MemberKey, Order, Payment, check_life, check_text},
 };
 use stepwise_types::{
-    Hash, Height, Nonce, NonceTag, Transaction,
+    Hash, Height, Nonce, NonceTag, PublicKey, Transaction,
     api::{Accepted, Fate, TransactionStatus},
 };
 
@@ -47,6 +47,9 @@ pub struct Send {
     /// A key file, or a folder in which to find the key that owns the call's account
     #[arg(long, visible_alias = "keys", value_name = "PATH", env = "STEPWISE_KEY")]
     key: Option<PathBuf>,
+    /// The member to sign for, by its id, if the key is not its first
+    #[arg(long, value_name = "ID", env = "STEPWISE_MEMBER")]
+    member: Option<PublicKey>,
     /// The last height at which it may run [default: 50 blocks ahead]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
@@ -56,7 +59,7 @@ pub struct Send {
     /// The first height at which it may run. The expiry may then be up to a million blocks later
     #[arg(long, value_name = "HEIGHT", requires = "expires")]
     starts: Option<Height>,
-    /// 32 hex digits. With the same call, key, start and expiry, the transaction runs at most once [default: random]
+    /// 32 hex digits. With the same call, member, start and expiry, the transaction runs at most once [default: random]
     #[arg(long, requires = "expires")]
     nonce: Option<Nonce>,
     /// Sign for no other chain than this. A nonce that `tx send` did not choose needs it
@@ -131,8 +134,8 @@ impl Send {
                 .await
                 .with_context(|| format!("cannot find the chain that {} is signed for", path.display())),
             (None, Some(call), Some(keys)) => {
-                let Self { chain_id, starts, life, expires, nonce, .. } = *self;
-                Order { call, keys, chain_id, starts, life, expires, nonce }.sign(&nodes).await
+                let Self { member, chain_id, starts, life, expires, nonce, .. } = *self;
+                Order { call, keys, member, chain_id, starts, life, expires, nonce }.sign(&nodes).await
             }
             _ => bail!("give a call and --key, or --signed"),
         }
@@ -154,6 +157,9 @@ pub struct Sign {
     /// The key file
     #[arg(long, value_name = "FILE", env = "STEPWISE_KEY")]
     key: PathBuf,
+    /// The member to sign for, by its id, if the key is not its first
+    #[arg(long, value_name = "ID", env = "STEPWISE_MEMBER")]
+    member: Option<PublicKey>,
     /// The chain, as `status` shows it
     #[arg(long, value_name = "HASH")]
     chain_id: Hash,
@@ -175,10 +181,10 @@ impl Sign {
     fn run(self, output: Output) -> anyhow::Result<()> {
         check_text(&self.call)?;
         check_life(self.starts, self.expires)?;
-        let key = keys::read_file(&self.key)?;
+        let key = MemberKey::new(Signer::read_file(&self.key)?, self.member);
         let nonce = self.nonce.unwrap_or(Nonce(rand::random()).ending_in(self.nonce_tag));
-        let unsigned = Transaction::unsigned(key.public(), self.expires, nonce, self.call);
-        let transaction = Transaction { starts: self.starts, ..unsigned }.signed_by(&self.chain_id, &key);
+        let unsigned = Transaction::unsigned(key.member, self.expires, nonce, self.call);
+        let transaction = key.sign(&self.chain_id, Transaction { starts: self.starts, ..unsigned })?;
         eprintln!("signed {}", transaction.id(&self.chain_id));
         output.print(&transaction, serde_json::to_string(&transaction)?)
     }

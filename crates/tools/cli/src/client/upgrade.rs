@@ -17,9 +17,10 @@ use stepwise_admin::upgrade::{
 };
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
-    Protocol, PublicKey,
+    MemberKeys, Protocol, PublicKey,
     api::Governance,
     governance::{Action, Approval, ChangeKind, Mode, Upgrade},
+    limits::MAX_MEMBER_KEYS,
 };
 
 #[derive(clap::Subcommand)]
@@ -109,10 +110,20 @@ pub enum Command {
         #[command(flatten)]
         draft: Draft,
     },
-    /// Draft a motion to let keys sign transactions
+    /// Draft a motion to admit members, each by its first key
     AddMembers(Members),
-    /// Draft a motion to stop keys from signing transactions
+    /// Draft a motion to stop members from sending transactions, with any of their keys
     RemoveMembers(Members),
+    /// Draft a motion to replace all of a member's keys, as after a loss or a theft
+    MemberKeys {
+        /// The member's id, which is its first key
+        member: PublicKey,
+        /// The public keys that sign for it from then on
+        #[arg(required = true, value_name = "PUBLIC_KEY", num_args = 1..=MAX_MEMBER_KEYS)]
+        signing_keys: Vec<PublicKey>,
+        #[command(flatten)]
+        draft: Draft,
+    },
     /// Draft a motion to run a call with the operators' authority
     Call {
         /// The call as JSON
@@ -141,6 +152,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
         Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
+        Command::MemberKeys { member, signing_keys, draft } => {
+            (draft, Action::MemberKeys(MemberKeys { member, keys: signing_keys.into_iter().collect() }))
+        }
         Command::Call { call, again_after, draft } => {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
             match again_after {

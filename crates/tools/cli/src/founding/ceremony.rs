@@ -17,6 +17,9 @@ pub enum Command {
         /// Where the other validators reach yours
         #[arg(long, value_name = "HOST:PORT")]
         address: String,
+        /// Use this key file as your operator's key, such as one that names a key in an HSM [default: a new key]
+        #[arg(long, value_name = "FILE")]
+        operator_key: Option<PathBuf>,
         /// A new folder, for validator.key, operator/0.key and card.json
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -51,8 +54,9 @@ pub fn ask_for_witness(seat: &Seat) {
 
 fn perform(command: Command, output: Output) -> anyhow::Result<()> {
     let (charter, genesis) = match command {
-        Command::Card { name, address, out } => {
-            let card = ceremony::card(&name, &address, &out).map_err(|error| anyhow::anyhow!("{error:#}"))?;
+        Command::Card { name, address, operator_key, out } => {
+            let card = ceremony::card(&name, &address, operator_key.as_deref(), &out)
+                .map_err(|error| anyhow::anyhow!("{error:#}"))?;
             let text = format!(
                 "Send {} to the others. The keys beside it are private.\nOnly this machine's memory knows that they \
                  are new, so do not reboot it before the chain has begun.",

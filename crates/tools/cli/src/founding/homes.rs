@@ -195,6 +195,10 @@ async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
     let upstream = arguments.upstream.iter().map(|client| client.secret_url().to_owned()).collect();
     let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
-    let create = || Ok(Home::create(&arguments.home, &config, &genesis, None)?);
+    let create = || {
+        let home = Home::create(&arguments.home, &config, &genesis, None)?;
+        stepwise_client::Certificates::from_env().keep_in(home.dir())?;
+        Ok(home)
+    };
     home_on_history_of(&genesis, &arguments.upstream, create).await
 }

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use serde_json::json;
 use std::path::PathBuf;
 use stepwise_admin::may_stop;
-use stepwise_admin::processes::local_url;
+use stepwise_admin::processes::local_client;
 use stepwise_client::Client;
 
 #[derive(clap::Args)]
@@ -24,7 +24,7 @@ pub struct MayStop {
 impl MayStop {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let home = self.settings.open(&self.home)?;
-        let client = Client::new(&local_url(&home))?;
+        let client = local_client(&home)?;
         let leave = may_stop::decide(&home, &client, self.witness.as_ref()).await?;
         let (may_stop, reason) = (leave.may_stop, leave.to_string());
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;

@@ -9,6 +9,12 @@ pub struct Settings {
     /// Where the HTTP API listens
     #[arg(long, env = "STEPWISE_API", value_name = "IP:PORT")]
     api: Option<SocketAddr>,
+    /// Let that listener answer without the token in the home's api.token
+    #[arg(long, env = "STEPWISE_API_OPEN", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    api_open: Option<bool>,
+    /// Where the API listens for clients with certificates. It needs the home's folder tls
+    #[arg(long, env = "STEPWISE_TLS_API", value_name = "IP:PORT")]
+    tls_api: Option<SocketAddr>,
     /// The public names by which clients may address the API
     #[arg(long, env = "STEPWISE_API_HOSTS", value_delimiter = ',', value_name = "NAME")]
     api_hosts: Option<Vec<String>>,
@@ -47,6 +53,8 @@ impl Settings {
     pub fn apply(self, file: Config) -> Config {
         Config {
             api: self.api.unwrap_or(file.api),
+            api_open: self.api_open.unwrap_or(file.api_open),
+            tls_api: self.tls_api.or(file.tls_api),
             api_hosts: self.api_hosts.unwrap_or(file.api_hosts),
             listen: self.listen.unwrap_or(file.listen),
             address: self.address.or(file.address),

@@ -46,6 +46,9 @@ pub fn node(node: &NodeStatus) -> String {
     let NodeStatus { applied_height, lag_blocks, peers, pool_transactions, .. } = node;
     let voting = if node.voting { "voting" } else { "not voting" };
     let place = format!("{condition}, {voting}, has block {applied_height}, {lag_blocks} behind");
+    if node.abridged {
+        return row("node", place);
+    }
     let load = format!("{peers} peers, {pool_transactions} pooled, {} on disk", HumanBytes(node.disk_bytes));
     let mut rows = vec![row("node", format!("{place}, {load}"))];
     rows.extend(node.voters.as_ref().map(|seen| row("validators", seen)));

@@ -41,6 +41,7 @@ pub fn start(dir: &Path, line: &str) -> Running {
     let stream = |name| fs::File::create(streams.path().join(name)).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
     command.current_dir(dir).arg("--json").args(line.split_whitespace()).stdin(Stdio::piped());
+    command.env("STEPWISE_API_OPEN", "true");
     command.envs(Some(dir.join(OWN_MEMORY)).filter(|it| it.exists()).map(|it| ("STEPWISE_MEMORY_DIR", it)));
     Running(command.stdout(stream("out")).stderr(stream("err")).spawn().unwrap(), streams)
 }

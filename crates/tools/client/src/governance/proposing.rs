@@ -5,7 +5,7 @@ use crate::Nodes;
 use anyhow::{Result, ensure};
 use std::{num::ParseIntError, str::FromStr};
 use stepwise_types::{
-    Hash, Height, SecretKey,
+    Hash, Height, Signing,
     api::Governance,
     encode,
     governance::{Action, Approval, Motion},
@@ -30,8 +30,8 @@ pub struct Proposal {
 
 impl Proposal {
     /// One operator's approval of it.
-    pub fn approve(&self, key: &SecretKey) -> Approval {
-        self.motion.approve_on(self.branch, key)
+    pub fn approve<K: Signing>(&self, key: &K) -> Result<Approval, K::Error> {
+        self.motion.approve_with(self.branch, key)
     }
 }
 

@@ -198,7 +198,9 @@ fn answer(state: &State, request: &str) -> Result<Answer, Error> {
     match state.query(request) {
         Ok(answer) => Ok(Some(Ok(answer))),
         Err(QueryError::Rejected(reason)) => Ok(Some(Err(reason))),
-        Err(QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Building(_)) => Ok(None),
+        Err(
+            QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Building(_) | QueryError::Private,
+        ) => Ok(None),
         Err(QueryError::Fault(fault)) => Err(fault.into()),
     }
 }

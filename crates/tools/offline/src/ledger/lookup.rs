@@ -18,7 +18,7 @@ use stepwise_vm::{Abort, Block, Ledger, PlaceRef, Stop};
 pub fn look_up(state: &State, request: &str) -> Result<Option<String>, Error> {
     match state.query(request) {
         Ok(answer) => return Ok(Some(answer)),
-        Err(QueryError::Rejected(_)) => return Ok(None),
+        Err(QueryError::Rejected(_) | QueryError::Private) => return Ok(None),
         Err(QueryError::Fault(fault)) => return Err(fault.into()),
         Err(QueryError::Parked(_) | QueryError::Converting(_)) => {}
         Err(error @ QueryError::Building(_)) => return Err(Error::Refused(error.to_string())),

@@ -1,0 +1,26 @@
+//! A member's query reads nothing of others.
+
+use serde_json::json;
+use stepwise_engine::QueryError;
+use stepwise_fixtures::ledger::*;
+use stepwise_types::Phase;
+
+#[test]
+fn all_through_a_fold_the_owner_gets_the_plain_answer_and_another_member_one_refusal() {
+    let mut chain = Chain::on_v2(&accounts(30, 3000));
+    chain.prepare("marrow-v3");
+    let mut waits = 0;
+    while chain.state.system().layout < 3 || chain.phase() != Phase::Finished {
+        chain.block(u32::from(waits > 0) * 20, &[]);
+        for (name, account) in [("account", "a0"), ("holds", "a0"), ("hold_counts", "a0"), ("account", "a7")]
+        {
+            let query = json!({name: {"account": account}}).to_string();
+            let [plain, own, other] = [None, Some(member().public()), Some(validator(9).public())]
+                .map(|only| chain.state.query_as(only, &query));
+            assert_eq!(format!("{own:?}"), format!("{plain:?}"));
+            assert!(matches!(other, Err(QueryError::Private)), "{other:?}");
+            waits += usize::from(matches!(own, Err(QueryError::Converting(_))));
+        }
+        assert!(waits > 0, "the large account waits at first");
+    }
+}

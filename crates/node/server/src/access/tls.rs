@@ -1,0 +1,196 @@
+//! The TLS listener's certificates, and whom a client's certificate names.
+//!
+//! The files are read again every second, and a connection's certificate is then checked again. So a withdrawal, an
+//! expiry or a new authority needs no restart, and reaches connections that are open.
+
+use super::Viewer;
+use parking_lot::{Mutex, RwLock};
+use rustls::{
+    RootCertStore, ServerConfig,
+    crypto::aws_lc_rs,
+    pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+};
+use std::{
+    collections::HashSet,
+    error::Error,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use webpki::EndEntityCert;
+
+const CERTIFICATE: &str = "node.crt";
+const KEY: &str = "node.key";
+const AUTHORITIES: &str = "ca.crt";
+const WITHDRAWN: &str = "withdrawn.crt";
+
+/// Starts the URI, among a certificate's alternative names, that names a member or a role.
+const NAME_PREFIX: &str = "urn:stepwise:";
+
+const RELOAD: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
+
+/// The certificates in one folder, kept up to date.
+pub struct Tls {
+    folder: PathBuf,
+    current: RwLock<Arc<Files>>,
+}
+
+struct Files {
+    keys: Keys,
+    /// The public keys of the withdrawn certificates, unless the list cannot be read. A certificate's own bytes would
+    /// not do, since anybody can turn an ECDSA signature into another that holds.
+    withdrawn: Option<HashSet<Vec<u8>>>,
+}
+
+#[derive(Clone)]
+struct Keys {
+    acceptor: TlsAcceptor,
+    verifier: Arc<dyn ClientCertVerifier>,
+}
+
+/// The other end of one connection.
+pub struct Peer {
+    tls: Arc<Tls>,
+    chain: Vec<CertificateDer<'static>>,
+    judged: Mutex<Option<(Arc<Files>, Viewer)>>,
+}
+
+impl Tls {
+    /// Reads the folder.
+    pub fn open(folder: PathBuf) -> io::Result<Arc<Self>> {
+        let files = Files { keys: read_keys(&folder)?, withdrawn: Some(read_withdrawn(&folder)?) };
+        Ok(Arc::new(Self { folder, current: RwLock::new(files.into()) }))
+    }
+
+    /// Follows the folder for ever. Keys that are half replaced leave the old ones in use, but while the withdrawn
+    /// certificates are unknown, none counts.
+    pub(crate) async fn follow(self: Arc<Self>) {
+        let mut reported = None;
+        loop {
+            tokio::time::sleep(RELOAD).await;
+            let tls = self.clone();
+            let trouble = tokio::task::spawn_blocking(move || tls.reload()).await.ok().flatten();
+            if let Some(error) = trouble.as_ref().filter(|_| trouble != reported) {
+                tracing::error!(%error, "cannot read the TLS files");
+            }
+            reported = trouble;
+        }
+    }
+
+    fn reload(&self) -> Option<String> {
+        let (keys, withdrawn) = (read_keys(&self.folder), read_withdrawn(&self.folder));
+        let trouble = withdrawn.as_ref().err().or(keys.as_ref().err()).map(io::Error::to_string);
+        let keys = keys.unwrap_or_else(|_| self.current.read().keys.clone());
+        *self.current.write() = Files { keys, withdrawn: withdrawn.ok() }.into();
+        trouble
+    }
+
+    /// Completes a handshake with a client whose certificate an authority has signed.
+    pub(crate) async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
+        self: Arc<Self>,
+        stream: S,
+    ) -> Option<(TlsStream<S>, Peer)> {
+        let acceptor = self.current.read().keys.acceptor.clone();
+        let stream = tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream)).await.ok()?.ok()?;
+        let chain = stream.get_ref().1.peer_certificates()?.to_vec();
+        Some((stream, Peer { tls: self, chain, judged: Mutex::default() }))
+    }
+}
+
+impl Peer {
+    pub fn viewer(&self) -> Viewer {
+        let (files, mut judged) = (self.tls.current.read().clone(), self.judged.lock());
+        judged.take_if(|(by, _)| !Arc::ptr_eq(by, &files));
+        judged
+            .get_or_insert_with(|| (files.clone(), files.judge(&self.chain).unwrap_or_else(Viewer::Barred)))
+            .1
+    }
+}
+
+impl Files {
+    fn judge(&self, chain: &[CertificateDer<'_>]) -> Result<Viewer, &'static str> {
+        const INVALID: &str = "it has expired, or its authority is no longer trusted";
+        let withdrawn =
+            self.withdrawn.as_ref().ok_or("the node cannot read which certificates are withdrawn")?;
+        let (own, issuers) = chain.split_first().ok_or(INVALID)?;
+        self.keys.verifier.verify_client_cert(own, issuers, UnixTime::now()).map_err(|_| INVALID)?;
+        if chain.iter().any(|it| public_key(it).is_ok_and(|key| withdrawn.contains(&key))) {
+            return Err("it has been withdrawn");
+        }
+        let own = EndEntityCert::try_from(own).map_err(|_| INVALID)?;
+        named(own.valid_uri_names()).ok_or("it must name exactly one member or role")
+    }
+}
+
+fn named<'a>(uris: impl Iterator<Item = &'a str>) -> Option<Viewer> {
+    match Vec::from_iter(uris.filter_map(|uri| uri.strip_prefix(NAME_PREFIX)))[..] {
+        ["role:operator"] => Some(Viewer::Operator),
+        ["role:monitor"] => Some(Viewer::Monitor),
+        [name] => name.strip_prefix("member:")?.parse().ok().map(Viewer::Member),
+        _ => None,
+    }
+}
+
+fn read_keys(folder: &Path) -> io::Result<Keys> {
+    let provider = Arc::new(aws_lc_rs::default_provider());
+    let verifier = read(&folder.join(AUTHORITIES), |text| {
+        let mut roots = RootCertStore::empty();
+        certificates(text)?.into_iter().try_for_each(|authority| roots.add(authority))?;
+        Ok(WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?)
+    })?;
+    let key = read(&folder.join(KEY), |text| Ok(PrivateKeyDer::from_pem_slice(text.as_bytes())?))?;
+    let server = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let server = server.map_err(io::Error::other)?.with_client_cert_verifier(verifier.clone());
+    let server =
+        read(&folder.join(CERTIFICATE), |text| Ok(server.with_single_cert(certificates(text)?, key)?))?;
+    Ok(Keys { acceptor: Arc::new(server).into(), verifier })
+}
+
+fn read_withdrawn(folder: &Path) -> io::Result<HashSet<Vec<u8>>> {
+    let path = folder.join(WITHDRAWN);
+    if !path.try_exists()? {
+        return Ok(HashSet::new());
+    }
+    read(&path, |text| {
+        // A PEM reader skips what it does not know, and so would take a key or a CRL for an empty list.
+        let listed = certificates(text)?;
+        if listed.len() != text.matches("-----BEGIN").count() || listed.is_empty() != text.trim().is_empty() {
+            return Err("it may hold only certificates in PEM form".into());
+        }
+        Ok(listed.iter().map(public_key).collect::<Result<_, _>>()?)
+    })
+}
+
+fn public_key(certificate: &CertificateDer<'_>) -> Result<Vec<u8>, webpki::Error> {
+    Ok(EndEntityCert::try_from(certificate)?.subject_public_key_info().to_vec())
+}
+
+fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, Box<dyn Error>> {
+    Ok(CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<_, _>>()?)
+}
+
+fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Box<dyn Error>>) -> io::Result<T> {
+    let parsed = fs::read_to_string(path).map_err(Box::from).and_then(|text| parse(&text));
+    parsed.map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_types::PublicKey;
+
+    #[test]
+    fn a_certificate_with_no_name_or_two_names_nobody() {
+        let (key, operator) = (PublicKey([7; 32]), "urn:stepwise:role:operator");
+        let member = &*format!("urn:stepwise:member:{key}");
+        assert_eq!(named(["spiffe://bank", member].into_iter()), Some(Viewer::Member(key)));
+        for uris in [&[][..], &[member, operator], &["urn:stepwise:role:root"], &["urn:stepwise:member:07"]] {
+            assert_eq!(named(uris.iter().copied()), None);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+"""Who may see what, on the TLS listener and on the plain one."""
+
+import json
+import os
+
+import pytest
+import urllib3
+from access import PrivateNet
+from harness import PROGRAM, ROOT, RUNTIMES, attempt, eventually, fetch, own_ports, running, stepwise
+from stepwise_client import Client, Key, Refused, Succeeded, calls
+
+SECRET = "rivals-secret"
+
+
+@pytest.fixture(scope="module")
+def net(tmp_path_factory):
+    """In the middle of a migration, with an open motion that names the rival's account."""
+    with PrivateNet(tmp_path_factory.mktemp("private")) as network:
+        network.own = network.send("bank", {"open": {"account": "ours"}})
+        network.send("rival", {"open": {"account": SECRET}})
+        hold = {"account": SECRET, "hold": "1", "amount": "0", "memo": SECRET}
+        network.other = network.send("rival", {"place_hold": hold})
+        code = RUNTIMES / "marrow-v2.wasm"
+        network.run("devnet", "upgrade", "--dir=net", "--code", code, "--items-per-block=1")
+        network.await_phase("migrating")
+        network.run("upgrade", "pause", "--key=net/operators")
+        network.run("upgrade", "call", json.dumps({"open": {"account": SECRET}}), "--key=net/operators/0.key")
+        yield network
+
+
+def query(account):
+    return {"account": {"account": account}}
+
+
+def test_no_route_shows_a_member_anything_of_another(net):
+    places = {"height": net.other["height"], "sequence": 0, "hash": net.run("status")["code_hash"]}
+    marks = [SECRET, SECRET.encode().hex(), net.other["id"]]
+
+    def routes_that_show(who):
+        for route, methods in json.loads((ROOT / "docs/openapi.json").read_text())["paths"].items():
+            path = route.format(id=net.rival if "members" in route else net.other["id"], **places)
+            for method, operation in methods.items():
+                wanted = {it["name"] for it in operation.get("parameters", []) if it.get("required")}
+                given = "&".join(it for it in ["from=1", f"account={SECRET}"] if it.split("=")[0] in wanted)
+                answer = net.ask(who, f"{path}?{given}", query(SECRET) if method == "post" else None)
+                # An answer may repeat the id that was asked for.
+                text = answer.data.decode("latin-1").replace(f'"{net.other["id"]}","status":"unknown"', "")
+                if any(mark in text for mark in marks):
+                    yield route
+
+    shown = set(routes_that_show("operator"))
+    assert shown >= {
+        "/v1/query",
+        "/v1/proof",
+        "/v1/feed",
+        "/v1/status",
+        "/v1/transactions/{id}",
+        "/v1/upgrade",
+    }
+    assert "/v1/blocks/{height}/results" in set(routes_that_show("rival"))
+    assert [*routes_that_show("bank"), *routes_that_show("monitor"), *routes_that_show("node")] == []
+    for path, allowed in [
+        ("/metrics", ["monitor", "operator"]),
+        ("/", ["operator"]),
+        ("/v1/node", ["operator"]),
+    ]:
+        assert [who for who in ["bank", "monitor", "operator"] if net.ask(who, path).status == 200] == allowed
+    assert net.rival not in net.ask("bank", "/v1/status").data.decode()
+
+
+def test_a_query_tells_another_members_account_from_an_absent_one_in_no_way(net):
+    asked = [
+        query(SECRET),
+        query("absent"),
+        {"holds": {"account": SECRET}},
+        {"hold": {"account": SECRET, "hold": 2}},
+    ]
+    answers = [net.ask("bank", route, body) for route in ["/v1/query", "/v1/proof"] for body in asked]
+    assert {(it.status, it.data) for it in answers} == {(403, answers[0].data)}
+    assert net.run_as("rival", "query", json.dumps(asked[2]))["result"]["holds"][0]["memo"] == SECRET
+    assert net.run_as("rival", "query", json.dumps(asked[3]))["result"] is None
+    dollars = {"currency": "USD", "decimals": 2, "issuer": net.rival}
+    added = net.run("upgrade", "call", json.dumps({"add_currency": dollars}), "--key=net/operators")
+    fresh = f"--min-height={added['decision']['height']}"
+    assert net.run_as("bank", "query", '{"currency": {"currency": "USD"}}', fresh)["result"]["decimals"] == 2
+
+
+def test_a_member_acts_only_in_its_own_name_and_copies_no_ledger(net):
+    theirs = net.client("rival").sign(Key.load(net.folder / "net/keys/1.key"), calls.open_account("x"))
+    assert net.ask("bank", "/v1/transactions", json.loads(theirs.to_json())).status == 403
+    assert net.ask("bank", f"/v1/members/{net.rival}").status == 403
+    save = ["snapshot", "save", "--chain-id", net.chain, "--out=snapshot"]
+    assert net.ask("bank", "/v1/sync", {}).status == 403
+    net.run_as("operator", *save)
+
+
+def test_a_member_sees_the_outcome_of_a_payment_that_it_sent_elsewhere(net):
+    sent = net.run("tx", "send", '{"open": {"account": "elsewhere"}}', "--key=net/keys/0.key")
+    assert net.run_as("bank", "tx", "status", sent["id"], "--wait=60s") == sent
+
+
+def test_a_members_proof_needs_over_a_third_of_the_validators_and_shows_no_neighbour(net):
+    get = ["proof", "get", json.dumps(query("ours")), "--genesis", net.homes[0] / "genesis.json"]
+
+    def check(proof, *options):
+        (net.folder / "checked.json").write_text(json.dumps(proof))
+        return attempt("proof", "check", net.folder / "checked.json", *get[3:], *options).returncode
+
+    assert net.run_as("bank", *get, "--out=signed.json")["result"]["owner"] == net.bank
+    signed = json.loads((net.folder / "signed.json").read_text())
+    result, rest = signed["proof"][: -2 * (4 + 2 * 96)], signed["proof"][-2 * 2 * 96 :]
+    assert json.loads(bytes.fromhex(result)[5:]) == signed["result"], (
+        "it holds two signatures, and the answer"
+    )
+    assert check(signed) == 0
+    richer = signed["proof"].replace(b'"balance":"0"'.hex(), b'"balance":"9"'.hex())
+    assert check(signed | {"proof": richer, "result": signed["result"] | {"balance": "9"}}) == 3
+    assert check(signed | {"query": json.dumps(query(SECRET))}) == 3
+    for fewer in ["00000000", "01000000" + rest[:192], "02000000" + 2 * rest[:192]]:
+        assert check(signed | {"proof": result + fewer}) == 3
+    assert "too few validators" in net.attempt_as("bank", *get, "--node", net.urls[0]).stderr
+
+    sizes = {}
+    for form in ["full", "compact"]:
+        assert net.ask("bank", f"/v1/proof?form={form}", query("ours")).status == 403
+        assert (
+            net.run_as("operator", *get, "--form", form, f"--out={form}.json")["result"] == signed["result"]
+        )
+        sizes[form] = (net.folder / f"{form}.json").stat().st_size
+    assert sizes["compact"] * 8 < sizes["full"]
+    compact = json.loads((net.folder / "compact.json").read_text())
+    modules = [f"--code={RUNTIMES}/marrow-v{version}.wasm" for version in [1, 2]]
+    assert [check(compact, *modules), check(compact | {"result": None}, *modules)] == [0, 3]
+
+
+def test_python_pays_and_reads_with_a_certificate(net):
+    client = net.client("bank")
+    payment = client.sign(Key.load(net.folder / "net/keys/0.key"), calls.transfer("ours", "ours", 0))
+    assert isinstance(client.settle(payment, never_sent=True), Succeeded)
+    assert client.account("ours").value.owner == net.bank
+    with pytest.raises(Refused, match="forbidden"):
+        client.account(SECRET)
+
+
+def test_a_withdrawal_reaches_an_open_connection_and_a_broken_list_lets_nobody_in(net):
+    def is_let_in(who):
+        return net.ask(who, "/v1/genesis").status == 200
+
+    with pytest.raises(urllib3.exceptions.HTTPError):
+        is_let_in("forger")
+    withdrawn = net.homes[0] / "tls/withdrawn.crt"
+    assert is_let_in("spare")
+    withdrawn.write_text((net.folder / "spare.key").read_text())
+    eventually("the refusal of all", lambda: not is_let_in("bank"))
+    withdrawn.write_text((net.folder / "spare.crt").read_text())
+    eventually("the withdrawal", lambda: is_let_in("bank") and not is_let_in("spare"))
+    assert "withdrawn" in net.attempt_as("spare", "status", "--node", net.urls[0]).stderr
+
+
+def test_a_follower_keeps_its_certificate_and_asks_for_its_token(net):
+    home, api = net.folder / "follower", f"127.0.0.1:{own_ports(1)[0]}"
+    net.run_as(
+        "operator",
+        "node",
+        "follow",
+        "--home",
+        home,
+        "--upstream",
+        net.urls[0],
+        "--chain-id",
+        net.chain,
+        "--api",
+        api,
+    )
+    token, read = (
+        (home / "api.token").read_text().strip(),
+        ["query", json.dumps(query(SECRET)), "--node", api],
+    )
+    with running([PROGRAM, "node", "--home", home], net.folder / "follower.log"):
+        eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
+        for path in ["/", "/metrics", "/v1/status", "/v1/feed?from=1"]:
+            ask = [{}, {"Authorization": "Bearer wrong"}, {"Authorization": f"Bearer {token}"}]
+            statuses = [urllib3.request("GET", f"http://{api}{path}", headers=it).status for it in ask]
+            assert statuses == [401, 401, 200]
+        assert "STEPWISE_TOKEN_FILE" in attempt(*read).stderr
+        assert stepwise(*read, env=os.environ | {"STEPWISE_TOKEN_FILE": str(home / "api.token")})["result"]
+        assert Client([f"http://:{token}@{api}"], net.chain).account(SECRET).value
+        assert attempt("node", "may-stop", "--home", home).returncode == 0
+    assert token not in (net.folder / "follower.log").read_text()
+
+    def is_open(**variables):
+        with running(
+            [PROGRAM, "node", "--home", home], net.folder / "follower.log", env=os.environ | variables
+        ):
+            eventually("the follower", lambda: fetch(f"http://{api}/livez"))
+            return fetch(f"http://{api}/v1/node") is not None
+
+    assert is_open(STEPWISE_API_OPEN="true")
+    # As 0.6.0 wrote it.
+    (home / "config.toml").write_text((home / "config.toml").read_text().replace("api_open = false\n", ""))
+    assert is_open() and not is_open(STEPWISE_API_OPEN="false")

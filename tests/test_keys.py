@@ -1,0 +1,100 @@
+"""A bank moves its key into an HSM, loses it, and is helped by operators, all over TLS."""
+
+import json
+
+import pytest
+from access import PrivateNet, run_recipe
+from harness import attempt, stepwise
+from stepwise_client import Key, Refused, Rejected, Succeeded, Transaction, calls
+
+
+@pytest.fixture
+def hsm(tmp_path, monkeypatch):
+    """Gives the public half of hsm.key."""
+    (tmp_path / "tokens").mkdir()
+    (tmp_path / "softhsm.conf").write_text(f"directories.tokendir = {tmp_path}/tokens\n")
+    monkeypatch.setenv("SOFTHSM2_CONF", str(tmp_path / "softhsm.conf"))
+    run_recipe("integrate/keys.md", "bash", tmp_path)
+    monkeypatch.setenv("STEPWISE_PKCS11_PIN", "4711")
+    return stepwise("keys", "show", tmp_path / "hsm.key")["public"][0]
+
+
+def test_a_bank_outlives_its_keys(tmp_path, hsm):
+    with PrivateNet(tmp_path) as net:
+        client, first = net.client("bank"), Key.load(tmp_path / "net/keys/0.key")
+        by_hsm = ["--key=hsm.key", "--member", net.bank]
+        net.send("bank", {"open": {"account": "ours"}})
+        assert net.run_as("bank", "keys", "add", hsm, "--key=net/keys/0.key")["keys"] == sorted(
+            [net.bank, hsm]
+        )
+        assert "cannot revoke itself" in net.attempt_as("bank", "keys", "revoke", hsm, *by_hsm).stderr
+        assert "not among" in net.attempt_as("bank", "keys", "revoke", net.rival, *by_hsm).stderr
+
+        # A second run of either would fail, since the hold's id would be in use.
+        ran, waiting = (client.sign(first, calls.place_hold("ours", hold, 0)) for hold in [1, 2])
+        outcome = client.settle(ran)
+        assert net.run_as("bank", "keys", "revoke", net.bank, *by_hsm)["keys"] == [hsm]
+        repeat = ["--expires", ran.expires, "--nonce", ran.nonce, "--chain-id", net.chain]
+        again = net.run_as("bank", "tx", "send", ran.call, *repeat, *by_hsm)
+        assert (again["id"], Succeeded(again["height"])) == (ran.id, outcome)
+        assert client.members.keys(net.bank) == {hsm}
+        assert isinstance(client.settle(waiting, never_sent=True), Rejected)
+        in_hsm = Key.load(tmp_path / "hsm.key", net.bank)
+        resigned = Transaction.from_json(in_hsm.resign(waiting).to_json(), net.chain)
+        assert resigned.id == waiting.id and isinstance(client.settle(resigned), Succeeded)
+
+        spare, rescue = net.run("keys", "new", "--count=2", "--out=next")["public"]
+        assert client.members.add_key(in_hsm, spare) == {hsm, spare}
+        assert client.members.revoke_key(Key.load(tmp_path / "next/0.key", net.bank), hsm) == {spare}
+        with pytest.raises(Refused, match="does not sign"):
+            client.members.add_key(in_hsm, hsm)
+
+        # The key in the HSM becomes an operator's, and gives one of the four approvals that five operators need.
+        decided = net.run("upgrade", "roster", "--add-operator", hsm, "--height=+30", "--key=net/operators")
+        height = decided["decision"]["motion"]["action"]["roster"]["height"]
+        net.status_when("the new roster", lambda status: status["height"] > height)
+        net.run_as("operator", "upgrade", "member-keys", net.bank, rescue, "--out=motion.json")
+        for key in ["net/operators/0.key", "net/operators/1.key", "net/operators/2.key", "hsm.key"]:
+            tally = net.run_as("operator", "upgrade", "approve", "motion.json", "--key", key)
+            assert bool(tally["decision"]) == (key == "hsm.key")
+        net.send(
+            "bank",
+            {"release_hold": {"account": "ours", "hold": "2"}},
+            "--key=next/1.key",
+            "--member",
+            net.bank,
+        )
+
+        net.run("snapshot", "save", "--chain-id", net.chain, "--out=snapshot")
+        net.run("genesis", "from-snapshot", "snapshot", "--accept-loss", "--out=successor")
+    hosts = ",".join(f"127.0.0.1:{port}" for port in range(7801, 7805))
+    net.run(
+        "node",
+        "init",
+        "--genesis=successor",
+        "--operators=net/operators/public.txt",
+        "--hosts",
+        hosts,
+        "--out=homes",
+    )
+    genesis = json.loads((tmp_path / "homes/node0/genesis.json").read_text())
+    assert genesis["member_keys"] == [{"member": net.bank, "keys": [rescue]}]
+
+
+def test_a_card_is_signed_in_an_hsm_and_mistakes_are_named(tmp_path, hsm, monkeypatch):
+    card = ["ceremony", "card", "--name=first", "--address=127.0.0.1:7701", "--out=keys"]
+    stepwise(*card, "--operator-key=hsm.key", cwd=tmp_path)
+    assert json.loads((tmp_path / "keys/card.json").read_text())["operator"] == hsm
+    assert not (tmp_path / "keys/operator").exists()
+
+    uri = (tmp_path / "hsm.key").read_text().strip()
+    monkeypatch.setenv("STEPWISE_PKCS11_PIN", "wrong-pin")
+    for text, complaint in [
+        (uri, "PIN is incorrect"),
+        (uri.replace("=bank", "=other"), "0 tokens"),
+        (uri.replace("payments", "other") + "&pin-value=4711", "0 private"),
+        (uri + ".gone", "cannot load"),
+    ]:
+        (tmp_path / "wrong.key").write_text(text)
+        ended = attempt("keys", "show", "wrong.key", cwd=tmp_path)
+        assert ended.returncode == 1 and complaint in ended.stderr and "4711" not in ended.stderr
