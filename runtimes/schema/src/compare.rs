@@ -1,38 +1,48 @@
 //! Compares converted records with the old ones, field by field.
 
-use crate::description::{position, split_header};
 use crate::expression::{Expression, Scope};
 use crate::plan::{Plan, Rule, unstated};
-use crate::{Item, Problem, Root, Upgrade, Value, is_within};
+use crate::{Item, Items, Problem, Root, Upgrade, Value, is_within};
 
 type Report<'r> = dyn FnMut(Problem) + 'r;
 
 impl Upgrade {
     /// Reports each field of `new` that has neither its old value nor the declared one, and each record that comes
     /// or goes undeclared. Both sides are in order of key. For a fold they are the whole account.
-    pub fn compare(&self, account: &str, old: &[Item], new: &[Item], report: &mut dyn FnMut(Problem)) {
-        let (header, entries) = split_header(old);
+    pub fn compare<'o, 'n>(
+        &self,
+        account: &str,
+        old: impl Into<Items<'o>>,
+        new: impl Into<Items<'n>>,
+        report: &mut dyn FnMut(Problem),
+    ) {
+        let (old, new) = (old.into(), new.into());
+        let (header, entries) = old.split_header();
+        let is_whole = header.is_some() && Root::of(account, None) == Some(Root::Header);
         let header =
             header.and_then(|header| self.old.decode(account, header).ok()).map(|it| ("old_header", it));
         let entries = ("old_entries", Value::Entries(&self.old.schema.entry, entries));
         let whole = Vec::from_iter(header.into_iter().chain([entries]));
         let (scope, mut is_paired) = (Scope::new(&whole), vec![false; new.len()]);
-        for was in old {
-            let Some(root) = Root::of(account, was.key) else { continue };
+        old.for_each(|was| {
+            let Some(root) = Root::of(account, was.key) else { return };
             let report = &mut |problem: Problem| report(problem.at(was.key));
-            if let Err(reason) = self.compare_record(root, *was, new, &mut is_paired, &scope, report) {
+            if let Err(reason) = self.compare_record(root, was, new, &mut is_paired, &scope, report) {
                 report(Problem::new(root.name(), reason));
             }
-        }
+        });
         let mut added = 0u64;
-        for (is, _) in new.iter().zip(is_paired).filter(|(_, is_paired)| !is_paired) {
-            let Some(root) = Root::of(account, is.key) else { continue };
-            match self.check_added(root, *is, &scope) {
+        let mut check_added = |is: Item| {
+            let Some(root) = Root::of(account, is.key) else { return };
+            match self.check_added(root, is, &scope) {
                 Ok(()) => added += 1,
                 Err(reason) => report(Problem::new(format!("{}-added", root.name()), reason).at(is.key)),
             }
-        }
-        if old.first().is_some_and(|first| Root::of(account, first.key) == Some(Root::Header)) {
+        };
+        (0..new.len())
+            .filter(|index| !is_paired[*index])
+            .for_each(|index| _ = new.with(index, &mut check_added));
+        if is_whole {
             let declared = self.entries.added_count.as_ref().map(|count| count.evaluate(&scope));
             let reason = match declared.unwrap_or(Ok(Value::Number(0.into()))) {
                 Ok(declared) if declared == Value::Number(added.into()) => return,
@@ -48,6 +58,7 @@ impl Upgrade {
     /// Checks a whole converted account against the invariants that define its added fields. Any other invariant may
     /// have been broken before the conversion.
     pub fn check_added_fields(&self, account: &str, new: &[Item], report: &mut dyn FnMut(Problem)) {
+        let new = Items::Listed(new);
         let defines = |field: &str| self.by_invariant.iter().any(|added| is_within(added, field));
         for invariant in self.new.invariants.iter().filter(|it| defines(&it.field)) {
             self.new.check(invariant, account, new, report);
@@ -58,7 +69,7 @@ impl Upgrade {
         &'a self,
         root: Root,
         was: Item<'a>,
-        new: &[Item<'a>],
+        new: Items<'a>,
         is_paired: &mut [bool],
         account: &Scope<'_, 'a>,
         report: &mut Report,
@@ -75,10 +86,16 @@ impl Upgrade {
             Some(Value::Bytes(key)) => Some(key),
             Some(other) => return Err(format!("`conversion.entry_key` gives {other}, which is no key")),
         };
-        match position(new, key.as_deref()).filter(|index| !std::mem::replace(&mut is_paired[*index], true)) {
+        match new.position(key.as_deref()).filter(|index| !std::mem::replace(&mut is_paired[*index], true)) {
             Some(index) => {
-                let is = self.new.schema.shape(root).decode(new[index].body)?;
-                self.plans[root as usize].check(Some(&old), &is, &scope, report);
+                let check = |is: Item| {
+                    self.new
+                        .schema
+                        .shape(root)
+                        .decode(is.body)
+                        .map(|is| self.plans[root as usize].check(Some(&old), &is, &scope, report))
+                };
+                new.with(index, check).transpose()?;
             }
             None => {
                 let (name, key) = (root.name(), Value::Bytes(key.unwrap_or_default()));

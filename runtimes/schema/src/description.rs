@@ -1,7 +1,7 @@
 //! What one module says about itself, and the checks that need no other.
 
 use crate::expression::{Expression, Scope};
-use crate::{Expectations, Item, Problem, Root, Shape, Value};
+use crate::{Expectations, Item, Items, Problem, Root, Shape, Value};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -144,7 +144,13 @@ impl Description {
     }
 
     /// Checks all the records of one account, which are in order of key.
-    pub fn check_invariants(&self, account: &str, items: &[Item], report: &mut dyn FnMut(Problem)) {
+    pub fn check_invariants<'a>(
+        &self,
+        account: &str,
+        items: impl Into<Items<'a>>,
+        report: &mut dyn FnMut(Problem),
+    ) {
+        let items = items.into();
         self.invariants.iter().for_each(|invariant| self.check(invariant, account, items, report));
     }
 
@@ -152,18 +158,22 @@ impl Description {
         &self,
         invariant: &Invariant,
         account: &str,
-        items: &[Item],
+        items: Items,
         report: &mut dyn FnMut(Problem),
     ) {
         let Invariant { field, root, condition } = invariant;
-        let (header, entries) = split_header(items);
+        let (header, entries) = items.split_header();
+        let checked = if *root == Root::Header { Items::Listed(header.as_slice()) } else { entries };
         let header = header.and_then(|header| self.decode(account, header).ok()).map(|it| ("header", it));
         let whole = Vec::from_iter(
             header.into_iter().chain([("entries", Value::Entries(&self.schema.entry, entries))]),
         );
         let whole = Scope::new(&whole);
-        for item in items.iter().filter(|item| Root::of(account, item.key) == Some(*root)) {
-            let checked = self.decode(account, *item).and_then(|record| {
+        checked.for_each(|item| {
+            if Root::of(account, item.key) != Some(*root) {
+                return;
+            }
+            let checked = self.decode(account, item).and_then(|record| {
                 let names =
                     [(root.name(), record), ("key", Value::Bytes(item.key.unwrap_or_default().into()))];
                 match condition.holds(&whole.with(&names))? {
@@ -174,7 +184,7 @@ impl Description {
             if let Err(reason) = checked {
                 report(Problem::new(format!("invariant.{field}"), reason).at(item.key));
             }
-        }
+        });
     }
 
     /// The fields in which two states of one account differ.
@@ -192,8 +202,9 @@ impl Description {
         let mut fields = BTreeMap::<_, [Option<Value>; 2]>::new();
         for (side, items) in sides.iter().enumerate() {
             let others = sides[1 - side];
-            for item in
-                items.iter().filter(|item| position(others, item.key).is_none_or(|at| others[at] != **item))
+            for item in items
+                .iter()
+                .filter(|item| Items::Listed(others).position(item.key).is_none_or(|at| others[at] != **item))
             {
                 let record = self.decode(account, *item).unwrap_or(Value::Bytes(item.body.into()));
                 for (field, value) in record.fields("") {
@@ -207,17 +218,5 @@ impl Description {
                 Some(Change { root: Root::of(account, key)?, key, field, values })
             })
             .collect()
-    }
-}
-
-/// Where `items`, which are in order of key, have this key.
-pub(crate) fn position(items: &[Item], key: Option<&[u8]>) -> Option<usize> {
-    items.binary_search_by(|item| item.key.cmp(&key)).ok()
-}
-
-pub(crate) fn split_header<'s, 'a>(items: &'s [Item<'a>]) -> (Option<Item<'a>>, &'s [Item<'a>]) {
-    match items {
-        [header @ Item { key: None, .. }, entries @ ..] => (Some(*header), entries),
-        entries => (None, entries),
     }
 }

@@ -12,6 +12,7 @@ mod description;
 mod example;
 mod expectations;
 mod expression;
+mod items;
 #[cfg(feature = "native")]
 mod native;
 mod plan;
@@ -27,6 +28,7 @@ mod verdict;
 pub use description::{Description, Schema};
 pub use example::{Module, Records, TRAPPED};
 pub use expectations::Expectations;
+pub use items::{Entries, Items};
 #[cfg(feature = "native")]
 pub use native::check_upgrade;
 pub use review::{Review, Subject};

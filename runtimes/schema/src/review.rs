@@ -122,7 +122,7 @@ impl Review {
             let is_noticed = |it: &&Variation| {
                 let mut is_noticed = false;
                 let items = &accounts(&it.records)[it.account.as_str()];
-                description.check(invariant, &it.account, items, &mut |_| is_noticed = true);
+                description.check(invariant, &it.account, items.into(), &mut |_| is_noticed = true);
                 is_noticed
             };
             let (noticed, missed): (Vec<_>, Vec<_>) =

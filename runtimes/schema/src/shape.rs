@@ -3,7 +3,7 @@
 use crate::Value;
 use ethnum::I256;
 use serde::{Deserialize, Serialize};
-use std::{fmt, ops::Range};
+use std::{borrow::Cow, fmt, ops::Range};
 
 /// A stored type, as the SDK's `Stored` describes it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +39,13 @@ impl Shape {
         body: &'a [u8],
         spans: &mut Spans<'_, 'a>,
     ) -> Result<Value<'a>, String> {
-        let mut reader = Reader { body, position: 0, values_left: 16 * stepwise_abi::MAX_BODY_BYTES, spans };
-        let value = reader.read(self).filter(|_| reader.position == body.len());
-        value.ok_or_else(|| "the stored bytes do not match the module's schema".to_owned())
+        Reader::all(self, body, Cow::Borrowed, spans)
+            .ok_or_else(|| "the stored bytes do not match the module's schema".to_owned())
+    }
+
+    /// Reads a record that the value will outlive.
+    pub(crate) fn decode_copy(&self, body: &[u8]) -> Option<Value<'_>> {
+        Reader::all(self, body, |bytes| bytes.to_vec().into(), &mut |_, _| {})
     }
 
     /// Text, a key or other bytes, which count as one value.
@@ -112,15 +116,27 @@ impl fmt::Display for Shape {
     }
 }
 
-struct Reader<'s, 'a> {
-    body: &'a [u8],
+struct Reader<'s, 'a, 'b> {
+    body: &'b [u8],
+    keep: fn(&'b [u8]) -> Cow<'a, [u8]>,
     position: usize,
     /// Elements may take no bytes, so the body's length does not bound their number.
     values_left: usize,
     spans: &'s mut Spans<'s, 'a>,
 }
 
-impl<'a> Reader<'_, 'a> {
+impl<'s, 'a, 'b> Reader<'s, 'a, 'b> {
+    fn all(
+        shape: &'a Shape,
+        body: &'b [u8],
+        keep: fn(&'b [u8]) -> Cow<'a, [u8]>,
+        spans: &'s mut Spans<'s, 'a>,
+    ) -> Option<Value<'a>> {
+        let mut reader =
+            Self { body, keep, position: 0, values_left: 16 * stepwise_abi::MAX_BODY_BYTES, spans };
+        reader.read(shape).filter(|_| reader.position == body.len())
+    }
+
     fn read(&mut self, shape: &'a Shape) -> Option<Value<'a>> {
         self.values_left = self.values_left.checked_sub(1)?;
         let start = self.position;
@@ -135,7 +151,7 @@ impl<'a> Reader<'_, 'a> {
             Shape::List(length, element) => {
                 let length = length.map(u128::from).or_else(|| self.unsigned(4))? as usize;
                 match shape.is_bytes() {
-                    true => Value::Bytes(self.take(length)?.into()),
+                    true => Value::Bytes((self.keep)(self.take(length)?)),
                     false => Value::List((0..length).map(|_| self.read(element)).collect::<Option<_>>()?),
                 }
             }
@@ -153,7 +169,7 @@ impl<'a> Reader<'_, 'a> {
         Some(value)
     }
 
-    fn take(&mut self, length: usize) -> Option<&'a [u8]> {
+    fn take(&mut self, length: usize) -> Option<&'b [u8]> {
         let bytes = self.body[self.position..].get(..length)?;
         self.position += length;
         Some(bytes)

@@ -1,6 +1,6 @@
 //! A decoded record, or the result of an expression.
 
-use crate::{Item, Shape};
+use crate::{Items, Shape};
 use ethnum::I256;
 use std::{borrow::Cow, fmt, rc::Rc};
 
@@ -23,7 +23,7 @@ pub enum Value<'a> {
     /// A variant's name and content.
     Variant(&'a str, Rc<Value<'a>>),
     /// An account's entries. There may be millions, so each is decoded when it is needed.
-    Entries(&'a Shape, &'a [Item<'a>]),
+    Entries(&'a Shape, Items<'a>),
 }
 
 impl<'a> Value<'a> {

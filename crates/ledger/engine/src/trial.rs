@@ -86,7 +86,7 @@ impl State {
     }
 
     /// The first failure among some items from all over the ledger.
-    fn sample(
+    pub(crate) fn sample(
         &self,
         mut failure: impl FnMut(&Item<'_>) -> Result<Option<String>, Fault>,
     ) -> Result<Option<String>, Fault> {

@@ -8,7 +8,7 @@ mod wasm;
 
 pub use section::{describe, embed};
 pub use stepwise_schema::{
-    Description, Expectations, Item, Problem, Review, Schema, Shape, Upgrade, Value, accepts,
+    Description, Entries, Expectations, Item, Items, Problem, Review, Schema, Shape, Upgrade, Value, accepts,
     accepts_in_call, changed_outcome, is_same_error, is_trap,
 };
 

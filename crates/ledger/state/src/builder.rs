@@ -7,11 +7,15 @@
 
 use std::{ops::Range as Span, sync::Arc};
 
+use bytes::Bytes;
 use rayon::prelude::*;
 
 use crate::{
     Disk, Fault, Range, Result, Roots, Store, Tree,
-    format::{self, Summary, check_item, first_difference, page::Batch},
+    format::{
+        self, Summary, check_item, first_difference,
+        page::{self, Batch, Sorted},
+    },
     store::{
         record::{self, Location, tier},
         segment::{self, Segments, Stream},
@@ -19,8 +23,11 @@ use crate::{
     trie::link::Heat,
 };
 
-/// How much of a range is collected before it is hashed and written.
-const BATCH_BYTES: u64 = 16 << 20;
+/// How much is collected before it is hashed, and before it is written.
+const BATCH_BYTES: u64 = 8 << 20;
+
+/// The pages of such a batch that one thread hashes at once.
+const PAGES_TOGETHER: usize = 64;
 
 /// The seam before the first key and after the last. Real seams are counted from one.
 const EDGE: u16 = 0;
@@ -39,6 +46,51 @@ pub struct RootBuilder {
     ranges: [RangeBuilder; Range::ALL.len()],
 }
 
+/// Items in a row, with the pages made that no item outside them can change. That is most of a build's work, so any
+/// thread may do it.
+pub struct Pages {
+    range: Range,
+    /// The items before those pages, and after them, each with the seam on that side.
+    ends: [(Batch, u16); 2],
+    inner: Vec<Page>,
+}
+
+/// The seam before a page, its summary and its record.
+type Page = (u16, Summary, Bytes);
+
+impl Pages {
+    /// The keys must ascend.
+    pub fn of(range: Range, batch: Batch) -> Result<Self> {
+        let mut previous = &[][..];
+        let seams = batch.iter().map(|(key, value)| seam(std::mem::replace(&mut previous, key), key, value));
+        let run = RangeBuilder { seams: seams.collect::<Result<_>>()?, batch, ..RangeBuilder::new(range) };
+        let mut edges = (1..run.batch.len()).filter(|index| run.must_split_at(*index));
+        let Some((first, last)) = edges.next().zip(edges.next_back()) else {
+            return Ok(Self { range, ends: [(run.batch, EDGE), Default::default()], inner: Vec::new() });
+        };
+        let end = |span: Span<usize>, edge: usize| {
+            let mut items = Batch::default();
+            span.for_each(|index| items.push(run.batch.key(index), run.batch.value(index)));
+            (items, run.seams[edge])
+        };
+        let spans = Vec::from_iter(run.spans(first, None).take_while(|span| span.end <= last));
+        // The last pages stay open if their ends can be found only by looking past the run.
+        let last = spans.last().map_or(first, |span| span.end);
+        Ok(Self {
+            range,
+            ends: [end(0..first, first), end(last..run.batch.len(), last)],
+            inner: run.pages(&spans),
+        })
+    }
+}
+
+/// Checks an item, and gives the seam before it.
+#[inline]
+fn seam(previous: &[u8], key: &[u8], value: &[u8]) -> Result<u16> {
+    check_item(previous, key, value)?;
+    Ok(if previous.is_empty() { EDGE } else { first_difference(previous, key) + 1 })
+}
+
 impl Builder {
     pub(crate) fn new(store: Store) -> Self {
         let output = store.writable_disk().map(|disk| Output {
@@ -47,22 +99,34 @@ impl Builder {
             segments: Segments::default(),
             full_size: segment::full_size(0),
             records: Vec::new(),
+            unwritten_bytes: 0,
         });
         Self { ranges: Range::ALL.map(RangeBuilder::new), output }
     }
 
     /// Adds an item. Ranges may take turns, and the keys of each must ascend.
     pub fn push(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<()> {
+        self.feed(range, |builder, output| builder.push(key, value, output))
+    }
+
+    /// Adds many items.
+    pub fn add(&mut self, pages: Pages) -> Result<()> {
+        self.feed(pages.range, |builder, output| builder.add(pages, output))
+    }
+
+    fn feed(
+        &mut self,
+        range: Range,
+        step: impl FnOnce(&mut RangeBuilder, &mut Output) -> Result<()>,
+    ) -> Result<()> {
         let output = self.output.as_mut().map_err(|fault| fault.clone())?;
-        let builder = &mut self.ranges[range as usize];
-        builder.push(key, value)?;
-        if builder.is_full()
-            && let Err(fault) = builder.flush(false, output).and_then(|()| output.write())
-        {
+        let fed = step(&mut self.ranges[range as usize], output)
+            .and_then(|()| if output.unwritten_bytes >= BATCH_BYTES { output.write() } else { Ok(()) });
+        // A refused item leaves the build as it was.
+        if let Some(fault) = fed.as_ref().err().filter(|fault| !matches!(fault, Fault::Misuse(_))) {
             self.output = Err(fault.clone());
-            return Err(fault);
         }
-        Ok(())
+        fed
     }
 
     /// The tree of all items. Commit it, or a fork of it, before any other tree: a commit removes the
@@ -84,9 +148,12 @@ impl RootBuilder {
 
     /// Adds an item. Ranges may take turns, and the keys of each must ascend.
     pub fn push(&mut self, range: Range, key: &[u8], value: &[u8]) -> Result<()> {
-        let builder = &mut self.ranges[range as usize];
-        builder.push(key, value)?;
-        if builder.is_full() { builder.flush(false, &mut Discard) } else { Ok(()) }
+        self.ranges[range as usize].push(key, value, &mut Discard)
+    }
+
+    /// Adds many items.
+    pub fn add(&mut self, pages: Pages) -> Result<()> {
+        self.ranges[pages.range as usize].add(pages, &mut Discard)
     }
 
     /// The root of each range.
@@ -106,13 +173,13 @@ impl Default for RootBuilder {
 
 /// Where finished records go.
 trait Sink {
-    fn add(&mut self, stream: Stream, record: Vec<u8>) -> Result<Location>;
+    fn add(&mut self, stream: Stream, record: Bytes) -> Result<Location>;
 }
 
 struct Discard;
 
 impl Sink for Discard {
-    fn add(&mut self, _: Stream, _: Vec<u8>) -> Result<Location> {
+    fn add(&mut self, _: Stream, _: Bytes) -> Result<Location> {
         Ok(Location::default())
     }
 }
@@ -123,11 +190,12 @@ struct Output {
     segments: Segments,
     full_size: u32,
     /// Records that have a place, and are not yet written.
-    records: Vec<(Location, Vec<u8>)>,
+    records: Vec<(Location, Bytes)>,
+    unwritten_bytes: u64,
 }
 
 impl Sink for Output {
-    fn add(&mut self, stream: Stream, record: Vec<u8>) -> Result<Location> {
+    fn add(&mut self, stream: Stream, record: Bytes) -> Result<Location> {
         let files = self.segments.all.len();
         let location = self
             .segments
@@ -136,6 +204,7 @@ impl Sink for Output {
             // The final size is unknown, so files grow with the build, and somewhat ahead of it.
             self.full_size = segment::full_size(4 * self.segments.size());
         }
+        self.unwritten_bytes += record.len() as u64;
         self.records.push((location, record));
         Ok(location)
     }
@@ -152,6 +221,7 @@ impl Output {
             |_, _| (),
         )?;
         self.records.clear();
+        self.unwritten_bytes = 0;
         Ok(())
     }
 }
@@ -193,52 +263,99 @@ impl RangeBuilder {
         Self { range, batch: Batch::default(), seams: Vec::new(), spine: Vec::new() }
     }
 
-    fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        let previous = self.batch.last_key();
-        check_item(previous, key, value)?;
-        self.seams.push(if previous.is_empty() { EDGE } else { first_difference(previous, key) + 1 });
+    fn push(&mut self, key: &[u8], value: &[u8], sink: &mut impl Sink) -> Result<()> {
+        self.seams.push(seam(self.batch.last_key(), key, value)?);
         self.batch.push(key, value);
+        if self.batch.totals(0..self.batch.len()).bytes >= BATCH_BYTES {
+            self.flush(None, sink)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn add(&mut self, pages: Pages, sink: &mut impl Sink) -> Result<()> {
+        let Pages { ends: [(before, opening), (after, closing)], inner, .. } = pages;
+        let mut after = after.iter();
+        before.iter().try_for_each(|(key, value)| self.push(key, value, sink))?;
+        if let Some((key, value)) = after.next() {
+            self.flush(Some(opening), sink)?;
+            self.append(inner, sink)?;
+            self.seams.push(closing);
+            self.batch.push(key, value);
+        }
+        after.try_for_each(|(key, value)| self.push(key, value, sink))
+    }
+
+    /// Makes every page that later items cannot change. That leaves at least one item, unless a page is known to end at `last_seam`.
+    fn flush(&mut self, last_seam: Option<u16>, sink: &mut impl Sink) -> Result<()> {
+        let spans = Vec::from_iter(self.spans(0, last_seam));
+        let pages: Vec<_> = spans.par_chunks(PAGES_TOGETHER).map(|spans| self.pages(spans)).collect();
+        pages.into_iter().try_for_each(|pages| self.append(pages, sink))?;
+        let done = spans.last().map_or(0, |span| span.end);
+        self.batch.remove_first(done);
+        self.seams.drain(..done);
         Ok(())
     }
 
-    fn is_full(&self) -> bool {
-        self.batch.totals(0..self.batch.len()).bytes >= BATCH_BYTES
-    }
-
-    /// Makes every page that later items cannot change. That leaves at least one item, until the end.
-    fn flush(&mut self, at_end: bool, sink: &mut impl Sink) -> Result<()> {
-        let mut spans: Vec<Span<usize>> = Vec::new();
-        let mut start = 0;
-        while let Some(end) = self.page_end(start, at_end) {
-            spans.push(start..end);
-            start = end;
-        }
-        let pages: Vec<_> =
-            spans.par_iter().with_min_len(16).map(|span| self.batch.page(span.clone())).collect();
-        for (span, (summary, page)) in spans.into_iter().zip(pages) {
-            let seam = self.seams[span.start];
+    fn append(&mut self, pages: Vec<Page>, sink: &mut impl Sink) -> Result<()> {
+        for (seam, summary, page) in pages {
             self.close_deeper_than(seam, sink)?;
             let location = sink.add(Stream::of(self.range, 0, Heat::Cold, false), page)?;
             self.spine.push(Subtree { seam, summary, body: Body::Written(location) });
         }
-        self.batch.remove_first(start);
-        self.seams.drain(..start);
         Ok(())
     }
 
+    /// Encodes some pages, and hashes them side by side.
+    fn pages(&self, spans: &[Span<usize>]) -> Vec<Page> {
+        let records = Vec::from_iter(spans.iter().map(|span| self.batch.encode(span.clone())));
+        let hashes = page::hash_all(&Vec::from_iter(records.iter().map(Vec::as_slice)));
+        let page = |((span, hash), record): ((&Span<usize>, _), Vec<u8>)| {
+            let (first, last) = self.batch.ends(span);
+            let summary = Summary {
+                prefix: format::Prefix::spanning(first, last),
+                totals: self.batch.totals(span.clone()),
+                hash,
+            };
+            (self.seams[span.start], summary, record.into())
+        };
+        spans.iter().zip(hashes).zip(records).map(page).collect()
+    }
+
+    /// Whether the subtree that splits before this item is too large for a page, whatever lies outside the batch.
+    fn must_split_at(&self, index: usize) -> bool {
+        let is_inside = |at: usize| self.seams.get(at).is_some_and(|seam| *seam > self.seams[index]);
+        let mut span = index - 1..index + 1;
+        while self.range.is_page(self.batch.totals(span.clone())) {
+            match (is_inside(span.start), is_inside(span.end)) {
+                (true, _) => span.start -= 1,
+                (_, true) => span.end += 1,
+                _ => return false,
+            }
+        }
+        true
+    }
+
+    /// The items of each page from the one that begins at `start`, as far as they are settled.
+    fn spans(&self, mut start: usize, last_seam: Option<u16>) -> impl Iterator<Item = Span<usize>> {
+        std::iter::from_fn(move || {
+            self.page_end(start, last_seam).map(|end| std::mem::replace(&mut start, end)..end)
+        })
+    }
+
     /// Where the page that begins at `start` ends: after the longest run that is a subtree and fits.
-    fn page_end(&self, start: usize, at_end: bool) -> Option<usize> {
+    fn page_end(&self, start: usize, last_seam: Option<u16>) -> Option<usize> {
         let opening = *self.seams.get(start)?;
         let (mut page_end, mut shallowest_inside) = (start + 1, u16::MAX);
         for end in start + 1.. {
             if !self.range.is_page(self.batch.totals(start..end)) {
                 break;
             }
-            let closing = self.seams.get(end).copied().or(at_end.then_some(EDGE))?;
+            let closing = self.seams.get(end).copied().or(last_seam)?;
             if closing < shallowest_inside {
                 (page_end, shallowest_inside) = (end, closing);
             }
-            if closing <= opening {
+            if closing <= opening || end == self.seams.len() {
                 break;
             }
         }
@@ -271,7 +388,7 @@ impl RangeBuilder {
                 let record = record::branch(&subtree.summary.hash, &children);
                 sink.add(
                     Stream::of(self.range, tier(self.range, subtree.summary.totals), Heat::Cold, false),
-                    record,
+                    record.into(),
                 )?
             }
         };
@@ -279,7 +396,7 @@ impl RangeBuilder {
     }
 
     fn finish(mut self, sink: &mut impl Sink) -> Result<Option<(Summary, Location)>> {
-        self.flush(true, sink)?;
+        self.flush(Some(EDGE), sink)?;
         self.close_deeper_than(EDGE, sink)?;
         self.spine.pop().map(|top| self.seal(top, sink)).transpose()
     }

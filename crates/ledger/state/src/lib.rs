@@ -33,7 +33,7 @@ mod sync;
 mod tree;
 mod trie;
 
-pub use builder::{Builder, RootBuilder};
+pub use builder::{Builder, Pages, RootBuilder};
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk, Unreadable};
 pub use fault::{Fault, Result};
@@ -42,6 +42,7 @@ pub use format::{empty_root, ledger_halves, ledger_root_of};
 pub use proof::Proof;
 pub use store::{
     Store,
+    scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
     spool::{Seal, Spool},
 };

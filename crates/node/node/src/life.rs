@@ -86,6 +86,11 @@ impl Life {
         self.status().keeps_up(self.env.host.elapsed())
     }
 
+    /// The size of the state's files that a snapshot has too.
+    pub fn shared_bytes(&self) -> u64 {
+        self.chain.data().and_then(|data| data.store()?.shared_bytes().ok()).unwrap_or(0)
+    }
+
     pub fn is_halted(&self) -> bool {
         self.status().halt().is_some()
     }

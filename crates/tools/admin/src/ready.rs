@@ -6,9 +6,11 @@ use indicatif::{HumanBytes, HumanDuration};
 use serde::Serialize;
 use std::{fs, num::NonZeroUsize, time::Duration};
 use stepwise_client::{Client, governance::nothing_pending, without_login};
+use stepwise_engine::room_to_migrate;
 use stepwise_home::Home;
 use stepwise_node::MIN_FREE_BYTES;
 use stepwise_offline::CalibrateOptions;
+use stepwise_state::{Range, Store};
 use stepwise_types::{
     Hash, Height,
     api::{Condition, Governance, Leave, NodeStatus, PendingUpgrade, Stage, Work},
@@ -18,6 +20,12 @@ use stepwise_witness::Custody;
 /// The blocks whose times are judged, and how many of them a stall may have made late.
 const JUDGED_BLOCKS: usize = 120;
 const LATE_BLOCKS: usize = 6;
+
+/// The headers' pages and branches, with the dead ones among them, take this percentage of their keys and values.
+const CACHED_PERCENT: u64 = 130;
+
+/// A page and its branch, for each of two accounts.
+const READS_PER_TRANSFER: f64 = 4.0;
 
 /// What an operator expects of a node, beyond that it works.
 #[derive(clap::Args)]
@@ -76,7 +84,8 @@ impl Expected {
             checks.extend(node.voting.then(|| power_cut(&node)));
             checks.extend(voting(&node, may_stop::ask(home, client, &node, true).await?));
         }
-        checks.extend([disk(&node), memory(&node)?]);
+        let sizes = Sizes::of(home).unwrap_or_default();
+        checks.extend([disk(&node, sizes), memory(&node, sizes)?]);
         if node.condition == Condition::Serving {
             let chain = client.governance().await?;
             let params = home.genesis().params.at_height(&chain.block_times, chain.height);
@@ -148,22 +157,63 @@ fn voting(node: &NodeStatus, leave: Leave) -> [Check; 2] {
     [check("voting", node.voting, detail), check("margin", leave.may_stop, leave.to_string())]
 }
 
-/// A migration stores both forms of an item for a while.
-fn disk(node: &NodeStatus) -> Check {
-    let needed = node.disk_bytes / 2 + MIN_FREE_BYTES;
-    let detail = format!("{} free; a migration may need {}", HumanBytes(node.free_bytes), HumanBytes(needed));
+/// The bytes of a home's state.
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    headers: u64,
+    ledger: u64,
+    /// In files that a snapshot has too.
+    shared: u64,
+}
+
+impl Sizes {
+    /// A node that is fetching its state may have none.
+    fn of(home: &Home) -> Option<Self> {
+        let store = Store::open_read_only(stepwise_chain::Disks::existing(home.dir()).state).ok()?;
+        let [headers, entries] =
+            [Range::Headers, Range::Entries].map(|range| store.latest().0.totals(range).bytes);
+        Some(Self { headers, ledger: headers + entries, shared: store.shared_bytes().ok()? })
+    }
+}
+
+/// The validator's own report adds what the pending module makes the ledger grow by.
+fn disk(node: &NodeStatus, Sizes { ledger, shared, .. }: Sizes) -> Check {
+    let needed = room_to_migrate(ledger) + shared + MIN_FREE_BYTES;
+    let mut detail = format!(
+        "{} free; a migration needs {}, and what the records grow by",
+        HumanBytes(node.free_bytes),
+        HumanBytes(needed)
+    );
+    if shared > 0 {
+        detail +=
+            &format!(". Removing the snapshot that shares its files would spare {}", HumanBytes(shared));
+    }
     check("disk", node.free_bytes >= needed, detail)
 }
 
-/// The node must have room to grow by as much as it has ever held.
-fn memory(node: &NodeStatus) -> anyhow::Result<Check> {
+/// The node must have room to grow by as much as it has ever held. Headers that do not fit beside it cost reads.
+fn memory(node: &NodeStatus, sizes: Sizes) -> anyhow::Result<Check> {
     let figures = fs::read_to_string("/proc/meminfo").context("/proc/meminfo")?;
     let line =
         figures.lines().find_map(|line| line.strip_prefix("MemAvailable:")?.trim().strip_suffix(" kB"));
     let available = line.context("/proc/meminfo has no MemAvailable")?.parse::<u64>()? << 10;
     let available = available.min(node.memory_room_bytes.unwrap_or(u64::MAX));
     let peak = node.peak_rss_bytes.unwrap_or(0);
-    let detail = format!("{} available; the node has held up to {}", HumanBytes(available), HumanBytes(peak));
+    let headers = sizes.headers * CACHED_PERCENT / 100;
+    let uncached = headers.saturating_sub(available) as f64 / headers.max(1) as f64;
+    let cost = match uncached > 0.0 {
+        true => format!(
+            ". Without it, 1,000 transfers take up to {:.0} reads from the disk",
+            uncached * READS_PER_TRANSFER * 1000.0
+        ),
+        false => String::new(),
+    };
+    let detail = format!(
+        "{} available; the node has held up to {}, and caching every account's header takes {}{cost}",
+        HumanBytes(available),
+        HumanBytes(peak),
+        HumanBytes(headers)
+    );
     Ok(check("memory", available >= peak, detail))
 }
 
@@ -242,8 +292,15 @@ mod tests {
             [holds(true, true), holds(true, false), holds(false, true)],
             [[true, true], [true, false], [false, true]]
         );
+        let sizes = Sizes { headers: 1 << 20, ledger: 1 << 30, shared: 0 };
+        assert!(!disk(&node(), Sizes { shared: 1 << 30, ..sizes }).holds);
+        let reads = |headers| {
+            memory(&node(), Sizes { headers, ..sizes }).unwrap().detail.contains("reads from the disk")
+        };
+        assert!(reads(1 << 50) && !reads(1 << 20));
+        let (disk, memory) = (|node: &_| disk(node, sizes), |node: &_| memory(node, sizes));
         assert!(disk(&node()).holds && memory(&node()).unwrap().holds);
-        assert!(!disk(&NodeStatus { free_bytes: 500_000_000, ..node() }).holds);
+        assert!(!disk(&NodeStatus { free_bytes: 400_000_000, ..node() }).holds);
         assert!(!memory(&NodeStatus { memory_room_bytes: Some(0), ..node() }).unwrap().holds);
         assert!(!memory(&NodeStatus { peak_rss_bytes: Some(u64::MAX), ..node() }).unwrap().holds);
     }

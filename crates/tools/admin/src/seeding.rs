@@ -7,12 +7,18 @@ use stepwise_chain::Snapshot;
 use stepwise_engine::Runtimes;
 use stepwise_home::Home;
 
-/// Gives each home its own copy of a snapshot's state, and shows the progress.
+/// Gives each home a snapshot's state, and shows the progress. A single home may share its files. Several get a copy each,
+/// since damage to one file must not reach a quorum.
 pub fn seed(homes: &[&Home], snapshot: &Snapshot) -> Result<()> {
     // A later snapshot is checked as it is restored. Damage in the first state would be on every node, with no cure.
     if !homes.is_empty() && snapshot.state().height() == 0 {
         check_genesis(snapshot)?;
     }
+    let copied = (homes.len() > 1)
+        .then(|| Snapshot::open(snapshot.dir(), Runtimes::default()))
+        .transpose()?
+        .map(Snapshot::for_copies);
+    let snapshot = copied.as_ref().unwrap_or(snapshot);
     let folders = homes.iter().map(|home| home.dir().to_owned()).collect();
     let _meter = stepwise_offline::Meter::copying(snapshot.store().disk_bytes(), folders);
     Ok(homes.par_iter().try_for_each(|home| home.seed(snapshot))?)
@@ -20,7 +26,8 @@ pub fn seed(homes: &[&Home], snapshot: &Snapshot) -> Result<()> {
 
 /// Reads every page, since the ledger root that operators compare is only the folder's claim.
 pub fn check_genesis(snapshot: &Snapshot) -> Result<()> {
-    snapshot.check(&|_| {}).context("the genesis folder cannot be used")
+    let meter = stepwise_offline::Meter::of_bytes("checking the state", snapshot.store().live_bytes());
+    snapshot.check(&|bytes| meter.add(bytes)).context("the genesis folder cannot be used")
 }
 
 /// Opens a folder that a network can be founded on.

@@ -17,6 +17,7 @@ mod migrate;
 mod rehearse;
 mod remote;
 pub mod report;
+mod resume;
 pub mod traffic;
 mod verify;
 

@@ -84,6 +84,13 @@ impl Meter {
         self.bar.inc(units);
     }
 
+    /// Counts units that an earlier run has done, and that so say nothing of the pace.
+    pub fn resume(&self, units: u64) {
+        self.bar.inc(units);
+        self.bar.tick();
+        self.bar.reset_eta();
+    }
+
     /// States how many units are done.
     pub fn set(&self, units: u64) {
         self.bar.set_position(units);

@@ -12,7 +12,7 @@ pub const MAX_LISTED: usize = 100_000;
 const MAX_SHOWN: usize = 25;
 
 /// Something about one item, query or call.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Finding {
     /// The account's id. The empty id holds the runtime's settings.
     pub account: String,
@@ -23,7 +23,7 @@ pub struct Finding {
 }
 
 /// Findings of one kind, counted in full and kept up to a bound.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Findings {
     /// How many there are.
     pub count: u64,

@@ -132,8 +132,7 @@ fn element<'a>(list: &Value<'a>, index: usize) -> Option<(Value<'a>, Value<'a>)>
         Value::Bytes(bytes) => Some((Value::Number((*bytes.get(index)?).into()), count(index))),
         Value::List(elements) => Some((elements.get(index)?.clone(), count(index))),
         Value::Entries(shape, items) => {
-            let item = items.get(index)?;
-            Some((shape.decode(item.body).ok()?, Value::Bytes(item.key?.into())))
+            items.decoded(index, shape).map(|(entry, key)| (entry, Value::Bytes(key)))
         }
         _ => None,
     }

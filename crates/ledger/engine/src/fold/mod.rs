@@ -12,6 +12,7 @@ mod job;
 mod jobs;
 mod piecewise;
 mod run;
+mod stream;
 
 pub(crate) use access::{Obstacle, Restructured};
 pub(crate) use accounts::{Accounts, InOrder, Whole};
@@ -163,7 +164,8 @@ impl Converter {
         Ok(Some(Packed { header, entries, old_entries }))
     }
 
-    fn converters(&self) -> u32 {
+    /// How many converters may try an account, each after the one before has failed.
+    pub fn converters(&self) -> u32 {
         self.attempts.len() as u32
     }
 

@@ -3,7 +3,7 @@
 mod memory;
 mod os;
 
-use std::{any::Any, io, sync::Arc};
+use std::{any::Any, io, path::Path, sync::Arc};
 
 pub use memory::MemDisk;
 pub use os::OsDisk;
@@ -60,6 +60,16 @@ pub trait Disk: Send + Sync {
     /// Claims the folder for one writer. A second claim is [`io::ErrorKind::WouldBlock`].
     fn lock(&self) -> io::Result<DiskLock>;
 
+    /// [`Self::create`] for a file that gets only whole pages of `range`, mostly in key order.
+    fn create_pages(&self, name: &str, _range: crate::Range) -> io::Result<Arc<dyn DiskFile>> {
+        self.create(name)
+    }
+
+    /// Gives a file of another folder a second name in this one. That takes no room.
+    fn link(&self, _file: &Path, _name: &str) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     /// Reads a whole file.
     fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let file = self.open_read_only(name)?;
@@ -108,6 +118,21 @@ pub trait DiskFile: Send + Sync {
     /// durable. A failure that it reports is not reported again by [`Self::sync`].
     fn drain(&self, _offset: u64, _length: u64) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Where it is on the real file system.
+    fn path(&self) -> Option<&Path> {
+        None
+    }
+
+    /// Whether it has another name too, so that removing it frees nothing.
+    fn is_shared(&self) -> bool {
+        false
+    }
+
+    /// The room that it takes in its folder, unless that is its length.
+    fn room(&self) -> Option<u64> {
+        None
     }
 
     /// A hint that these bytes will hardly be read again, so the memory that caches them can be reused.

@@ -89,6 +89,10 @@ impl Disk for OsDisk {
         self.open_with(name, File::options().read(true))
     }
 
+    fn link(&self, file: &Path, name: &str) -> io::Result<()> {
+        fs::hard_link(file.canonicalize()?, self.folder.join(name))
+    }
+
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         fs::rename(self.folder.join(from), self.folder.join(to))
     }
@@ -153,6 +157,14 @@ impl OsFile {
 impl DiskFile for OsFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file().metadata()?.len())
+    }
+
+    fn path(&self) -> Option<&Path> {
+        Some(&self.path)
+    }
+
+    fn is_shared(&self) -> bool {
+        self.file().metadata().is_ok_and(|file| file.nlink() > 1)
     }
 
     fn version(&self) -> io::Result<u64> {

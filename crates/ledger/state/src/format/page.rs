@@ -171,7 +171,7 @@ fn put_item(page: &mut Vec<u8>, previous: &[u8], key: &[u8], value: &[u8]) {
 
 /// Takes how many bytes a key shares with the one before, its further bytes, and the value.
 #[inline(always)]
-pub(super) fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
+pub fn take_item<'a>(page: &mut &'a [u8]) -> Option<(usize, &'a [u8], &'a [u8])> {
     let [shared, added] = varint::take_array(page)?.map(usize::from);
     let value_bytes = usize::try_from(varint::take(page)?).ok()?;
     Some((shared, page.split_off(..added)?, page.split_off(..value_bytes)?))

@@ -102,6 +102,7 @@ impl Store {
         settle(plan, tree, &manifest, &files);
         let mut cleanable = manifest.clone();
         cleanable.segments.retain(|number, _| !pinned.contains(*number));
+        super::scratch::discount(&mut cleanable, segments);
         *tree.origin.write() = Cleaning::after(&cleanable, page_bytes);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
         let _previous = std::mem::replace(

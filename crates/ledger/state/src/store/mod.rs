@@ -2,6 +2,7 @@
 
 pub mod cache;
 mod commit;
+mod copy;
 pub mod delta;
 pub mod files;
 pub mod index;
@@ -9,6 +10,7 @@ mod manifest;
 pub mod patch;
 pub mod recent;
 pub mod record;
+pub mod scratch;
 pub mod segment;
 pub mod space;
 pub mod spool;
@@ -24,7 +26,6 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock};
-use rayon::prelude::*;
 
 use crate::{
     Builder, Disk, DiskLock, Fault, Range, Result, Tree,
@@ -35,16 +36,10 @@ use cache::Cache;
 use files::Files;
 use manifest::Manifest;
 use record::Location;
-use segment::{Segment, Segments, Usage};
+use segment::{Segment, Segments};
 use space::Cleaning;
 use spool::Register;
 use tally::Tally;
-
-/// How much is copied at once.
-const COPY_BYTES: u32 = 4 << 20;
-
-/// A store of this size is copied by several threads.
-const PARALLEL_COPY_BYTES: u64 = 64 << 20;
 
 /// How often a reader starts over because the writer removed a file that it was about to open.
 const OPEN_ATTEMPTS: usize = 8;
@@ -188,29 +183,6 @@ impl Store {
     /// How much of [`Self::disk_bytes`] the latest commit uses.
     pub fn live_bytes(&self) -> u64 {
         self.shared.latest.read().manifest.segments.values().map(|usage| u64::from(usage.live)).sum()
-    }
-
-    /// Copies the latest commit to a folder without a store. Commits may go on meanwhile, and a
-    /// half-made copy does not open.
-    pub fn copy_to(&self, disk: Arc<dyn Disk>) -> Result<()> {
-        let _lock = claim_new(&*disk)?;
-        let Commit { manifest, files, .. } = self.shared.latest.read().clone();
-        let copy = |(&segment, usage): (&u32, &Usage)| -> Result<()> {
-            let copy = disk.create(&segment::file_name(segment))?;
-            for offset in (0..usage.size).step_by(COPY_BYTES as usize) {
-                let size = COPY_BYTES.min(usage.size - offset);
-                copy.write_at(offset.into(), &files.read(Location { segment, offset, size })?)?;
-            }
-            Ok(copy.sync()?)
-        };
-        // A small store is copied in one fixed order, as a small commit is written.
-        if self.disk_bytes() < PARALLEL_COPY_BYTES {
-            manifest.segments.iter().try_for_each(copy)?;
-        } else {
-            manifest.segments.par_iter().try_for_each(copy)?;
-        }
-        disk.sync()?;
-        manifest.save(&*disk)
     }
 
     /// Reads every record of the latest commit from disk and checks it, and checks the counts of

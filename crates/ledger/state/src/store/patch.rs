@@ -33,9 +33,15 @@ const fn max_bytes(range: Range) -> usize {
 
 /// The patch that turns `base` into `page`, unless it would be too long. `patch` is room to work in.
 pub fn between(range: Range, base: &[u8], page: &[u8], patch: &mut Vec<u8>) -> Option<Patch> {
+    within(max_bytes(range), base, page, patch)
+}
+
+/// The same, unless it would have more than `most` bytes.
+#[inline]
+pub fn within(most: usize, base: &[u8], page: &[u8], patch: &mut Vec<u8>) -> Option<Patch> {
     patch.clear();
     patch.extend(crc32fast::hash(base).to_le_bytes());
-    if base.len() == page.len() && overwrite(base, page, max_bytes(range), patch) {
+    if base.len() == page.len() && overwrite(base, page, most, patch) {
         return Some(Patch::from_slice(patch));
     }
     patch.truncate(4);
@@ -57,7 +63,7 @@ pub fn between(range: Range, base: &[u8], page: &[u8], patch: &mut Vec<u8>) -> O
         for number in [kept + start, dropped.len() - end, added.len() - end] {
             varint::put(patch, number as u64);
         }
-        if patch.len() + added.len() - end > max_bytes(range) {
+        if patch.len() + added.len() - end > most {
             return None;
         }
         patch.extend_from_slice(&added[..added.len() - end]);

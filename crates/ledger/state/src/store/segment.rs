@@ -111,7 +111,10 @@ impl Segments {
             return Ok(location);
         }
         let number = new_number();
-        let file = disk.create(&file_name(number))?;
+        let file = match stream {
+            Stream::ColdPages(range) => disk.create_pages(&file_name(number), range)?,
+            _ => disk.create(&file_name(number))?,
+        };
         let has_only_branches = !matches!(stream, Stream::HotPages(_) | Stream::ColdPages(_));
         let usage = Usage { size: size as u32, live: 0 };
         self.all.insert(number, Segment { file, usage, synced: 0, has_only_branches });

@@ -7,6 +7,7 @@
 
 pub mod apply;
 pub mod branch;
+mod bulk;
 mod desk;
 pub mod difference;
 pub mod excerpt;

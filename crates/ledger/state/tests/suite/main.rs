@@ -8,6 +8,7 @@ mod golden;
 mod model;
 mod patches;
 mod peers;
+mod scratch;
 mod space;
 mod spool;
 mod warming;

@@ -144,9 +144,28 @@ impl Data {
                 "the snapshot's seal is not that of the validators of its height".into(),
             ));
         }
+        let disk = &*self.0.disks.state;
+        let own_bytes = |name: &String| {
+            let file = disk.open_read_only(name).ok().filter(|file| !file.is_shared())?;
+            file.size().ok()
+        };
+        let room = disk.free_bytes()?.saturating_add(disk.list()?.iter().filter_map(own_bytes).sum());
+        let needed = if snapshot.shares {
+            snapshot.store().room_to_share(&*self.0.disks.history)?
+        } else {
+            snapshot.store().disk_bytes()
+        };
+        if needed > room {
+            return Err(Error::Refused(format!(
+                "the state needs {} MB, and the node's disk has room for {} MB. A large snapshot on the same file system needs none",
+                needed.div_ceil(1_000_000),
+                room / 1_000_000
+            )));
+        }
         self.erase()?;
         self.keep_epochs(epochs)?;
-        snapshot.store().copy_to(self.0.disks.state.clone())?;
+        let give = if snapshot.shares { Store::share_with } else { Store::copy_to };
+        give(snapshot.store(), self.0.disks.state.clone())?;
         let store = Store::open(self.0.disks.state.clone())?;
         if founding {
             let state = snapshot.found_in(&store, self.runtimes(), &self.0.genesis)?;

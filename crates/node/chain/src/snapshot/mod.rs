@@ -78,6 +78,8 @@ pub struct Snapshot {
     handovers: Vec<Handover>,
     /// Whether the folder is of height 0, which needs no seal.
     is_founding: bool,
+    /// Whether a home may share its files.
+    pub(crate) shares: bool,
 }
 
 impl Snapshot {
@@ -108,6 +110,7 @@ impl Snapshot {
         }
         Ok(Self {
             is_founding: state.height() == 0,
+            shares: true,
             dir,
             runtimes,
             store,
@@ -121,6 +124,11 @@ impl Snapshot {
     /// Starts a snapshot with an empty store. `dir` may hold other things, such as `keys/`.
     pub fn create(dir: impl AsRef<Path>) -> Result<Writer> {
         Writer::empty(dir.as_ref())
+    }
+
+    /// The same, for homes that must each get a copy of their own.
+    pub fn for_copies(self) -> Self {
+        Self { shares: false, ..self }
     }
 
     /// Its folder.
@@ -193,6 +201,11 @@ impl Snapshot {
         let writer = Writer::copying(dir.as_ref(), &self.store)?;
         let state = self.found_in(writer.store(), self.runtimes.clone(), genesis)?;
         writer.finish(&state)
+    }
+
+    /// Makes a save into `dir` start from this snapshot, so that it fetches and writes only what has changed.
+    pub fn lend_to(&self, dir: impl AsRef<Path>) -> Result<()> {
+        Writer::leave_based(dir.as_ref(), &self.store)
     }
 
     /// Checks that this is a finalized state of the chain that `genesis` founded, or its first accounts.

@@ -84,8 +84,18 @@ impl Writer {
     pub(crate) fn copying(dir: &Path, source: &Store) -> Result<Self> {
         let folder = Folder::claim(dir)?;
         wipe(&*folder.disks.state, &[])?;
-        source.copy_to(folder.disks.state.clone())?;
+        source.share_with(folder.disks.state.clone())?;
         Ok(Self { store: Store::open(folder.disks.state.clone())?, folder })
+    }
+
+    /// Leaves an unfinished snapshot that holds the state of `base`, unless an earlier attempt has left a state.
+    pub(super) fn leave_based(dir: &Path, base: &Store) -> Result<()> {
+        let disk = &Folder::claim(dir)?.disks.state;
+        if !Store::exists(&**disk)? {
+            wipe(&**disk, &[])?;
+            base.share_with(disk.clone())?;
+        }
+        Ok(())
     }
 
     /// The store in which to build the state.

@@ -9,7 +9,7 @@ use crate::{
     protocols::{Protocols, rosters},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
-use stepwise_engine::{Pending, Scheduled, State};
+use stepwise_engine::{Pending, Scheduled, State, room_to_migrate};
 use stepwise_state::Range;
 use stepwise_trial::{Log, notice};
 use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
@@ -34,6 +34,7 @@ impl Preparation {
     async fn report(&self, identity: Option<&SecretKey>) -> Infallible {
         let mut heights = self.life.heights();
         let mut tried: Option<(u64, Option<String>)> = None;
+        let mut growth = 0;
         loop {
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
@@ -63,9 +64,15 @@ impl Preparation {
             if is_new {
                 let state = state.clone();
                 let trial = self.env.blocking(&self.life, move |life| {
-                    in_background(|| state.trial()).map_err(|fault| life.fault(fault))
+                    let trial = || {
+                        state.trial().and_then(|obstacle| {
+                            Ok((if obstacle.is_none() { state.growth()? } else { 0 }, obstacle))
+                        })
+                    };
+                    in_background(trial).map_err(|fault| life.fault(fault))
                 });
-                let Ok(obstacle) = trial.await else { continue };
+                let Ok((bytes, obstacle)) = trial.await else { continue };
+                growth = bytes;
                 tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
                 tried = Some((pending.sequence, obstacle));
             }
@@ -83,7 +90,7 @@ impl Preparation {
                 };
                 let log = self.trials.log(&pending).unwrap_or_else(|| Log::new(&pending));
                 let obstacle = log.objection().or(obstacle.clone()).or(held);
-                let obstacle = obstacle.or_else(|| self.lack_of_room(&state, &pending));
+                let obstacle = obstacle.or_else(|| self.lack_of_room(&state, &pending, Some(growth)));
                 if obstacle.is_none() && !notice::is_time_to_report(&state, log.coverage) {
                     continue;
                 }
@@ -126,7 +133,9 @@ impl Preparation {
     pub async fn roster_obstacle(&self, state: &State, next: &Epoch, has_seat: bool) -> Option<String> {
         let lack = match has_seat {
             true => self.lack_of_protocol(state, next).await,
-            false => state.system().pending.as_ref().and_then(|pending| self.lack_of_room(state, pending)),
+            false => {
+                state.system().pending.as_ref().and_then(|pending| self.lack_of_room(state, pending, None))
+            }
         };
         self.leave.leaving().or(lack)
     }
@@ -163,14 +172,17 @@ impl Preparation {
         })
     }
 
-    /// A migration stores both forms of an item until the old one's space is reclaimed.
-    fn lack_of_room(&self, state: &State, pending: &Pending) -> Option<String> {
-        let ledger_bytes = [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes);
-        let rewritten =
-            if pending.upgrade.layout == state.system().layout { 0 } else { ledger_bytes.iter().sum() };
-        let needed = MIN_FREE_BYTES + rewritten / 2;
+    /// A newcomer has not tried the code, and takes the ledger's `growth` for a quarter.
+    fn lack_of_room(&self, state: &State, pending: &Pending, growth: Option<u64>) -> Option<String> {
+        let ledger_bytes =
+            [Range::Headers, Range::Entries].map(|range| state.tree().totals(range).bytes).iter().sum();
+        let shared = self.life.shared_bytes();
+        let migration = room_to_migrate(ledger_bytes) + growth.unwrap_or(ledger_bytes / 4) + shared;
+        let needed =
+            MIN_FREE_BYTES + if pending.upgrade.layout == state.system().layout { 0 } else { migration };
+        let remedy = if shared > 0 { " while a snapshot shares its files" } else { "" };
         (self.env.free_bytes() < needed)
-            .then(|| format!("its disk has less than the {} MiB free that it needs", needed >> 20))
+            .then(|| format!("its disk has less than the {} MiB free that it needs{remedy}", needed >> 20))
     }
 }
 

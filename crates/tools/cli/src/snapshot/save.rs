@@ -22,6 +22,9 @@ pub struct Save {
     /// The folder to write. If a save into it was interrupted, this one goes on from there
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// An earlier snapshot or the genesis folder. Only what has changed is fetched, and on one file system the rest takes no room
+    #[arg(long, value_name = "DIR")]
+    base: Option<PathBuf>,
     #[command(flatten)]
     trust: Trust,
 }
@@ -40,6 +43,12 @@ impl Save {
         let peers = agreeing_peers(&genesis, &self.nodes.clients).await?;
         if chain_id.is_none() {
             peers.agree_on_chain().await.context("give --chain-id from your own records")?;
+        }
+        if let Some(base) = &self.base {
+            let base = stepwise_chain::Snapshot::open(base, Runtimes::default())?;
+            base.check_restores(&genesis)?;
+            let _meter = Meter::copying(base.store().disk_bytes(), vec![self.out.clone()]);
+            base.lend_to(&self.out)?;
         }
         let meter = Meter::of_bytes("downloading", 0);
         let progress = |transfer| meter.follow(transfer);

@@ -3,11 +3,12 @@
 use super::{Comparison, Terms, shortened, writes::written};
 use crate::{
     Error, Finding,
-    ledger::{reader::Logic, scan::account},
+    ledger::{large::Large, reader::Logic},
 };
-use std::collections::{BTreeMap, BTreeSet};
-use stepwise_engine::{Proposal, State};
+use std::collections::BTreeSet;
+use stepwise_engine::{Proposal, State, item::account_key};
 use stepwise_inspect::{accepts, changed_outcome};
+use stepwise_state::{Range, Store};
 use stepwise_types::{Outcome, Transaction, limits::EXPIRY_WINDOW, reason::in_words};
 
 /// The new code, and the terms on which it is compared with the old.
@@ -15,6 +16,8 @@ use stepwise_types::{Outcome, Transaction, limits::EXPIRY_WINDOW, reason::in_wor
 pub struct Rules<'a> {
     pub terms: &'a Terms,
     pub logic: &'a Logic,
+    /// The accounts that are too large for memory, in order.
+    pub large: &'a [crate::ledger::scan::Key],
 }
 
 /// Forks of one ledger that get the same calls.
@@ -41,28 +44,25 @@ pub fn block(state: &State, time_ms: u64, mut calls: Vec<Transaction>) -> Result
 }
 
 /// `state`, with those of the `named` accounts converted that a fold would make calls wait for. `enacted` is
-/// the same ledger under the new code.
+/// the same ledger under the new code, and `store` is that of `state`.
 pub fn with_large_accounts_converted(
     state: &State,
     enacted: &State,
     named: &BTreeSet<String>,
+    store: &Store,
 ) -> Result<State, Error> {
     let (logic, mut tree) = (Logic::of(enacted)?, state.tree().clone());
-    let mut reader = logic.reader(state.tree())?;
     for name in named {
+        let key = account_key(name).0;
         if enacted.needs_job(name)?
-            && let Some(old) = account(state.tree(), name)?
+            && let Some(new) = Large::open(state.tree(), &key)?.meant_by(&logic)?.converted
         {
-            let removed = old.stored().map(|(range, (key, _))| (range, key.clone(), None));
-            let new = reader.open(&old)?.unit.stored();
-            let mut changes = BTreeMap::<_, BTreeMap<_, _>>::new();
-            for (range, key, value) in
-                removed.chain(new.map(|(range, it)| (range, it.0.clone(), Some(it.1.to_vec()))))
-            {
-                changes.entry(range).or_default().insert(key, value);
-            }
-            for (range, changes) in changes {
-                tree = tree.apply(range, Vec::from_iter(changes))?;
+            tree = tree
+                .without(Range::Entries, &key)?
+                .apply(Range::Headers, vec![(key.to_vec(), Some(new.header.1.to_vec()))])?;
+            for parts in new.shares() {
+                tree = tree.insert_bulk(Range::Entries, &new.read(parts)?)?;
+                store.commit(&tree, &[])?;
             }
         }
     }

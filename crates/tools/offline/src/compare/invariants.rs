@@ -4,12 +4,13 @@ use super::{Comparison, finding};
 use crate::{
     Error,
     ledger::{
+        large::{Large, is_large},
         reader::{Logic, Opened},
-        scan::{Unit, account, items_in, ledger_items, scan_units},
+        scan::{Unit, account},
     },
-    meter::Meter,
 };
-use stepwise_inspect::Description;
+use stepwise_engine::item::account_key;
+use stepwise_inspect::{Description, Items};
 use stepwise_state::Tree;
 
 /// A ledger, with the code that reads it and the invariants that it must keep.
@@ -28,20 +29,39 @@ impl Comparison<'_> {
         if !of.description.is_some_and(Description::needs_entries) {
             return Ok(());
         }
-        let (accepted, meter) =
-            (self.accepted, Meter::new("checking invariants", ledger_items(of.tree), "items"));
-        let work = |accounts: Vec<Unit>| {
-            let mut found = Self::accepting(accepted);
-            meter.add(items_in(&accounts));
-            found.invariants_in(of, &accounts).map(|()| found)
-        };
-        scan_units(of.tree, true, work, |found| {
-            self.merge(found);
-            Ok(())
+        let small = |found: &mut Self, accounts: &[Unit]| found.invariants_in(of, accounts);
+        let inputs =
+            (of.logic.current.hash(), serde_json::to_string(&of.description).unwrap_or_default(), of.when);
+        self.every_account(of.tree, ("checking invariants", inputs), small, |found, account| {
+            found.invariants_of_large(of, account)
         })
     }
 
-    /// Checks some accounts.
+    /// Checks some accounts of any size. No thread of rayon's may call it.
+    pub fn invariants_of_any<'n>(
+        &mut self,
+        of: Invariants,
+        names: impl IntoIterator<Item = &'n str>,
+    ) -> Result<(), Error> {
+        names.into_iter().try_for_each(|name| match account_key(name).0 {
+            key if is_large(of.tree, &key)? => self.invariants_of_large(of, &Large::open(of.tree, &key)?),
+            _ => self.invariants_of(of, [name]),
+        })
+    }
+
+    fn invariants_of_large(&mut self, of: Invariants, stored: &Large) -> Result<(), Error> {
+        let meant = stored.meant_by(of.logic)?;
+        let cursor = meant.converted.as_ref().unwrap_or(stored).cursor(Default::default());
+        self.check_invariants(
+            of.description.filter(|_| !meant.is_parked),
+            &stored.name,
+            cursor.items()?,
+            of.when,
+        );
+        cursor.check()
+    }
+
+    /// Checks some accounts, each of them in memory.
     pub fn invariants_of<'n>(
         &mut self,
         of: Invariants,
@@ -64,13 +84,28 @@ impl Comparison<'_> {
         whole: &Opened,
         when: &str,
     ) -> Result<(), Error> {
-        if let Some(description) = description.filter(|_| !whole.is_parked) {
-            description.check_invariants(whole.account, &whole.items()?, &mut |problem| {
+        self.check_invariants(
+            description.filter(|_| !whole.is_parked),
+            whole.account,
+            Items::Listed(&whole.items()?),
+            when,
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_invariants(
+        &mut self,
+        description: Option<&Description>,
+        account: &str,
+        items: Items,
+        when: &str,
+    ) {
+        if let Some(description) = description {
+            description.check_invariants(account, items, &mut |problem| {
                 if !self.count(problem.kind.clone(), 1) {
-                    self.invariants.push(finding(whole.account, problem, when));
+                    self.invariants.push(finding(account, problem, when));
                 }
             });
         }
-        Ok(())
     }
 }

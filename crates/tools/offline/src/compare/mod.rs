@@ -9,8 +9,10 @@
 mod calls;
 mod differences;
 mod invariants;
+mod large;
 mod lists;
 mod modules;
+mod pass;
 mod questions;
 mod records;
 pub mod script;
@@ -40,7 +42,7 @@ pub const INTENT: &str =
     "whether the author's declarations, examples and invariants are what the author meant";
 
 /// The differences of one kind between the old and the new logic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Change {
     /// How many there are.
     pub count: u64,
@@ -49,9 +51,11 @@ pub struct Change {
 }
 
 /// What the comparison found so far.
-#[derive(Default)]
+#[derive(Default, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub struct Comparison<'a> {
+    #[borsh(skip)]
     accepted: &'a [String],
+    #[borsh(skip)]
     direction: Direction,
     /// The queries that both sides answered.
     pub checked: u64,
@@ -84,6 +88,11 @@ impl<'a> Comparison<'a> {
     /// One on these terms.
     pub fn on(terms: &'a Terms) -> Self {
         Self { direction: terms.direction, ..Self::accepting(&terms.accepted) }
+    }
+
+    /// One with the same terms, and no findings.
+    fn fresh(&self) -> Self {
+        Self { direction: self.direction, ..Self::accepting(self.accepted) }
     }
 
     /// What could not be compared.
@@ -202,5 +211,22 @@ fn answer(state: &State, request: &str) -> Result<Answer, Error> {
             QueryError::Parked(_) | QueryError::Converting(_) | QueryError::Building(_) | QueryError::Private,
         ) => Ok(None),
         Err(QueryError::Fault(fault)) => Err(fault.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn in_a_return_the_new_codes_answer_is_the_one_that_was() {
+        let mut found = Comparison { direction: Direction::Return, ..Comparison::default() };
+        for old in [Ok(r#"{"memo":"lost"}"#), Ok("null"), Err("no")] {
+            let [old, new] =
+                [old, Ok(r#"{"memo":"rent"}"#)].map(|it| Some(it.map(String::from).map_err(String::from)));
+            found.judge("hold", "ann", String::new, old, new);
+        }
+        assert_eq!(found.answers.listed[0].reason, r#"`memo` was "rent", and is "lost""#);
+        assert_eq!(Vec::from_iter(found.changes.keys()), ["hold-gone", "hold-rejected", "hold.memo"]);
     }
 }

@@ -12,17 +12,17 @@ use crate::{
     ledger::{
         lookup::block_of,
         reader::{Logic, Opened, Reader, Record},
-        scan::{Unit, items_in, ledger_items, scan_units},
+        scan::{Stored, Unit},
     },
-    meter::Meter,
 };
-use rayon::prelude::*;
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 use stepwise_engine::{State, item::SETTINGS};
+use stepwise_inspect::Items;
+use stepwise_state::Range;
 use stepwise_vm::Block;
-
-/// Outside a fold, the rows of a larger account are compared in parts of this many, on all cores.
-const PART_ITEMS: usize = 2048;
 
 /// One unit under one of the two logics.
 pub struct Side<'a> {
@@ -50,15 +50,33 @@ enum Identity<'a> {
 }
 
 /// The same stored items, under the old and the new code.
-struct Pair<'a> {
-    terms: &'a Terms,
-    states: [&'a State; 2],
-    logics: [Logic; 2],
-    folds: bool,
+pub(super) struct Pair<'a> {
+    pub terms: &'a Terms,
+    pub states: [&'a State; 2],
+    pub logics: [Logic; 2],
+    pub folds: bool,
 }
 
 impl<'a> Pair<'a> {
-    fn readers(&self) -> Result<[Reader<'a>; 2], Error> {
+    /// Compares some items of an account one by one.
+    pub fn same_items<'i>(
+        &self,
+        items: impl IntoIterator<Item = (Range, &'i Stored)>,
+        with_fields: bool,
+    ) -> Result<Comparison<'a>, Error> {
+        let (mut found, mut readers, mut asked) =
+            (Comparison::on(self.terms), self.readers()?, HashSet::new());
+        for unit in items.into_iter().map(|(range, stored)| Unit::item(range, stored.clone())) {
+            let mut sides = self.open(&mut readers, &unit)?;
+            found.same_rows(self, &mut sides, &mut asked, None)?;
+            if with_fields {
+                found.same_fields(self.terms, &sides)?;
+            }
+        }
+        Ok(found)
+    }
+
+    pub fn readers(&self) -> Result<[Reader<'a>; 2], Error> {
         let tree = self.states[0].tree();
         Ok([self.logics[0].reader(tree)?, self.logics[1].reader(tree)?])
     }
@@ -84,19 +102,22 @@ impl Comparison<'_> {
                 answer(new, request)?,
             );
         }
-        let meter = Meter::new("comparing records", ledger_items(old.tree()), "items");
-        let work = |accounts: Vec<Unit>| {
-            let (mut found, mut readers, mut asked) =
-                (Comparison::on(terms), pair.readers()?, HashSet::new());
-            for unit in &accounts {
-                found.same_account(&pair, unit, pair.open(&mut readers, unit)?, &mut asked)?;
-            }
-            meter.add(items_in(&accounts));
-            Ok(found)
+        let small = |found: &mut Self, accounts: &[Unit]| {
+            let (mut readers, mut asked) = (pair.readers()?, HashSet::new());
+            accounts.iter().try_for_each(|unit| {
+                found.same_account(&pair, unit, pair.open(&mut readers, unit)?, &mut asked)
+            })
         };
-        scan_units(old.tree(), true, work, |found| {
-            self.merge(found);
-            Ok(())
+        let described = serde_json::to_string(&terms.new).unwrap_or_default();
+        let inputs = (
+            [old.system(), new.system()],
+            old.height(),
+            old.header().time_ms,
+            described,
+            terms.direction as u8,
+        );
+        self.every_account(old.tree(), ("comparing records", inputs), small, |found, account| {
+            found.same_large(&pair, account)
         })
     }
 
@@ -111,10 +132,10 @@ impl Comparison<'_> {
         self.has_parked |= is_parked;
         // Outside a fold, a parked item leaves the rest of its account in use.
         let is_mixed = is_parked && !pair.folds;
-        if is_mixed || !pair.folds && unit.len() > PART_ITEMS {
-            self.same_items(pair, unit, is_mixed)?;
+        if is_mixed {
+            self.merge(pair.same_items(unit.stored(), true)?);
         } else {
-            self.same_rows(pair, &mut sides, asked)?;
+            self.same_rows(pair, &mut sides, asked, None)?;
         }
         if !is_mixed {
             self.same_fields(pair.terms, &sides)?;
@@ -128,52 +149,48 @@ impl Comparison<'_> {
         self.same_list(account, sides.each_mut(), if pair.folds { unit.len() } else { 1 })
     }
 
-    /// Compares an account item by item.
-    fn same_items(&mut self, pair: &Pair, account: &Unit, with_fields: bool) -> Result<(), Error> {
-        let items = Vec::from_iter(account.stored());
-        let parts = items.par_chunks(PART_ITEMS).map(|part| {
-            let (mut found, mut readers, mut asked) =
-                (Comparison::on(pair.terms), pair.readers()?, HashSet::new());
-            for unit in part.iter().map(|(range, stored)| Unit::item(*range, (*stored).clone())) {
-                let mut sides = pair.open(&mut readers, &unit)?;
-                found.same_rows(pair, &mut sides, &mut asked)?;
-                if with_fields {
-                    found.same_fields(pair.terms, &sides)?;
-                }
-            }
-            Ok(found)
-        });
-        parts
-            .collect::<Result<Vec<_>, Error>>()
-            .map(|parts| parts.into_iter().for_each(|found| self.merge(found)))
-    }
-
     fn same_fields(&mut self, terms: &Terms, [was, is]: &[Side; 2]) -> Result<(), Error> {
         let (was, is) = (&was.opened, &is.opened);
-        let upgrade = if was.is_parked { &terms.repair } else { &terms.upgrade };
-        if let Some(upgrade) = upgrade.as_ref().filter(|_| !is.is_parked) {
+        let items = [&was.items()?, &is.items()?];
+        if self.compare_fields(terms, is.account, items.map(Items::from), [was.is_parked, is.is_parked]) {
             self.records += was.unit.len() as u64;
-            upgrade.compare(is.account, &was.items()?, &is.items()?, &mut |problem| {
-                if !self.count(problem.kind.clone(), 1) {
-                    self.fields.push(finding(is.account, problem, ""));
-                }
-            });
         }
         Ok(())
     }
 
+    /// Says whether the fields could be compared.
+    pub(super) fn compare_fields(
+        &mut self,
+        terms: &Terms,
+        account: &str,
+        [was, is]: [Items; 2],
+        [was_parked, is_parked]: [bool; 2],
+    ) -> bool {
+        let upgrade = if was_parked { &terms.repair } else { &terms.upgrade };
+        let Some(upgrade) = upgrade.as_ref().filter(|_| !is_parked) else { return false };
+        upgrade.compare(account, was, is, &mut |problem| {
+            if !self.count(problem.kind.clone(), 1) {
+                self.fields.push(finding(account, problem, ""));
+            }
+        });
+        true
+    }
+
     /// Compares a unit's rows, and the answers to the queries for each row of either side. `asked` has the queries so
-    /// far that name no account, which many rows may share.
-    fn same_rows(
+    /// far that name no account, which many rows may share. Of an excerpt, `unexported` counts the whole account's records that the old code
+    /// cannot export.
+    pub(super) fn same_rows(
         &mut self,
         pair: &Pair,
         [was, is]: &mut [Side; 2],
         asked: &mut HashSet<String>,
+        unexported: Option<&AtomicUsize>,
     ) -> Result<(), Error> {
         let (account, old) = (was.opened.account, was.opened.records()?);
         let mut new = if is.opened.is_parked { Vec::new() } else { is.opened.records()? };
         if !is.opened.is_parked {
-            self.same_records(account, &old, &new, pair.folds);
+            let own = AtomicUsize::new(old.iter().filter(|record| record.exported.is_err()).count());
+            self.same_records(account, &old, &new, pair.folds, unexported.unwrap_or(&own));
         }
         if new.iter().filter_map(Record::row).eq(old.iter().filter_map(Record::row)) {
             new.clear();
@@ -197,7 +214,14 @@ impl Comparison<'_> {
     }
 
     /// Pairs the old records with the new ones, and compares each pair and each that is left over.
-    fn same_records(&mut self, account: &str, old: &[Record], new: &[Record], folds: bool) {
+    fn same_records(
+        &mut self,
+        account: &str,
+        old: &[Record],
+        new: &[Record],
+        folds: bool,
+        unexported: &AtomicUsize,
+    ) {
         let is_same = |(was, is): (&Record, &Record)| was.row().is_some() && was.exported == is.exported;
         if old.len() == new.len() && old.iter().zip(new).all(is_same) {
             return;
@@ -227,11 +251,11 @@ impl Comparison<'_> {
             self.rowless = [0, 1].map(|side| self.rowless[side] + rowless[side].len() as u64);
         }
         // Each record that the old code cannot export may be one that seems to be added.
-        let mut unknown = old.iter().filter(|record| record.exported.is_err()).count();
+        let is_unknown = || unexported.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
         for [old, new] in unmatched.into_values() {
             for index in 0..old.len().max(new.len()) {
                 match (old.get(index).copied(), new.get(index).copied()) {
-                    (None, Some(is)) if unknown > 0 && is.exported.is_ok() => unknown -= 1,
+                    (None, Some(is)) if is.exported.is_ok() && is_unknown() => {}
                     (was, is) => self.same_record(account, was, is),
                 }
             }

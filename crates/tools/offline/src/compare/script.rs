@@ -113,7 +113,7 @@ impl Comparison<'_> {
                 description: rules.terms.new.as_ref(),
                 when: &when,
             };
-            self.invariants_of(of, written(&trace).keys().map(String::as_str))?;
+            self.invariants_of_any(of, written(&trace).keys().map(String::as_str))?;
 
             match common.first().map(|step| &step.action) {
                 Some(Action::Call(..)) => {

@@ -8,11 +8,17 @@ use super::{
     Comparison, answer,
     calls::Rules,
     differences::{Differences, shortened},
-    finding, lists,
+    finding,
+    large::differing,
+    lists,
 };
 use crate::{
     Error, Finding,
-    ledger::{lookup::block_of, reader::Opened, scan::account},
+    ledger::{
+        lookup::block_of,
+        reader::Opened,
+        scan::{Unit, account},
+    },
 };
 use rayon::prelude::*;
 use serde_json::{Value, json};
@@ -20,7 +26,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::identity,
 };
-use stepwise_engine::{State, Traced};
+use stepwise_engine::{State, Traced, item::account_key};
 
 /// The accounts that one thread compares at a time.
 const ACCOUNTS_TOGETHER: usize = 256;
@@ -46,14 +52,24 @@ impl Comparison<'_> {
         written: &Written,
     ) -> Result<(), Error> {
         let ([old, new], accepted) = (sides, self.accepted);
+        let mut excerpts = BTreeMap::<_, [Option<Unit>; 2]>::new();
+        for (name, keys) in written {
+            let key = account_key(name).0;
+            if rules.large.binary_search(&key).is_ok() {
+                excerpts.insert(name, differing([old.tree(), new.tree()], rules.logic, &key, keys)?);
+            }
+        }
         let compare = |accounts: &[(&String, &BTreeSet<_>)]| {
             let mut found = Self::accepting(accepted);
             let mut readers = (rules.logic.reader(old.tree())?, rules.logic.reader(new.tree())?);
             let mut exporter = before.runtime()?.instance()?;
             for (name, keys) in accounts {
-                let units = (account(old.tree(), name)?, account(new.tree(), name)?);
-                let mut later = units.0.as_ref().map(|unit| readers.0.open(unit)).transpose()?;
-                let mut first = units.1.as_ref().map(|unit| readers.1.open(unit)).transpose()?;
+                let units = match excerpts.get(name) {
+                    Some(excerpts) => excerpts,
+                    None => &[account(old.tree(), name)?, account(new.tree(), name)?],
+                };
+                let mut later = units[0].as_ref().map(|unit| readers.0.open(unit)).transpose()?;
+                let mut first = units[1].as_ref().map(|unit| readers.1.open(unit)).transpose()?;
 
                 // A record that both have removed is asked for by the row that it had.
                 let names =

@@ -255,8 +255,11 @@ fn replay(
 ) -> Result<State, Unusable> {
     remote.check_origin(snapshot)?;
     remote.follow_validators(snapshot)?;
-    let (store, blocks) = (reference::copy(snapshot, scratch, "replay")?, end - snapshot.state().height());
-    let (mut state, meter) = (snapshot.state_in(&store, remote.genesis())?, Meter::replaying(blocks));
+    let (store, blocks) = (
+        reference::fork(snapshot, scratch, "replay", stepwise_state::Writing::Least)?,
+        end - snapshot.state().height(),
+    );
+    let (mut state, meter) = (snapshot.state_in(&store.store, remote.genesis())?, Meter::replaying(blocks));
     let mut spill = Spill::new(store);
     for block in remote.blocks(state.header().clone()).take(blocks as usize) {
         let (block, _) = block?;

@@ -117,7 +117,13 @@ pub fn prepare_correction(
             "the earlier snapshot is of height {own}; use one of height {most} or lower"
         )));
     }
-    let scratch = || Folder::beside(&earlier, options.scratch.as_deref(), earlier.store().disk_bytes() * 2);
+    let scratch = || {
+        Folder::beside(
+            &earlier,
+            options.scratch.as_deref(),
+            crate::migrate::reference::room_to_replay(&earlier),
+        )
+    };
     let connect = || Remote::connect(nodes.clone(), Some(*now.chain_id()));
     // An authorized correction that is not settled can only be written again, as it was before its motion.
     let open =

@@ -6,8 +6,10 @@ mod unfinished;
 use crate::{
     Error, Uncorrected,
     ledger::{
+        large::{Large, large_accounts},
+        parallel::in_order,
         reader::Logic,
-        scan::{Unit, items_in, ledger_items, scan_units},
+        scan::{Unit, items_in, ledger_items, scan_accounts, scan_units},
     },
     meter::Meter,
 };
@@ -75,29 +77,57 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let mut total = 0;
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
-    let work = |units: Vec<Unit>| {
-        let (mut reader, mut text, mut ends) = (logic.reader(tree)?, Vec::new(), Vec::new());
-        for unit in &units {
-            for row in reader.open(unit)?.rows()? {
-                match format {
-                    Format::JsonLines => append_line(&mut text, &row),
-                    Format::JsonArray => {
-                        text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes()))
-                    }
-                    Format::Csv => sheet::append(&mut text, &row)?,
-                }
-                ends.push(text.len());
+    let render = |rows: Vec<String>| {
+        let (mut text, mut ends) = (Vec::new(), Vec::new());
+        for row in rows {
+            match format {
+                Format::JsonLines => append_line(&mut text, &row),
+                Format::JsonArray => text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes())),
+                Format::Csv => sheet::append(&mut text, &row)?,
             }
+            ends.push(text.len());
         }
-        meter.add(items_in(&units));
         Ok((text, ends))
     };
-    let scanned = scan_units(tree, logic.folds(), work, |(text, ends)| {
+    let work = |units: Vec<Unit>| {
+        let (mut reader, mut rows) = (logic.reader(tree)?, Vec::new());
+        for unit in &units {
+            rows.extend(reader.open(unit)?.rows()?);
+        }
+        meter.add(items_in(&units));
+        render(rows)
+    };
+    let mut write = |(text, ends): (Vec<u8>, Vec<usize>)| {
         let mut start = if total == 0 { separator.len() } else { 0 };
         total += ends.len() as u64;
         let add = |end| out.add(&text[std::mem::replace(&mut start, end)..end]);
         ends.into_iter().try_for_each(add).map_err(failed())
-    });
+    };
+    let scanned = match logic.folds() {
+        false => scan_units(tree, false, work, write),
+        true => scan_accounts(tree, &large_accounts(tree)?, work, |large, following| {
+            if let Some(stored) = large.map(|key| Large::open(tree, key)).transpose()? {
+                meter.add(1 + stored.entries as u64);
+                let account = stored.meant_by(&logic)?.converted.unwrap_or(stored);
+                let work = |parts: Option<_>| {
+                    let (has_header, cursor) = (parts.is_none(), account.cursor(Default::default()));
+                    let entries = parts.map(|parts| account.read(parts)).transpose()?.unwrap_or_default();
+                    render(
+                        logic
+                            .reader(tree)?
+                            .open_excerpt(
+                                &account.excerpt(entries.into_items().collect()),
+                                &cursor,
+                                has_header,
+                            )?
+                            .rows()?,
+                    )
+                };
+                in_order([None].into_iter().chain(account.shares().map(Some)), work, &mut write)?;
+            }
+            write(following)
+        }),
+    };
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
     let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
     scanned.and(finished.map_err(failed()))?;

@@ -20,7 +20,7 @@ use serde::{Serialize, Serializer};
 use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
 use stepwise_engine::{State, item};
-use stepwise_state::{Range, Tree};
+use stepwise_state::{Pages, Range, Tree};
 use stepwise_types::{Genesis, Hash, MemberKeys, Params, PublicKey};
 use stepwise_vm::{Instance, Runtime};
 
@@ -135,7 +135,7 @@ pub struct Batch {
 /// What a worker makes of a part. Each hold changes its account's header, so a part that continues an
 /// account has to wait for the one before.
 enum Worked<R> {
-    Done(Items, Option<Open>),
+    Done(Box<[Pages; 2]>, Option<Open>),
     Waiting(R),
 }
 
@@ -162,7 +162,7 @@ pub fn found<R: Send>(
         let mut sums = cents.lock();
         *sums =
             Cents { balances: sums.balances + batch.cents.balances, holds: sums.holds + batch.cents.holds };
-        Ok::<_, Error>((batch.items, batch.open))
+        Ok::<_, Error>((Box::new(batch.items.pages()?), batch.open))
     };
     let work = |part: Result<Part<R>, Error>| match part? {
         Part { continues: true, rows } => Ok(Worked::Waiting(rows)),
@@ -177,7 +177,7 @@ pub fn found<R: Send>(
         if let Some((key, header)) = last(std::mem::replace(&mut open, left)) {
             builder.push(Range::Headers, &key.0, &header)?;
         }
-        items.feed(|range, key, value| builder.push(range, key, value))
+        Ok((*items).into_iter().try_for_each(|pages| builder.add(pages))?)
     })?;
     if let Some((key, header)) = last(open) {
         builder.push(Range::Headers, &key.0, &header)?;

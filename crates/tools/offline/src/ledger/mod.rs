@@ -1,5 +1,6 @@
 //! Reads a whole ledger on all cores, as stored items or as the rows that its runtime makes of them.
 
+pub mod large;
 pub mod lookup;
 pub mod parallel;
 pub mod reader;

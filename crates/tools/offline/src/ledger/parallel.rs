@@ -5,7 +5,7 @@
 
 use crate::Error;
 use std::{sync::mpsc, thread};
-use stepwise_state::Range;
+use stepwise_state::{Batch, Pages, Range};
 
 /// The rows or items in one part. It fits a core's cache.
 pub const PART_BYTES: usize = 256 << 10;
@@ -37,6 +37,19 @@ pub fn in_order<P: Send, T: Send>(
         scope.spawn(feed);
         // A result is missing only after a panic, which the scope passes on.
         results.into_iter().map_while(|result| result.recv().ok()).try_for_each(|result| collect(result?))
+    })
+}
+
+/// Runs `other` on a thread of its own and `own` on this one. Unlike rayon's threads, both may wait for those.
+pub fn beside<A: Send, B>(
+    other: impl FnOnce() -> Result<A, Error> + Send,
+    own: impl FnOnce() -> Result<B, Error>,
+) -> Result<(A, B), Error> {
+    thread::scope(|scope| {
+        let thread = thread::Builder::new().stack_size(stepwise_vm::limits::THREAD_STACK_BYTES);
+        let (other, own) =
+            (thread.spawn_scoped(scope, other).map_err(Error::io("cannot start a thread"))?, own());
+        Ok((other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?, own?))
     })
 }
 
@@ -74,35 +87,24 @@ impl Packed {
     }
 }
 
-/// Keys and values on their way into a trie.
+/// Headers and entries on their way into a trie.
 #[derive(Default)]
-pub struct Items {
-    /// Each key with its value.
-    pairs: Packed,
-    /// The range and length of each key.
-    keys: Vec<(Range, u32)>,
-}
+pub struct Items([Batch; 2]);
 
 impl Items {
     pub fn push(&mut self, range: Range, key: &[u8], value: &[u8]) {
-        self.pairs.push(&[key, value]);
-        self.keys.push((range, key.len() as u32));
+        self.0[range as usize].push(key, value);
     }
 
-    /// Each range, key and value.
-    pub fn iter(&self) -> impl Iterator<Item = (Range, &[u8], &[u8])> {
-        self.keys.iter().zip(self.pairs.iter()).map(|(&(range, length), pair)| {
-            let (key, value) = pair.split_at(length as usize);
-            (range, key, value)
-        })
+    /// Makes room, since growing would copy them.
+    pub fn expect(&mut self, range: Range, bytes: usize) {
+        self.0[range as usize] = Batch::with_capacity(bytes);
     }
 
-    /// Hands each to a builder.
-    pub fn feed(
-        &self,
-        mut push: impl FnMut(Range, &[u8], &[u8]) -> stepwise_state::Result<()>,
-    ) -> Result<(), Error> {
-        Ok(self.iter().try_for_each(|(range, key, value)| push(range, key, value))?)
+    /// Does most of a builder's work.
+    pub fn pages(self) -> Result<[Pages; 2], Error> {
+        let [headers, entries] = self.0;
+        Ok([Pages::of(Range::Headers, headers)?, Pages::of(Range::Entries, entries)?])
     }
 }
 

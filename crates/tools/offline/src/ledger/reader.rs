@@ -2,15 +2,18 @@
 
 use crate::{
     Error,
-    ledger::scan::{Stored, Unit},
+    ledger::{
+        large::Cursor,
+        scan::{Stored, Unit},
+    },
 };
 use bytes::Bytes;
 use std::borrow::Cow;
 use stepwise_engine::{
-    Conversion, Converter, Folded, Migration, State, Unfolded,
+    Conversion, Converter, Folded, LIGHT_WEIGHT, Migration, RUN_ITEMS, State, Unfolded,
     item::{ENTRY_PREFIX_BYTES, Item},
 };
-use stepwise_state::{Range, Tree};
+use stepwise_state::{Batch, Range, Tree};
 use stepwise_types::Layout;
 use stepwise_vm::{Abort, Block, Instance, Ledger, Manifest, PlaceRef, Runtime, Stop};
 
@@ -116,19 +119,53 @@ pub fn convert_whole(
     conversion: &Conversion,
     unit: &Unit,
 ) -> Result<Result<Unit, String>, Error> {
-    let from = conversion.from();
     if conversion.folds() || unit.entries.is_none() {
         return Ok(convert(converter, unit)?.1);
     }
-    let mut items = Vec::with_capacity(unit.len());
-    for (item, (range, stored)) in unit.items().zip(unit.stored()) {
-        let lone = Unit::item(range, stored.clone());
-        match if item?.layout == from { convert(converter, &lone)?.1 } else { Ok(lone) } {
-            Ok(converted) => items.push(converted.first),
-            Err(reason) => return Ok(Err(reason)),
+    let old = unit.stored().map(|(range, (key, value))| (range, &key[..], &value[..]));
+    let (new, failure) = convert_items(converter, conversion.from(), old)?;
+    let mut items = new.into_items();
+    let first = items.next().expect("a unit has an item");
+    Ok(failure.map_or_else(|| Ok(Unit { range: unit.range, first, entries: Some(items.collect()) }), Err))
+}
+
+/// Converts each of some items that has layout `from`, outside a fold. One that fails stays, and the first such failure comes too.
+pub fn convert_items<'a>(
+    converter: &mut Converter,
+    from: Layout,
+    stored: impl Iterator<Item = (Range, &'a [u8], &'a [u8])>,
+) -> Result<(Batch, Option<String>), Error> {
+    let stored = Vec::from_iter(stored);
+    let items = stored
+        .iter()
+        .map(|(range, key, value)| Item::parse(*range, key, value))
+        .collect::<Result<Vec<_>, _>>()?;
+    let bytes: usize = stored.iter().map(|(_, key, value)| key.len() + value.len()).sum();
+    let (mut new, mut values, mut failure, mut is_light) =
+        (Batch::with_capacity(bytes + bytes / 4), Vec::new(), None, true);
+    while let Some(item) = items.get(new.len()) {
+        let coming = &items[new.len()..];
+        // A run gives up on a heavy item.
+        let old = coming.iter().take(RUN_ITEMS).take_while(|item| is_light && item.layout == from).count();
+        values.clear();
+        let run =
+            if old > 0 { converter.convert_run(&coming[..old], &mut values, |_| ()) } else { Vec::new() };
+        run.iter().for_each(|(_, span)| new.push(stored[new.len()].1, &values[span.clone()]));
+        if run.is_empty() {
+            let (_, key, mut value) = stored[new.len()];
+            values.clear();
+            if item.layout == from {
+                let converted = converter.convert(item, &mut values)?;
+                is_light = converted.weight <= LIGHT_WEIGHT;
+                match converted.failure {
+                    Some(reason) => _ = failure.get_or_insert_with(|| converter.explain(reason)),
+                    None => value = &values,
+                }
+            }
+            new.push(key, value);
         }
     }
-    Ok(Ok(Unit { range: unit.range, first: items.remove(0), entries: Some(items) }))
+    Ok((new, failure))
 }
 
 /// Turns items into rows on one thread.
@@ -147,6 +184,10 @@ pub struct Opened<'a> {
     instance: &'a mut Instance,
     /// Whether it is old and was not converted.
     pub is_parked: bool,
+    /// All of the account, if the unit has only some of its entries.
+    whole: Option<&'a Cursor<'a>>,
+    /// Whether another excerpt has the header's row.
+    skips_header: bool,
 }
 
 impl Reader<'_> {
@@ -154,7 +195,14 @@ impl Reader<'_> {
     pub fn open<'a>(&'a mut self, unit: &'a Unit) -> Result<Opened<'a>, Error> {
         let item = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
         let account = self.names.of(&item)?;
-        let current = Opened { account, unit, instance: &mut self.current, is_parked: false };
+        let current = Opened {
+            account,
+            unit,
+            instance: &mut self.current,
+            is_parked: false,
+            whole: None,
+            skips_header: false,
+        };
         if unit.items().all(|item| item.is_ok_and(|item| item.layout == self.layout)) {
             return Ok(current);
         }
@@ -165,6 +213,26 @@ impl Reader<'_> {
         Ok(match &self.converted {
             Some(unit) => Opened { unit, ..current },
             None => Opened { instance: old, is_parked: true, ..current },
+        })
+    }
+
+    /// Takes an excerpt of an account as it is. Only one of them `has_header` among its rows.
+    pub fn open_excerpt<'a>(
+        &'a mut self,
+        unit: &'a Unit,
+        whole: &'a Cursor<'a>,
+        has_header: bool,
+    ) -> Result<Opened<'a>, Error> {
+        let header = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
+        let is_parked = header.layout != self.layout;
+        let instance = self.old.as_mut().filter(|_| is_parked).map_or(&mut self.current, |(old, ..)| old);
+        Ok(Opened {
+            account: self.names.of(&header)?,
+            unit,
+            instance,
+            is_parked,
+            whole: Some(whole),
+            skips_header: !has_header,
         })
     }
 
@@ -230,6 +298,7 @@ impl<'a> Opened<'a> {
             Ok(Record { entry, body, exported })
         };
         unit.items()
+            .skip(self.skips_header.into())
             .filter(|item| item.as_ref().map_or(true, |item| is_wanted(item.entry)))
             .map(export)
             .collect()
@@ -238,7 +307,13 @@ impl<'a> Opened<'a> {
     /// The answer to a query that reads this unit alone, which saves looking it up again. Nothing if the
     /// query needs more.
     pub fn answer(&mut self, request: &str, block: Block) -> Result<Option<Result<String, String>>, Error> {
-        match self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit, block }) {
+        let answer = match &mut self.whole {
+            Some(whole) => self.instance.query(request, whole),
+            None => {
+                self.instance.query(request, &mut OneUnit { account: self.account, unit: self.unit, block })
+            }
+        };
+        match answer {
             Ok(answer) => Ok(Some(answer.result.map_err(|failure| failure.to_string()))),
             Err(Stop::Aborted) => Ok(None),
             Err(Stop::Fault(fault)) => Err(fault.into()),
@@ -258,12 +333,11 @@ impl OneUnit<'_> {
         &self,
         account: &str,
         skipped: impl Fn(&[u8]) -> bool,
-    ) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
+    ) -> Result<Option<(Item<'_>, &Bytes)>, Abort> {
         let entries = self.unit.entries.as_ref().filter(|_| account == self.account).ok_or(Abort)?;
         let index = entries.partition_point(|(key, _)| skipped(&key[ENTRY_PREFIX_BYTES..]));
         let Some((key, value)) = entries.get(index) else { return Ok(None) };
-        let body = Item::parse(Range::Entries, key, value).map_err(|_| Abort)?.body;
-        Ok(Some((key[ENTRY_PREFIX_BYTES..].to_vec(), value.slice_ref(body))))
+        Ok(Some((Item::parse(Range::Entries, key, value).map_err(|_| Abort)?, value)))
     }
 }
 
@@ -271,15 +345,17 @@ impl Ledger for OneUnit<'_> {
     fn get(&mut self, place: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
         let first = self.unit.items().next().and_then(Result::ok).ok_or(Abort)?;
         if place.account == self.account && place.entry == first.entry {
-            return Ok(Some(first.body.to_vec().into()));
+            return Ok(Some(first.body.into()));
         }
         let wanted = place.entry.ok_or(Abort)?;
-        let found = self.entry(place.account, |key| key < wanted)?.filter(|(key, _)| key == wanted);
-        Ok(found.map(|(_, body)| Vec::from(body).into()))
+        let found =
+            self.entry(place.account, |key| key < wanted)?.filter(|(item, _)| item.entry == place.entry);
+        Ok(found.map(|(item, _)| item.body.into()))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, Bytes)>, Abort> {
-        self.entry(account, |key| key <= after)
+        let found = self.entry(account, |key| key <= after)?;
+        Ok(found.map(|(item, value)| (item.entry.unwrap_or_default().to_vec(), value.slice_ref(item.body))))
     }
 
     fn block(&self) -> Block {
@@ -312,7 +388,8 @@ impl<'a> Names<'a> {
         Ok(&self.id)
     }
 
-    fn header(&mut self, wanted: &[u8]) -> Result<Bytes, Error> {
+    /// The stored header of an account.
+    pub fn header(&mut self, wanted: &[u8]) -> Result<Bytes, Error> {
         let mut near = self.following.by_ref().take(NEAR_HEADERS);
         let near = near.find(|it| it.as_ref().map_or(true, |(key, _)| key[..] >= *wanted)).transpose()?;
         if let Some((_, header)) = near.filter(|(key, _)| key == wanted) {

@@ -2,18 +2,20 @@
 
 use crate::{
     Error,
-    ledger::parallel::{Items, PART_BYTES, in_order},
+    ledger::parallel::{PART_BYTES, in_order},
 };
 use bytes::Bytes;
 use stepwise_engine::{
     Fault,
     item::{ENTRY_PREFIX_BYTES, Item, SETTINGS, account_key},
 };
-use stepwise_state::{Range, Tree};
-use stepwise_types::Hash;
+use stepwise_state::{Batch, Range, Tree};
 
 /// Bounds the list of parts. Only a range of hundreds of gigabytes gets larger ones.
 const MAX_PARTS: u64 = 1 << 20;
+
+/// The key of an account's header, and the start of its entries' keys.
+pub type Key = [u8; 32];
 
 /// A key and its value.
 pub type Stored = (Vec<u8>, Bytes);
@@ -34,7 +36,7 @@ pub fn ledger_bytes(tree: &Tree) -> u64 {
 /// Counts the headers and entries that are stored in `layout`.
 pub fn items_of_layout(tree: &Tree, layout: stepwise_types::Layout) -> Result<u64, Error> {
     let count = |stretch: Stretch| {
-        let has_it = |(range, key, value)| Ok(u64::from(Item::parse(range, key, value)?.layout == layout));
+        let has_it = |(key, value)| Ok(u64::from(Item::parse(stretch.range, key, value)?.layout == layout));
         let items = stretch.read()?;
         items.iter().map(has_it).sum()
     };
@@ -89,10 +91,15 @@ impl Unit {
     /// Names it within its account.
     pub fn part(&self) -> String {
         match &self.entries {
-            Some(entries) => format!("header and {} entries", entries.len()),
+            Some(entries) => whole_account(entries.len()),
             None => part((!self.has_header()).then(|| &self.first.0[ENTRY_PREFIX_BYTES..])),
         }
     }
+}
+
+/// Names all the items of an account.
+pub fn whole_account(entries: usize) -> String {
+    format!("header and {entries} entries")
 }
 
 /// Names an item within its account, by its sub-key if it has one.
@@ -127,31 +134,21 @@ pub fn scan<T: Send>(
     work: impl Fn(Vec<Stored>) -> Result<T, Error> + Sync,
     collect: impl FnMut(T) -> Result<(), Error>,
 ) -> Result<(), Error> {
-    in_parts(
-        &cuts(tree, range)?,
-        |start, end| work(between(tree, range, start, end).collect::<Result<_, _>>()?),
-        collect,
-    )
+    in_parts(&cuts(tree, range)?, |start, end| work(between(tree, range, start, end)?.collect()), collect)
 }
 
 /// A run of one range's items, which are not read yet.
 pub struct Stretch<'a> {
     tree: &'a Tree,
-    range: Range,
+    pub range: Range,
     start: &'a [u8],
     end: Option<&'a [u8]>,
 }
 
 impl Stretch<'_> {
     /// Its items in one buffer. It allocates nothing for an item.
-    pub fn read(&self) -> Result<Items, Error> {
-        let mut items = Items::default();
-        self.tree.scan(self.range, self.start, |key, value| {
-            Ok::<_, Error>(
-                self.end.is_none_or(|end| key < end).then(|| items.push(self.range, key, value)).is_some(),
-            )
-        })?;
-        Ok(items)
+    pub fn read(&self) -> Result<Batch, Error> {
+        Ok(self.tree.batch(self.range, self.start, self.end, usize::MAX)?)
     }
 }
 
@@ -180,11 +177,43 @@ pub fn scan_units<T: Send>(
             scan(tree, range, |items| work(units(items)), &mut collect)
         });
     }
-    let mut cuts = [cuts(tree, Range::Headers)?, cuts(tree, Range::Entries)?].concat();
-    cuts.iter_mut().for_each(|cut| cut.truncate(size_of::<Hash>()));
+    scan_accounts(tree, &[], work, |_, done| collect(done))
+}
+
+/// The same account by account, without the sorted `large` ones. `collect` is told of each of those with the batch that follows it.
+pub fn scan_accounts<T: Send>(
+    tree: &Tree,
+    large: &[Key],
+    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
+    collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    scan_accounts_after(0, tree, large, work, collect)
+}
+
+/// The same without the first batches, which are `done`. The batches depend on the items alone.
+pub fn scan_accounts_after<T: Send>(
+    done: usize,
+    tree: &Tree,
+    large: &[Key],
+    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
+    mut collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let mut cuts =
+        [cuts(tree, Range::Headers)?, cuts(tree, Range::Entries)?, large.iter().map(Vec::from).collect()]
+            .concat();
+    cuts.iter_mut().for_each(|cut| cut.truncate(size_of::<Key>()));
     cuts.sort_unstable();
     cuts.dedup();
-    in_parts(&cuts, |start, end| work(accounts(tree, start, end)?), collect)
+    let work = |start: &[u8], end: Option<&[u8]>| {
+        let passed = large.binary_search_by(|key| key[..].cmp(start)).ok().map(|index| &large[index]);
+        Ok((passed, work(accounts(tree, &passed.map_or(start.to_vec(), |key| past(key)), end)?)?))
+    };
+    in_parts(&cuts[done..], work, |(passed, done)| collect(passed, done))
+}
+
+/// A key between an account's last item and the next account.
+pub fn past(account: &[u8]) -> Vec<u8> {
+    [account, &[u8::MAX; stepwise_state::MAX_KEY_BYTES - size_of::<Key>()]].concat()
 }
 
 /// One account with its entries.
@@ -198,22 +227,27 @@ pub fn account(tree: &Tree, name: &str) -> Result<Option<Unit>, Error> {
     Ok(Some(Unit { range: Range::Headers, first: (key.to_vec(), header), entries: Some(entries) }))
 }
 
-/// It leaves out the entries that an unfinished job has made.
 fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, Error> {
-    let mut stored = between(tree, Range::Entries, start, end).peekable();
-    let mut units = Vec::new();
-    for header in between(tree, Range::Headers, start, end) {
-        let (key, value) = header?;
-        let (prefix, mut entries) = (Item::parse(Range::Headers, &key, &value)?.entry_prefix(0)?, Vec::new());
-        while let Some(entry) = stored.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&key))) {
-            entries.extend(Some(entry?).filter(|(key, _)| key.starts_with(&prefix)));
-        }
-        units.push(Unit { range: Range::Headers, first: (key, value), entries: Some(entries) });
-    }
-    match stored.next().transpose()? {
+    let mut stored = between(tree, Range::Entries, start, end)?.map(Ok).peekable();
+    let units = between(tree, Range::Headers, start, end)?
+        .map(|header| take_account(header, &mut stored))
+        .collect::<Result<_, _>>()?;
+    match stored.next() {
         Some(_) => Err(Error::Fault("an entry has no header".to_owned())),
         None => Ok(units),
     }
+}
+
+/// A header with its entries, which come next. It leaves out those that an unfinished job has made.
+pub fn take_account(
+    (key, value): Stored,
+    stored: &mut std::iter::Peekable<impl Iterator<Item = stepwise_state::Result<Stored>>>,
+) -> Result<Unit, Error> {
+    let (prefix, mut entries) = (Item::parse(Range::Headers, &key, &value)?.entry_prefix(0)?, Vec::new());
+    while let Some(entry) = stored.next_if(|it| it.as_ref().map_or(true, |it| it.0.starts_with(&key))) {
+        entries.extend(Some(entry?).filter(|(key, _)| key.starts_with(&prefix)));
+    }
+    Ok(Unit { range: Range::Headers, first: (key, value), entries: Some(entries) })
 }
 
 fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
@@ -225,9 +259,8 @@ fn between(
     range: Range,
     start: &[u8],
     end: Option<&[u8]>,
-) -> impl Iterator<Item = stepwise_state::Result<Stored>> {
-    let is_inside = move |key: &[u8]| end.is_none_or(|end| key < end);
-    tree.items(range, start).take_while(move |item| item.as_ref().map_or(true, |(key, _)| is_inside(key)))
+) -> Result<impl Iterator<Item = Stored>, Error> {
+    Ok(tree.batch(range, start, end, usize::MAX)?.into_items())
 }
 
 /// Calls `work` on the keys from each cut up to the next.

@@ -2,6 +2,7 @@
 
 pub mod one_shot;
 pub mod overruled;
+pub mod prediction;
 pub mod reference;
 pub mod totals;
 

@@ -6,9 +6,10 @@
 use crate::{
     Error, Finding, Findings, Totals,
     ledger::{
-        parallel::{Items, PART_BYTES},
+        large::{Large, large_accounts},
+        parallel::{Items, in_order},
         reader::{self, Logic, Names},
-        scan::{Stretch, Unit, ledger_items, part, scan_stretches, scan_units},
+        scan::{Key, Stretch, Unit, ledger_items, part, scan_accounts, scan_stretches, whole_account},
     },
     meter::Meter,
     migrate::totals::Sums,
@@ -16,7 +17,7 @@ use crate::{
 use serde::Serialize;
 use std::cmp::Reverse;
 use stepwise_engine::{Conversion, Converter, LIGHT_WEIGHT, RUN_ITEMS, item::Item};
-use stepwise_state::{Range, RootBuilder, Store, Tree, ledger_root_of};
+use stepwise_state::{Pages, Range, RootBuilder, Store, Tree, ledger_root_of};
 use stepwise_types::{Hash, Layout};
 use stepwise_vm::{Instance, Record, Runtime};
 
@@ -76,12 +77,17 @@ impl Converted {
 pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Converted), Error> {
     let meter = Meter::new("converting", ledger_items(tree), "items");
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    let collect = |(pieces, batch): (Vec<Piece>, Converted)| {
-        for (items, account) in pieces {
-            items.feed(|range, key, value| builder.push(range, key, value))?;
-            let mut stored = account.iter().flat_map(Unit::stored);
-            stored.try_for_each(|(range, (key, value))| builder.push(range, key, value))?;
+    let mut collect = |large: Option<&Key>, (pages, mut batch): ([Pages; 2], Converted)| {
+        if let Some(key) = large {
+            let mut own = Batch::new(tree, logic)?;
+            let account = own.large(Large::open(tree, key)?)?;
+            builder.push(Range::Headers, key, &account.header.1)?;
+            let work = |parts| Ok(Pages::of(Range::Entries, account.read(parts)?)?);
+            in_order(account.shares(), work, |pages| Ok(builder.add(pages)?))?;
+            let following = std::mem::replace(&mut batch, own.finish()?.1);
+            batch.merge(following);
         }
+        pages.into_iter().try_for_each(|pages| builder.add(pages))?;
         meter.add(batch.items);
         report.merge(batch);
         Ok(())
@@ -89,27 +95,31 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
     if logic.folds() {
         let work = |accounts: Vec<Unit>| {
             let mut batch = Batch::new(tree, logic)?;
-            accounts.into_iter().try_for_each(|account| batch.account(account)).map(|()| batch.finish())
+            accounts.into_iter().try_for_each(|account| batch.account(account))?;
+            batch.finish()
         };
-        scan_units(tree, true, work, collect)?;
+        scan_accounts(tree, &large_accounts(tree)?, work, collect)?;
     } else {
         let work = |stretch: Stretch| {
-            let mut batch = Batch::new(tree, logic)?;
-            in_runs(&stretch.read()?, |stored| batch.run(stored)).map(|()| batch.finish())
+            let (mut batch, items) = (Batch::new(tree, logic)?, stretch.read()?);
+            batch.out.expect(stretch.range, items.totals(0..items.len()).bytes as usize * 5 / 4);
+            in_runs(stretch.range, &items, |stored| batch.run(stored))?;
+            batch.finish()
         };
-        scan_stretches(tree, work, collect)?;
+        scan_stretches(tree, work, |done| collect(None, done))?;
     }
     Ok((builder.finish()?, report))
 }
 
-/// New items, and then an account that is too large to copy.
-type Piece = (Items, Option<Unit>);
-
 type Borrowed<'a> = (Range, &'a [u8], &'a [u8]);
 
 /// Offers `run` the next items until it has taken all.
-fn in_runs(items: &Items, mut run: impl FnMut(&[Borrowed]) -> Result<usize, Error>) -> Result<(), Error> {
-    let items = Vec::from_iter(items.iter());
+fn in_runs(
+    range: Range,
+    items: &stepwise_state::Batch,
+    mut run: impl FnMut(&[Borrowed]) -> Result<usize, Error>,
+) -> Result<(), Error> {
+    let items = Vec::from_iter(items.iter().map(|(key, value)| (range, key, value)));
     let mut rest = &items[..];
     while !rest.is_empty() {
         rest = &rest[run(&rest[..rest.len().min(RUN_ITEMS)])?..];
@@ -126,8 +136,6 @@ struct Batch<'a> {
     /// Whether the last lone item was old and light, since a run gives up on a heavy one.
     is_light: bool,
     value: Vec<u8>,
-    /// What comes before `out`.
-    pieces: Vec<Piece>,
     out: Items,
     /// The money in the items that stay as they are.
     kept: Sums,
@@ -146,7 +154,6 @@ impl<'a> Batch<'a> {
             migration: logic.migration.as_ref().map(instances).transpose()?,
             is_light: false,
             value: Vec::new(),
-            pieces: Vec::new(),
             out: Items::default(),
             kept: Sums::default(),
             report: Converted::default(),
@@ -203,12 +210,26 @@ impl<'a> Batch<'a> {
 
     fn account(&mut self, unit: Unit) -> Result<(), Error> {
         let unit = self.fold(&unit)?.unwrap_or(unit);
-        if unit.stored().map(|(_, (key, value))| key.len() + value.len()).sum::<usize>() > PART_BYTES {
-            self.pieces.push((std::mem::take(&mut self.out), Some(unit)));
-        } else {
-            unit.stored().for_each(|(range, (key, value))| self.out.push(range, key, value));
-        }
+        unit.stored().for_each(|(range, (key, value))| self.out.push(range, key, value));
         Ok(())
+    }
+
+    /// [`Self::fold`] for an account that is too large for memory, which it gives back in either case.
+    fn large(&mut self, account: Large) -> Result<Large, Error> {
+        let (header, items) = (account.header_item()?, 1 + account.entries as u64);
+        self.report.items += items;
+        let Some((old, converter)) = self.migration.as_mut().filter(|_| header.layout != self.layout) else {
+            return self.current.add_large(&account, &mut self.kept).map(|()| account);
+        };
+        let (weight, result) = account.folded(converter)?;
+        match &result {
+            Err(_) => old.add_large(&account, &mut self.kept)?,
+            Ok(new) => self.current.add_large(new, &mut self.report.moved)?,
+        }
+        self.report.converted += if result.is_ok() { items } else { 0 };
+        let describe = || (whole_account(account.entries), account.bytes);
+        self.note(&header, weight, result.as_ref().err().cloned(), describe)?;
+        Ok(result.unwrap_or(account))
     }
 
     /// Counts an account, and gives it in the new layout unless it stays as it is.
@@ -250,11 +271,10 @@ impl<'a> Batch<'a> {
         Ok(())
     }
 
-    fn finish(mut self) -> (Vec<Piece>, Converted) {
+    fn finish(mut self) -> Result<([Pages; 2], Converted), Error> {
         self.kept.merge(&self.report.moved);
         self.report.totals = Totals { before: self.kept.clone(), after: self.kept };
-        self.pieces.push((self.out, None));
-        (self.pieces, self.report)
+        Ok((self.out.pages()?, self.report))
     }
 }
 
@@ -292,6 +312,13 @@ impl Counter {
         Ok(counted.max(1))
     }
 
+    fn add_large(&mut self, account: &Large, sums: &mut Sums) -> Result<(), Error> {
+        self.add(&account.header_item()?, sums)?;
+        account.shares().try_for_each(|parts| {
+            in_runs(Range::Entries, &account.read(parts)?, |stored| self.run(stored, sums))
+        })
+    }
+
     fn add_all(&mut self, unit: &Unit, sums: &mut Sums) -> Result<(), Error> {
         unit.items().try_for_each(|item| self.add(&item?, sums))
     }
@@ -303,13 +330,13 @@ pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
     let work = |stretch: Stretch| {
         let (items, mut sums, mut counter) = (stretch.read()?, Sums::default(), Counter::new(runtime)?);
-        in_runs(&items, |stored| counter.run(stored, &mut sums))?;
-        meter.add(items.iter().count() as u64);
-        Ok((items, sums))
+        in_runs(stretch.range, &items, |stored| counter.run(stored, &mut sums))?;
+        meter.add(items.len() as u64);
+        Ok((Pages::of(stretch.range, items)?, sums))
     };
-    scan_stretches(tree, work, |(items, sums)| {
+    scan_stretches(tree, work, |(pages, sums)| {
         money.merge(&sums);
-        items.feed(|range, key, value| hasher.push(range, key, value))
+        Ok(hasher.add(pages)?)
     })?;
     Ok((ledger_root_of(&hasher.finish()), money))
 }

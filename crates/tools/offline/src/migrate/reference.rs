@@ -4,13 +4,13 @@ use crate::remote::Unusable;
 use crate::{
     Converted, Error,
     folder::Folder,
-    ledger::reader::Logic,
-    meter::Meter,
-    migrate::{one_shot, totals::Sums},
+    ledger::{reader::Logic, scan::LEDGER},
+    migrate::{one_shot, prediction::Prediction, totals::Sums},
 };
+use std::sync::atomic::Ordering::Relaxed;
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Applied, ApplyError, Draft, Replay, State};
-use stepwise_state::{Store, Tree};
+use stepwise_state::{Scratch, Tree, Writing};
 use stepwise_types::{Block, Hash};
 
 /// The weight of the blocks whose changes may wait in memory for one commit.
@@ -19,23 +19,26 @@ const UNCOMMITTED_WEIGHT: u64 = 500_000_000;
 /// What a block counts for at least.
 const EMPTY_BLOCK_WEIGHT: u64 = UNCOMMITTED_WEIGHT / 64;
 
-/// Copies a snapshot's store into a subfolder of `scratch`.
-pub fn copy(snapshot: &Snapshot, scratch: &Folder, name: &str) -> Result<Store, Error> {
-    let disk = scratch.disk(name)?;
-    let _meter = Meter::copying(snapshot.store().disk_bytes(), vec![scratch.path().join(name)]);
-    snapshot.store().copy_to(disk.clone())?;
-    Ok(Store::open(disk)?)
+/// A store in a subfolder of `scratch` that starts with a snapshot's state, and reads that where it is.
+pub fn fork(snapshot: &Snapshot, scratch: &Folder, name: &str, writing: Writing) -> Result<Scratch, Error> {
+    Ok(Scratch::new(scratch.disk(name)?, Some(snapshot.store()), writing)?)
+}
+
+/// About the room that a replay beside the reference takes: the hashes of both, and what calls change, which is mostly headers.
+pub fn room_to_replay(snapshot: &Snapshot) -> u64 {
+    let [headers, entries] = LEDGER.map(|range| snapshot.state().tree().totals(range).bytes);
+    headers * 3 / 10 + entries / 24
 }
 
 /// A scratch store that commits only to bound memory.
 pub struct Spill {
-    store: Store,
+    scratch: Scratch,
     weight: u64,
 }
 
 impl Spill {
-    pub fn new(store: Store) -> Self {
-        Self { store, weight: 0 }
+    pub fn new(scratch: Scratch) -> Self {
+        Self { scratch, weight: 0 }
     }
 
     /// Runs a finalized block as a validator does.
@@ -45,9 +48,12 @@ impl Spill {
 
     /// The same on a draft, with the whole result.
     pub fn apply(&mut self, mut draft: Draft, block: &Block) -> Result<Applied, Unusable> {
-        if draft.is_heavy(&block.header) {
-            self.store.commit(draft.parent().tree(), &[]).map_err(Error::from)?;
-            draft.stage_steps(block.header.sweep_steps, &self.store)?;
+        Prediction::of_next_block(&self.scratch, draft.parent(), Default::default())?;
+        if draft.is_heavy(&block.header)
+            || block.header.sweep_steps > 0 && block.header.weight > UNCOMMITTED_WEIGHT
+        {
+            self.scratch.store.commit(draft.parent().tree(), &[]).map_err(Error::from)?;
+            draft.stage_steps(block.header.sweep_steps, &self.scratch.store)?;
         }
         let next = match draft.apply(block) {
             Ok(applied) => applied,
@@ -67,7 +73,7 @@ impl Spill {
     fn after(&mut self, block: &Block, tree: &Tree) -> Result<(), Error> {
         self.weight += block.header.weight.max(EMPTY_BLOCK_WEIGHT);
         if self.weight >= UNCOMMITTED_WEIGHT {
-            self.store.commit(tree, &[])?;
+            self.scratch.store.commit(tree, &[])?;
             self.weight = 0;
         }
         Ok(())
@@ -91,12 +97,18 @@ impl Reference {
         scratch: &Folder,
     ) -> Result<(Self, Converted), Error> {
         let name = format!("reference-{}", before.height());
-        let store = Store::create(scratch.disk(&name)?)?;
-        let (tree, converted) = one_shot::convert(accounts, logic, &store)?;
-        store.commit(&tree, &[])?;
+        let (scratch, prediction) = (
+            Scratch::new(scratch.disk(&name)?, None, Writing::Least)?,
+            Prediction::new(accounts, logic, Default::default())?,
+        );
+        scratch.predict_by(prediction.clone())?;
+        prediction.is_certain.store(true, Relaxed);
+        let (tree, converted) = one_shot::convert(accounts, logic, &scratch.store)?;
+        prediction.is_certain.store(false, Relaxed);
+        scratch.store.commit(&tree, &[])?;
         let conversion = logic.migration.as_ref().filter(|_| converted.failing.count > 0);
         let replay = Replay::new(before, tree, conversion.map(|(_, conversion)| conversion.clone()))?;
-        Ok((Self { replay, spill: Spill::new(store), name }, converted))
+        Ok((Self { replay, spill: Spill::new(scratch), name }, converted))
     }
 
     pub fn tree(&self) -> &Tree {

@@ -133,8 +133,8 @@ fn measure(workload: &Workload, options: &CalibrateOptions) -> Result<(u64, f64)
     let genesis = scratch.path().join("genesis");
     generate(Recipe { profile: workload.profile, accounts: workload.accounts * scale, seed: 1 }, &genesis)?;
     let snapshot = Snapshot::open(&genesis, crate::runtimes())?;
-    let store = reference::copy(&snapshot, &scratch, "live")?;
-    let old = snapshot.state_in(&store, snapshot.genesis())?;
+    let store = reference::fork(&snapshot, &scratch, "live", stepwise_state::Writing::LikeNode)?;
+    let old = snapshot.state_in(&store.store, snapshot.genesis())?;
 
     let params = Params::for_devnet(super::DEFAULT_BLOCK_TIME, threads);
     let state = match workload.code {

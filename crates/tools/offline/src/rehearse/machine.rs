@@ -3,7 +3,13 @@
 use super::calls::{check_twins, twins};
 use crate::Error;
 use parking_lot::Mutex;
-use std::time::{Duration, Instant};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
 use stepwise_chain::History;
 use stepwise_engine::Applied;
 use stepwise_producer::{Commit, Effort, Machine};
@@ -16,8 +22,10 @@ pub struct Bench {
     pub history: History,
     /// Whether blocks go into the history. One that is thrown away does not.
     pub keeps_blocks: bool,
+    /// The nanoseconds that threads have spent on making packed pages again, and that are yet to be taken off the clock. A node reads its pages.
+    pub predicting: Arc<AtomicU64>,
     chain_id: Hash,
-    /// The clock's reading when it last stopped, and since when it runs.
+    /// The clock's last reading, and when that was.
     clock: Mutex<(Duration, Instant)>,
     twins: Vec<Transaction>,
     noted: Mutex<Noted>,
@@ -39,6 +47,7 @@ impl Bench {
             store,
             history,
             keeps_blocks: true,
+            predicting: Arc::default(),
             chain_id,
             clock,
             twins: Vec::new(),
@@ -48,10 +57,10 @@ impl Bench {
 
     /// Lets the clock run for as long as `work` takes.
     pub fn running<T>(&self, work: impl FnOnce() -> T) -> T {
+        self.predicting.store(0, Relaxed);
         self.clock.lock().1 = Instant::now();
         let result = work();
-        let now = self.now();
-        self.clock.lock().0 = now;
+        self.now();
         result
     }
 
@@ -81,8 +90,12 @@ impl Bench {
 
 impl Machine for Bench {
     fn now(&self) -> Duration {
-        let (reading, since) = *self.clock.lock();
-        reading + since.elapsed()
+        let ((reading, since), now) = (&mut *self.clock.lock(), Instant::now());
+        // If fewer threads shared that work, the clock errs on the slow side.
+        let predicting =
+            Duration::from_nanos(self.predicting.swap(0, Relaxed) / rayon::current_num_threads() as u64);
+        *reading += (now - std::mem::replace(since, now)).saturating_sub(predicting);
+        *reading
     }
 
     /// A rehearsal leads every block, and a leader checks no signature. All other validators do, so the block

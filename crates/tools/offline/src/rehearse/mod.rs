@@ -21,7 +21,7 @@ use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
     compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
     folder::Folder,
-    ledger::{reader::Logic, scan::ledger_items},
+    ledger::{large::large_accounts, reader::Logic, scan::ledger_items},
     meter::Meter,
     migrate::{
         reference::{self, Reference},
@@ -48,12 +48,12 @@ use std::{
 };
 use stepwise_chain::{History, Retention, Snapshot, Source};
 use stepwise_engine::State;
-use stepwise_state::{Store, TOLERATED_PERCENT};
+use stepwise_state::{Store, TOLERATED_PERCENT, Writing};
 use stepwise_types::{
     Genesis, Header, Params, Phase, Transaction,
     governance::{Ceiling, Mode},
 };
-use validator::{Peaks, Validator};
+use validator::{Peaks, UNPACKED_PART, Validator};
 
 /// The highest rate of transfers. No block holds a slot's worth of more.
 const MAX_RATE: u64 = 100_000;
@@ -106,7 +106,7 @@ pub struct RehearseOptions {
     /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
     #[arg(long = "accept", value_name = "KIND")]
     pub accepted: Vec<String>,
-    /// Where to keep working copies, twice the snapshot's size [default: beside the snapshot]
+    /// Where to keep scratch files, of up to 0.4 times the snapshot's size [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
     /// Bounds each block's sweep.
@@ -131,13 +131,18 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let enacting =
         |state: &State| state.rehearsal_as(code, mode, options.ceiling, params)?.map_err(Error::Refused);
     let logic = Logic::of_next_block(&enacting(old)?)?;
-    let sides = Sides { states: [old.unhindered(params)?, enacting(old)?], time_ms: old.header().time_ms };
+    let room = reference::room_to_replay(&snapshot) + snapshot.store().live_bytes() / UNPACKED_PART;
+    let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), room)?;
+    let forks = reference::fork(&snapshot, &scratch, "calls", Writing::Least)?.store;
+    let sides = Sides {
+        states: [old.unhindered(params)?, enacting(&old.with_tree(forks.latest().0))?],
+        time_ms: old.header().time_ms,
+    };
     let enacted = sides.after_a_block()?.states;
     let terms =
         Terms::between(&enacted[0], &enacted[1], None, &options.accepted, compare::Direction::Forward)?;
     let mut review = Review::of(&compare::code(old, &old.system().code_hash)?, code)?;
     let script = read_script(options, &enacted)?;
-    let scratch = Folder::beside(&snapshot, options.scratch.as_deref(), snapshot.store().disk_bytes() * 2)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
     // The blocks run first, so that the checks' memory does not count as theirs.
@@ -146,12 +151,13 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     scratch.remove("live")?;
     let (Sample { recorded, of_strangers, .. }, sampled) = (&sample, sample.calls.len() as u64);
     let mut outcomes = Outcomes { sampled, recorded: *recorded, compared: 0, of_strangers: *of_strangers };
+    let large = large_accounts(old.tree())?;
     let (mut comparison, rules) =
-        (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic });
+        (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic, large: &large });
     comparison.every_record(&terms, &enacted[0], &enacted[1])?;
     let played;
     (outcomes.compared, played) =
-        compare_calls(&mut comparison, rules, (sides, &enacted[1]), sample.calls, &script)?;
+        compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;
     pool.traps.merge(played.traps.clone());
     // An author's own list excuses no example that fails or is missing.
     review.problems.retain(|problem| {
@@ -264,7 +270,7 @@ fn read_script(options: &RehearseOptions, enacted: &[State; 2]) -> Result<Vec<St
 fn compare_calls(
     comparison: &mut Comparison,
     rules: Rules,
-    (mut sides, enacted): (Sides, &State),
+    (mut sides, enacted, store): (Sides, &State, &Store),
     sample: Vec<Transaction>,
     script: &[Step],
 ) -> Result<(u64, Played), Error> {
@@ -278,7 +284,7 @@ fn compare_calls(
     }
     if rules.logic.folds() {
         named.extend(enacted.accounts_named(&calls)?.into_iter().flatten());
-        sides.states[1] = compare::with_large_accounts_converted(&sides.states[1], enacted, &named)?;
+        sides.states[1] = compare::with_large_accounts_converted(&sides.states[1], enacted, &named, store)?;
     }
     let played = comparison.same_script(rules, sides.after_a_block()?, script)?;
     Ok((comparison.same_calls(rules, &mut sides, sample)?, played))
@@ -335,10 +341,11 @@ fn run_live(
     scratch: &Folder,
     history: &History,
 ) -> Result<Live, Error> {
-    let store = reference::copy(snapshot, scratch, "live")?;
+    let live = reference::fork(snapshot, scratch, "live", Writing::LikeNode)?;
+    let store = live.store.clone();
     let old = snapshot.state_in(&store, snapshot.genesis())?;
     let recorded = options.recorded.clone().map(|node| recorded(node, snapshot, &store)).transpose()?;
-    let mut validator = Validator::new(old.unhindered(params)?, store.clone(), history.clone())?;
+    let mut validator = Validator::new(old.unhindered(params)?, live, history.clone())?;
     let mut calls = Calls::new(snapshot.state(), recorded, options.rate, options.seed, params.block_time_ms)?;
     calls.add_script(script, old.height() + 1, params.block_time_ms);
     let (first, earlier) = (old.height() + 1, old.system().progress());
@@ -404,7 +411,7 @@ struct Offline {
 /// Converts in one shot and replays the rehearsal's calls, up to `last`. The result must keep the invariants.
 fn run_offline(
     before: &State,
-    Rules { logic, terms }: Rules,
+    Rules { logic, terms, .. }: Rules,
     last: &Header,
     history: &History,
     scratch: &Folder,

@@ -1,7 +1,7 @@
 //! Drives the node's own block production, with every job in line and no peers. It decides nothing about a block.
 
 use super::{BlockCost, machine::Bench, outlook::Slot, pool::Pool, waits::demands};
-use crate::{Error, ledger::reader::Names, meter::note};
+use crate::{Error, ledger::reader::Names, meter::note, migrate::prediction::Prediction};
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::History;
 use stepwise_engine::{Applied, Stager, State, item::Item};
@@ -9,14 +9,18 @@ use stepwise_producer::{
     Answer, Built, Event, Job, Offer, Output, Producer, Request, Work,
     pace::{Capacity, Update, preparing_time},
 };
-use stepwise_state::Store;
+use stepwise_state::Scratch;
 use stepwise_types::{Block, Genesis, Hash, Transaction};
+
+/// Swept pages are written whole, as on a node. Beyond this part of the state, the oldest are packed while the clock stands still.
+pub const UNPACKED_PART: u64 = 12;
 
 /// One validator that leads every block.
 pub struct Validator {
     pub state: State,
     producer: Producer,
     bench: Bench,
+    scratch: Scratch,
     /// The staging that waits for idle time.
     staging: Option<Job>,
     /// The last report.
@@ -48,13 +52,14 @@ struct Made {
 }
 
 impl Validator {
-    /// Starts after `state`, which is stored in `store`.
-    pub fn new(state: State, store: Store, history: History) -> Result<Self, Error> {
+    /// Starts after `state`, which is stored in `scratch`.
+    pub fn new(state: State, scratch: Scratch, history: History) -> Result<Self, Error> {
         let alone =
             Genesis { validators: Vec::new(), members: Vec::new(), ..state.genesis_document().clone() };
         let mut validator = Self {
             producer: Producer::new(&alone, None),
-            bench: Bench::new(store, history, *state.chain_id()),
+            bench: Bench::new(scratch.store.clone(), history, *state.chain_id()),
+            scratch,
             staging: None,
             capacity: Capacity::default(),
             busy: Duration::ZERO,
@@ -80,6 +85,7 @@ impl Validator {
     /// Goes on after `state`, and keeps what the pace has learned.
     pub fn start(&mut self, state: State) -> Result<(), Error> {
         self.state = state.clone();
+        Prediction::of_next_block(&self.scratch, &state, self.bench.predicting.clone())?;
         self.tell(Event::Start(state, Stager::new(self.bench.store.clone()))).map(drop)
     }
 
@@ -89,6 +95,7 @@ impl Validator {
         while let Some(job) = self.staging.take_if(|_| self.bench.reading() < end) {
             let done = self.bench.running(|| job.run(&self.bench));
             self.tell(Event::Done(done))?;
+            self.pack()?;
         }
         let stopped = self.bench.reading();
         if is_real_time {
@@ -104,6 +111,7 @@ impl Validator {
         self.pool.admit(&parent, arriving)?;
         let Made { block, applied, set_aside, capacity, work, staging } =
             self.make(&parent, self.pool.offer(parent.rules().max_transactions_bytes), is_real_time)?;
+        self.pack()?;
         let header = &block.header;
         let (converting, calls) = (staging + work.sweep, work.total() - work.sweep);
         self.slots.push(Slot { capacity, steps: header.sweep_steps, arriving: arrived, converting, calls });
@@ -196,6 +204,10 @@ impl Validator {
             }
         }
         Ok((answer, cost))
+    }
+
+    fn pack(&self) -> Result<(), Error> {
+        Ok(self.scratch.pack(self.bench.store.live_bytes() / UNPACKED_PART)?)
     }
 
     fn sample_memory(&mut self) {

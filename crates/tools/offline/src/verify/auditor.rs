@@ -18,7 +18,7 @@ use crate::{
     report::counters,
 };
 use stepwise_engine::State;
-use stepwise_state::Store;
+use stepwise_state::Scratch;
 use stepwise_types::{Block, Header, Height, Phase, Seal};
 
 /// The state of an audit between two blocks.
@@ -40,7 +40,7 @@ impl<'a> Auditor<'a> {
     /// Starts after `state`, which is stored in `store`.
     pub fn new(
         state: State,
-        store: Store,
+        store: Scratch,
         scratch: &'a Folder,
         accepted: &'a [String],
         report: &'a mut Audit,

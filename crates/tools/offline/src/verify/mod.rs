@@ -36,6 +36,7 @@ use std::{
 use stepwise_chain::{Snapshot, Source};
 use stepwise_client::Nodes;
 use stepwise_home::running_chains;
+use stepwise_state::Writing;
 use stepwise_types::{Hash, Header, Height, correction::Correction};
 use tip::Tips;
 
@@ -45,7 +46,7 @@ pub struct VerifyOptions {
     /// Fail unless the node serves this chain. Needed for a genesis folder, unless you run a node of the chain on this machine
     #[arg(long, value_name = "HASH")]
     pub chain_id: Option<Hash>,
-    /// Where to keep working copies, 2.5 times the snapshot's size [default: beside the snapshot]
+    /// Where to keep scratch files, of up to 0.3 times the snapshot's size [default: beside the snapshot]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
     /// End the audit at this height [default: the node's last block]
@@ -202,8 +203,8 @@ fn replay(
     remote.check_origin(snapshot)?;
     remote.follow_validators(snapshot)?;
     let scratch = |bytes| Folder::beside(snapshot, options.scratch.as_deref(), bytes);
-    let bytes = snapshot.store().disk_bytes();
-    replay_blocks(snapshot, remote, options, &scratch(bytes * 5 / 2)?, report)?;
+    let bytes = reference::room_to_replay(snapshot);
+    replay_blocks(snapshot, remote, options, &scratch(bytes)?, report)?;
     corrections::audit((snapshot, remote), || scratch(bytes), &options.accepted, report)?;
     for migration in &mut report.migrations {
         if let Some(finish) = migration.headers.first() {
@@ -220,8 +221,8 @@ fn replay_blocks(
     scratch: &Folder,
     report: &mut Audit,
 ) -> Result<(), Unusable> {
-    let (until, store) = (options.until, reference::copy(snapshot, scratch, "chain")?);
-    let state = snapshot.state_in(&store, remote.genesis())?;
+    let (until, store) = (options.until, reference::fork(snapshot, scratch, "chain", Writing::Least)?);
+    let state = snapshot.state_in(&store.store, remote.genesis())?;
     let (changes, mut missing) = check_headers(state.header(), remote, until, report)?;
     let (from, checked, tip) = (report.snapshot_height, report.checked_height, report.tip_height);
     let Some(last) = changes.last().map(|span| *span.end()) else {

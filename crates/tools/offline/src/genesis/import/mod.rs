@@ -4,7 +4,7 @@ mod marks;
 mod owners;
 mod placed;
 pub(crate) mod row;
-mod sorter;
+pub mod sorter;
 mod table;
 #[cfg(test)]
 mod tests;

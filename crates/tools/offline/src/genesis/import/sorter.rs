@@ -37,8 +37,18 @@ pub struct Sorter {
 impl Sorter {
     /// Keeps about `memory` bytes of rows, and spills the rest into `dir`.
     pub fn new(dir: &Path, memory: usize) -> Result<Self, Error> {
-        let scratch = Arc::new(tempfile::tempfile_in(dir).map_err(failed)?);
-        Ok(Self { memory, parts: Vec::new(), bytes: 0, scratch, runs: Vec::new(), spilling: None })
+        Ok(Self::in_file(tempfile::tempfile_in(dir).map_err(failed)?, memory))
+    }
+
+    fn in_file(scratch: File, memory: usize) -> Self {
+        Self {
+            memory,
+            parts: Vec::new(),
+            bytes: 0,
+            scratch: scratch.into(),
+            runs: Vec::new(),
+            spilling: None,
+        }
     }
 
     pub fn add(&mut self, rows: Packed) -> Result<(), Error> {
@@ -105,9 +115,49 @@ impl Sorted {
     }
 }
 
+/// Sorts values by keys of any length.
+pub struct ItemSorter {
+    sorter: Sorter,
+    rows: Packed,
+    /// A one follows each zero, and two zeros end it. So rows sort as their keys do.
+    key: Vec<u8>,
+}
+
+impl ItemSorter {
+    /// It keeps about this much in memory, and the rest in the tool's scratch space.
+    const MEMORY_BYTES: usize = 16 << 20;
+
+    pub fn new() -> Result<Self, Error> {
+        let sorter = Sorter::in_file(crate::folder::unnamed_file()?, Self::MEMORY_BYTES);
+        Ok(Self { sorter, rows: Packed::default(), key: Vec::new() })
+    }
+
+    pub fn push(&mut self, key: &[u8], value: &[u8]) -> Result<(), Error> {
+        self.key.clear();
+        self.key.extend(key.iter().flat_map(|&byte| [byte, 1].into_iter().take(1 + usize::from(byte == 0))));
+        self.rows.push(&[&self.key, &[0, 0], value]);
+        if self.rows.bytes() >= PART_BYTES { self.sorter.add(std::mem::take(&mut self.rows)) } else { Ok(()) }
+    }
+
+    /// Every key and value, in order.
+    pub fn finish(mut self) -> Result<impl Iterator<Item = Result<[Vec<u8>; 2], Error>> + Send, Error> {
+        self.sorter.add(self.rows)?;
+        let mut sorted = self.sorter.finish()?;
+        Ok(std::iter::from_fn(move || {
+            let mut bytes = sorted.peek()?.iter();
+            let key = std::iter::from_fn(|| {
+                bytes.next().copied().filter(|byte| *byte != 0 || bytes.next() == Some(&1))
+            });
+            let item = [key.collect(), bytes.as_slice().to_vec()];
+            Some(sorted.advance().map(|()| item))
+        }))
+    }
+}
+
 /// Decides most comparisons without a look at the row, which is seldom in the processor's cache.
 fn prefix(row: &[u8]) -> u64 {
-    u64::from_be_bytes(*row.first_chunk().expect("a row starts with a hash"))
+    let padded = || std::array::from_fn(|index| row.get(index).copied().unwrap_or(0));
+    u64::from_be_bytes(row.first_chunk().copied().unwrap_or_else(padded))
 }
 
 fn write_run(parts: &[Packed], file: &File, mut offset: u64) -> io::Result<()> {

@@ -1,3 +1,4 @@
+mod large;
 mod schemas;
 mod scripts;
 mod way_back;
