@@ -7,7 +7,10 @@ use crate::{Fault, Owners, item::SETTINGS, ledger::Ledger};
 use bytes::Bytes;
 use std::borrow::Cow;
 use stepwise_types::{PublicKey, api::row_is_for};
-use stepwise_vm::{Abort, Block, PlaceRef, Runtime};
+use stepwise_vm::{
+    Abort, Block, PlaceRef, Runtime,
+    abi::{Register, Request},
+};
 
 /// Stops a query at its first read of something that is not the member's.
 pub(crate) struct Guard<'a, 'l> {
@@ -72,6 +75,12 @@ impl stepwise_vm::Ledger for Guard<'_, '_> {
             self.show_setting(Some(key), body)?;
         }
         Ok(found)
+    }
+
+    /// The host lists and counts only under the key that is asked for.
+    fn register(&mut self, register: &Register, request: Request<'_>) -> Result<Option<Vec<u8>>, Abort> {
+        self.allow(Ok(self.names_member(request.key)))?;
+        self.ledger.register(register, request)
     }
 
     fn block(&self) -> Block {

@@ -8,8 +8,15 @@ use stepwise_types::api::{
 };
 
 /// Of the errors on the node's side, these speak only of the request.
-const ABOUT_THE_REQUEST: [Cause; 6] =
-    [Cause::NotYet, Cause::Parked, Cause::Converting, Cause::Held, Cause::Queued, Cause::AnswerLost];
+const ABOUT_THE_REQUEST: [Cause; 7] = [
+    Cause::NotYet,
+    Cause::Parked,
+    Cause::Converting,
+    Cause::Building,
+    Cause::Held,
+    Cause::Queued,
+    Cause::AnswerLost,
+];
 
 pub fn public_problem(problem: Problem) -> Problem {
     if problem.status < 500 || ABOUT_THE_REQUEST.iter().any(|cause| problem.is(*cause)) {
