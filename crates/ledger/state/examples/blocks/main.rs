@@ -3,12 +3,14 @@
 //! ```text
 //! cargo run --release -p stepwise-state --example blocks -- build FOLDER ACCOUNTS
 //! cargo run --release -p stepwise-state --example blocks -- run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]
+//! cargo run --release -p stepwise-state --example blocks -- headers FOLDER BLOCKS HEADERS zipf|uniform
 //! ```
 //!
 //! `run` does BLOCKS blocks of traffic, then traffic and a sweep of SWEEP_ITEMS items a block until
 //! every item is rewritten, then BLOCKS more. It ends by checking the roots against a fresh build.
 //! A pause between blocks matters on virtual machines that take idle memory back after a few seconds.
 
+mod headers;
 mod workload;
 
 use std::{
@@ -39,9 +41,13 @@ fn main() -> Result<()> {
         ["run", folder, blocks, sweep_items, pause] => {
             run(folder, blocks.parse()?, sweep_items.parse()?, Duration::from_secs(pause.parse()?))
         }
+        ["headers", folder, blocks, count, spread] => {
+            headers::run(folder, blocks.parse()?, count.parse()?, spread)
+        }
         _ => {
             bail!(
-                "usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS]"
+                "usage: blocks build FOLDER ACCOUNTS | blocks run FOLDER BLOCKS SWEEP_ITEMS [PAUSE_SECONDS] \
+                 | blocks headers FOLDER BLOCKS HEADERS zipf|uniform"
             )
         }
     }

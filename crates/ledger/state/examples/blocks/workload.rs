@@ -36,7 +36,7 @@ fn fraction(seed: u64) -> f64 {
     ((mix(seed) >> 11) + 1) as f64 / (1u64 << 53) as f64
 }
 
-fn header_key(account: u64) -> Vec<u8> {
+pub fn header_key(account: u64) -> Vec<u8> {
     noise(account, 32)
 }
 
@@ -69,8 +69,13 @@ pub fn generate(accounts: u64, mut push: impl FnMut(bool, &[u8], &[u8])) {
 }
 
 /// Account `n` is picked about 1/(n+1) as often as account 0, which is also the largest.
-fn zipf(accounts: u64, seed: u64) -> u64 {
+pub fn zipf(accounts: u64, seed: u64) -> u64 {
     (((accounts + 1) as f64).powf(fraction(seed)) as u64 - 1).min(accounts - 1)
+}
+
+/// Every account is picked equally often.
+pub fn uniform(accounts: u64, seed: u64) -> u64 {
+    mix(seed) % accounts
 }
 
 /// The distinct headers that a block touches, sorted.
