@@ -37,11 +37,14 @@ pub use builder::{Builder, Pages, RootBuilder};
 pub use bytes::Bytes;
 pub use disk::{Disk, DiskFile, DiskLock, MemDisk, OsDisk, Unreadable};
 pub use fault::{Fault, Result};
-pub use format::{Change, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch};
+pub use format::{
+    Change, ChangeRef, MAX_KEY_BYTES, MAX_VALUE_BYTES, Range, Roots, Totals, ledger_root, page::Batch,
+};
 pub use format::{empty_root, ledger_halves, ledger_root_of};
 pub use proof::Proof;
 pub use store::{
     Store,
+    cache::prefetch,
     scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
     spool::{Seal, Spool},

@@ -4,12 +4,10 @@ use stepwise_types::Hash;
 
 use super::{
     Prefix, Summary, Totals, hashes,
-    summary::{BRANCH_TAG, MAX_ENCODED_BYTES},
+    parents::{ROOM, copy_start},
+    summary::BRANCH_TAG,
     varint,
 };
-
-/// The longest padded message, and room for a fixed-size copy to run past its end.
-const ROOM: usize = (1 + 2 * MAX_ENCODED_BYTES).next_multiple_of(64) + 128;
 
 /// Branches of the binary trie. It gives what [`Summary::parent`] does for each, without decoding a summary.
 ///
@@ -41,8 +39,6 @@ pub struct Side<'a> {
 enum Top<'a> {
     /// The length of an encoded summary, and bytes that start with it.
     Known(u16, &'a [u8]),
-    /// A branch whose keys share so many bits, and its hash.
-    Hashed(u16, &'a [u8; 32]),
     Joined {
         index: u32,
         bits: u16,
@@ -55,12 +51,6 @@ impl<'a> Side<'a> {
     #[inline(always)]
     pub fn known(bytes: &'a [u8], length: usize, lowest: &'a [u8], totals: Totals) -> Self {
         Self { totals, lowest, top: Top::Known(length as u16, bytes) }
-    }
-
-    /// A branch whose hash is known, and whose keys share the first `bits` of `lowest`.
-    #[inline(always)]
-    pub fn hashed(lowest: &'a [u8], bits: u16, totals: Totals, hash: &'a [u8; 32]) -> Self {
-        Self { totals, lowest, top: Top::Hashed(bits, hash) }
     }
 }
 
@@ -75,15 +65,10 @@ impl Levels {
         for Side { totals, lowest, top } in [left, right] {
             match *top {
                 Top::Known(known, bytes) => {
-                    let known = usize::from(known);
-                    // A copy of a fixed size is no call.
-                    match bytes.first_chunk::<48>().filter(|_| known <= 48) {
-                        Some(chunk) => message[length..][..48].copy_from_slice(chunk),
-                        None => message[length..][..known].copy_from_slice(&bytes[..known]),
-                    }
-                    length += known;
+                    copy_start(bytes, known.into(), &mut message[length..]);
+                    length += usize::from(known);
                 }
-                Top::Hashed(bits, _) | Top::Joined { bits, .. } => {
+                Top::Joined { index, bits, height: below } => {
                     let mut push = |byte| {
                         message[length] = byte;
                         length += 1;
@@ -91,12 +76,8 @@ impl Levels {
                     Prefix::encode(lowest, bits, &mut push);
                     varint::encode(totals.items, &mut push);
                     varint::encode(totals.bytes, &mut push);
-                    if let Top::Joined { index, height: below, .. } = *top {
-                        self.gaps[index as usize] = (start + length) as u32;
-                        height = height.max(below + 1);
-                    } else if let Top::Hashed(_, hash) = *top {
-                        message[length..][..32].copy_from_slice(hash);
-                    }
+                    self.gaps[index as usize] = (start + length) as u32;
+                    height = height.max(below + 1);
                     length += size_of::<Hash>();
                 }
             }
@@ -133,16 +114,10 @@ impl Levels {
         }
     }
 
-    /// The hash of the branch that was joined after `index` others, once all are hashed.
-    #[inline(always)]
-    pub fn hash(&self, index: usize) -> &[u8; 32] {
-        &self.hashes[index].0
-    }
-
     /// The summary of a joined branch, once all are hashed.
     pub fn summary(&self, side: &Side) -> Option<Summary> {
         let Side { totals, lowest, top: Top::Joined { index, bits, .. } } = *side else { return None };
-        Some(Summary { prefix: Prefix::new(lowest, bits), totals, hash: Hash(*self.hash(index as usize)) })
+        Some(Summary { prefix: Prefix::new(lowest, bits), totals, hash: self.hashes[index as usize] })
     }
 
     /// Forgets the hashed branches, and keeps the memory.

@@ -7,6 +7,7 @@
 mod hashes;
 mod levels;
 pub mod page;
+mod parents;
 mod prefix;
 pub mod run;
 mod summary;
@@ -19,6 +20,7 @@ use stepwise_types::Hash;
 
 use crate::{Fault, Result};
 pub use levels::{Levels, Side};
+pub use parents::Parents;
 pub use prefix::{Prefix, bit_at, first_difference, shared_bytes};
 pub use summary::{Summary, halves};
 
@@ -43,6 +45,9 @@ pub enum Range {
 
 /// A key and its new value, or `None` to delete it.
 pub type Change = (Vec<u8>, Option<Vec<u8>>);
+
+/// The same, borrowed.
+pub type ChangeRef<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// The root of each range, in the order of [`Range::ALL`].
 pub type Roots = [Hash; Range::ALL.len()];

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use stepwise_types::Hash;
 
-use super::{Change, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, hashes, prefix::shared_bytes, varint};
+use super::{ChangeRef, MAX_KEY_BYTES, Prefix, Range, Summary, Totals, hashes, prefix::shared_bytes, varint};
 
 const PAGE_TAG: u8 = 0;
 
@@ -107,7 +107,7 @@ pub fn find<'a>(page: &'a [u8], wanted: &[u8]) -> Option<&'a [u8]> {
 
 /// Makes `changes` in a checked page if each only replaces a value by one as long, as a payment does. Then its
 /// prefix and size stay. Says whether that was so; if not, the page is left half changed.
-pub fn overwrite(page: &mut [u8], changes: &[Change]) -> bool {
+pub fn overwrite(page: &mut [u8], changes: &[ChangeRef]) -> bool {
     // Each is looked for from the page's start.
     changes.len() <= 4
         && changes.iter().all(|(key, value)| {
@@ -119,10 +119,10 @@ pub fn overwrite(page: &mut [u8], changes: &[Change]) -> bool {
 }
 
 /// Appends the items of a checked page after sorted `changes`, encoded as one page whatever their size.
-pub fn edit(page: &[u8], changes: &[Change], edited: &mut Vec<u8>) {
+pub fn edit(page: &[u8], changes: &[ChangeRef], edited: &mut Vec<u8>) {
     // As much of the last key in `edited` as the next one can share.
     let (mut reader, mut previous) = (Reader::new(page), &[][..]);
-    for (key, value) in changes {
+    for &(key, value) in changes {
         let kept = Reader { rest: &[], ..reader.clone() };
         let kept = Reader { rest: reader.skip_below(key), ..kept };
         if !kept.rest.is_empty() {

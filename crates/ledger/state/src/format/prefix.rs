@@ -66,6 +66,7 @@ pub struct Prefix {
 
 impl Clone for Prefix {
     /// Copies the bytes at once. The derived clone goes one by one.
+    #[inline]
     fn clone(&self) -> Self {
         Self { lowest: SmallVec::from_slice(&self.lowest), bits: self.bits }
     }
@@ -89,6 +90,11 @@ impl Prefix {
         (1..)
             .zip(bytes)
             .for_each(|(count, byte)| push(if count == bytes.len() { byte & mask } else { *byte }));
+    }
+
+    /// The longest encoding of a prefix of so many bits.
+    pub fn most_bytes(bits: u16) -> usize {
+        3 + usize::from(bits.div_ceil(BITS_PER_BYTE))
     }
 
     /// All keys that start with these whole bytes.

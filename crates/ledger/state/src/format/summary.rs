@@ -35,7 +35,15 @@ impl Summary {
         }
     }
 
+    /// The size that an encoded summary gives.
+    #[inline]
+    pub fn totals_in(encoded: &[u8]) -> Option<Totals> {
+        let mut rest = encoded.get(3 + usize::from(*encoded.get(2)?)..)?;
+        Some(Totals { items: varint::take(&mut rest)?, bytes: varint::take(&mut rest)? })
+    }
+
     /// Appends the pinned encoding.
+    #[inline]
     pub fn put(&self, out: &mut impl BufMut) {
         self.prefix.put(out);
         varint::put(out, self.totals.items);

@@ -17,12 +17,12 @@ use super::{
 const WAYS: usize = 5;
 
 /// For each size of branch record: the longest, the number of sets, and the most bytes in a set.
-const TABLES: [(u32, usize, usize); 2] = [(2 << 10, 64 << 10, 9 << 10), (24 << 10, 2 << 10, 32 << 10)];
+const TABLES: [(u32, usize, usize); 2] = [(2 << 10, 64 << 10, 10 << 10), (24 << 10, 2 << 10, 32 << 10)];
 
 /// A branch is first asked for this much, which holds its reference count and its rows.
 const FIRST_BYTES: usize = 200;
 
-/// A cache of at most 640 MiB of branches, and 160 of pages. It allocates only as it fills.
+/// A cache of at most 704 MiB of branches, beside the pages. It allocates only as it fills.
 #[derive(Default)]
 pub struct Cache {
     tables: [OnceLock<Box<[Set]>>; TABLES.len()],

@@ -1,38 +1,35 @@
-//! A branch record as it is kept in memory: with the binary trie over its children, and that trie's hashes.
+//! A branch record as it is kept in memory: with the binary trie over its children, and that trie's summaries.
 //!
 //! So a key finds its child without decoding the others, and an edit hashes only its own path. It is one run of
-//! bytes: a head, a row for each child, the record, and the *sums* once an edit has computed them.
+//! bytes, which is edited in place: a head, a row for each child, the *sums*, the record, and room for that to grow.
 //!
 //! Between each child and the next lies one branch of the binary trie, called a *fork* here. It has the number
-//! of the child before it, and shares that child's row. A fork of two children has no sum: it is as cheap to hash
-//! again as to carry along.
+//! of the child before it, and shares that child's row. Its sum is its encoded summary, once an edit has computed it.
 
 use std::ops::Range as Span;
 
 use smallvec::SmallVec;
-use stepwise_types::Hash;
 
 use super::record::{self, CHECKSUM_BYTES, Encoded, Record};
-use crate::format::{Levels, Range, Side, Totals, bit_at, first_difference};
+use crate::format::{Prefix, Totals, bit_at, first_difference, varint};
 
-/// The record's length (u32), the number of children (u16), and the top fork (u16).
-const HEAD_BYTES: usize = 8;
+/// The record's length (u32), the number of children (u16), the top fork (u16), and the room for a sum (u16).
+const HEAD_BYTES: usize = 10;
 
-/// Where the child starts (u32), then the fork's bit, its two sides and the number of its sum (u16 each). The last
-/// child has no fork, so its row gives the count of sums.
+/// Where the child starts (u32), the fork's bit and its two sides (u16 each), and the lengths of the child's summary
+/// and of the fork's sum (u8 each). The last is zero until the sum is there.
 type Row = [u8; 12];
-
-/// A fork's hash, items and bytes.
-type Sum = [u8; 48];
 
 /// In a child's start: it differs from the one in the branch's [base](super::delta).
 const CHANGED: u32 = 1 << 31;
 
 /// In a fork's side: this is a child's number, and no fork's.
-const CHILD: u16 = 1 << 15;
+pub const CHILD: u16 = 1 << 15;
 
-/// In place of the number of a fork's sum.
-const NO_SUM: u16 = u16::MAX;
+/// The room that a record is given to grow in. A payment's patch takes about ten bytes.
+const SPARE_BYTES: usize = 96;
+
+const HASH_BYTES: usize = 32;
 
 /// The parts of an indexed record.
 #[derive(Clone, Copy)]
@@ -40,15 +37,17 @@ pub struct Index<'a> {
     /// The branch's whole record.
     pub record: &'a [u8],
     rows: &'a [Row],
-    top: u16,
-    sums: &'a [Sum],
+    /// The fork above all children.
+    pub top: u16,
+    sum_bytes: u16,
 }
 
 /// Indexes a checked record, whose children at the `changed` positions differ from its base's.
 pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
-    let mut rows = SmallVec::<[(u32, [u16; 3]); 32]>::new();
+    let mut rows = SmallVec::<[(u32, [u16; 4]); 32]>::new();
     // The forks that still lack their right side, from the top down.
     let (mut open, mut previous) = (SmallVec::<[u16; 16]>::new(), &[][..]);
+    let (mut deepest, mut size) = (0, Totals::default());
     for (child, number) in record::children(record).zip(0u16..) {
         if let Some(fork) = number.checked_sub(1) {
             let (bit, mut left) = (first_difference(previous, child.lowest), CHILD | fork);
@@ -59,33 +58,49 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
             if let Some(&above) = open.last() {
                 rows[usize::from(above)].1[2] = fork;
             }
-            rows[usize::from(fork)].1 = [bit, left, CHILD | number];
+            rows[usize::from(fork)].1[..3].copy_from_slice(&[bit, left, CHILD | number]);
             open.push(fork);
+            deepest = deepest.max(bit);
         }
-        rows.push((child.start as u32, [0; 3]));
-        previous = child.lowest;
+        rows.push((child.start as u32, [0, 0, 0, child.summary_bytes() as u16]));
+        (previous, size) = (child.lowest, size + child.totals);
     }
     changed.iter().for_each(|position| rows[*position].0 |= CHANGED);
-    let mut bytes = Vec::with_capacity(HEAD_BYTES + rows.len() * size_of::<Row>() + record.len());
-    bytes.extend((record.len() as u32).to_le_bytes());
-    bytes.extend_from_slice([rows.len() as u16, open[0]].map(u16::to_le_bytes).as_flattened());
-    let mut sums = 0..;
-    for ((start, [bit, left, right]), number) in rows.into_iter().zip(0..) {
-        let sum = (left & right & CHILD == 0 || number == open[0]).then(|| sums.next()).flatten();
-        bytes.extend(start.to_le_bytes());
-        bytes.extend_from_slice(
-            [bit, left, right, sum.unwrap_or(NO_SUM)].map(u16::to_le_bytes).as_flattened(),
-        );
-    }
-    bytes.extend_from_slice(record);
-    bytes.into()
+    // Within its tier a branch grows at most sixteenfold, and it has no more items than bytes.
+    let mut sum_bytes = Prefix::most_bytes(deepest) + HASH_BYTES;
+    varint::encode(size.bytes.saturating_mul(16), |_| sum_bytes += 2);
+    let start = HEAD_BYTES + rows.len() * size_of::<Row>() + (rows.len() - 1) * sum_bytes;
+    with_spare(start + record.len(), |bytes| {
+        bytes[..4].copy_from_slice(&(record.len() as u32).to_le_bytes());
+        let head = [rows.len() as u16, open[0], sum_bytes as u16].map(u16::to_le_bytes);
+        bytes[4..HEAD_BYTES].copy_from_slice(head.as_flattened());
+        for (row, (start, rest)) in rows_mut(bytes).iter_mut().zip(rows) {
+            row[..4].copy_from_slice(&start.to_le_bytes());
+            row[4..].copy_from_slice(rest.map(u16::to_le_bytes).as_flattened());
+        }
+        bytes[start..][..record.len()].copy_from_slice(record);
+    })
+}
+
+/// A copy in which the record can grow by `growth` bytes.
+pub fn copied(bytes: &[u8], growth: usize) -> Record {
+    let used = record_span(bytes).end;
+    with_spare(used + growth, |copy| copy[..used].copy_from_slice(&bytes[..used]))
+}
+
+fn with_spare(length: usize, fill: impl FnOnce(&mut [u8])) -> Record {
+    let mut bytes = Record::from_iter(std::iter::repeat_n(0, length + SPARE_BYTES));
+    fill(Record::get_mut(&mut bytes).expect("it is new"));
+    bytes
 }
 
 /// Where the record is among the bytes of an indexed one.
 #[inline(always)]
 pub fn record_span(bytes: &[u8]) -> Span<usize> {
-    let start = HEAD_BYTES + usize::from(short(bytes, 4)) * size_of::<Row>();
-    start..start + long(bytes) as usize
+    let head: &[u8; HEAD_BYTES] = bytes.first_chunk().expect("an index has a head");
+    let (count, sum_bytes) = (usize::from(short(head, 4)), usize::from(short(head, 8)));
+    let start = HEAD_BYTES + count * (size_of::<Row>() + sum_bytes) - sum_bytes;
+    start..start + long(head) as usize
 }
 
 /// Marks no child as changed, for a branch that is to be written whole.
@@ -93,13 +108,49 @@ pub fn forget_changes(bytes: &mut [u8]) {
     rows_mut(bytes).iter_mut().for_each(|row| change_long(row, |start| start & !CHANGED));
 }
 
+/// Puts an encoded `child` in place of the one at `position`. The record must have room to grow. Its checksum and
+/// the sums are left as they were.
+#[inline]
+pub fn replace(bytes: &mut [u8], position: usize, child: &[u8], summary_bytes: usize) {
+    let (record, old) = (record_span(bytes), Index::of(bytes).span(position));
+    let (start, shift) = (record.start + old.start, child.len().wrapping_sub(old.len()) as u32);
+    if shift != 0 {
+        bytes.copy_within(start + old.len()..record.end, start + child.len());
+        change_long(bytes, |length| length.wrapping_add(shift));
+        rows_mut(bytes)[position + 1..]
+            .iter_mut()
+            .for_each(|row| change_long(row, |it| it.wrapping_add(shift)));
+    }
+    bytes[start..][..child.len()].copy_from_slice(child);
+    let row = &mut rows_mut(bytes)[position];
+    change_long(row, |start| start | CHANGED);
+    row[10] = summary_bytes as u8;
+}
+
+/// Writes all of a fork's sum but the hash, unless the fork has outgrown the room for that.
+pub fn put_size(bytes: &mut [u8], fork: usize, totals: Totals) -> Option<()> {
+    let (index, mut sum) = (Index::of(bytes), SmallVec::<[u8; 64]>::new());
+    Prefix::encode(index.child(fork).lowest, short(&index.rows[fork], 4), |byte| sum.push(byte));
+    [totals.items, totals.bytes].into_iter().for_each(|number| varint::encode(number, |byte| sum.push(byte)));
+    let length = Some(sum.len() + HASH_BYTES).filter(|length| *length <= index.sum_bytes.into())?;
+    let start = index.summary(fork as u16).start;
+    bytes[start..][..sum.len()].copy_from_slice(&sum);
+    rows_mut(bytes)[fork][11] = length as u8;
+    Some(())
+}
+
 impl<'a> Index<'a> {
-    /// Reads what [`indexed`] or [`Self::copy`] made.
+    /// Reads what [`indexed`] made.
     #[inline(always)]
     pub fn of(bytes: &'a [u8]) -> Self {
-        let record = record_span(bytes);
-        let (rows, sums) = (bytes[HEAD_BYTES..record.start].as_chunks().0, bytes[record.end..].as_chunks().0);
-        Self { record: &bytes[record], rows, top: short(bytes, 6), sums }
+        let record = &bytes[record_span(bytes)];
+        let rows = &bytes[HEAD_BYTES..].as_chunks().0[..usize::from(short(bytes, 4))];
+        Self { record, rows, top: short(bytes, 6), sum_bytes: short(bytes, 8) }
+    }
+
+    /// How many children it has.
+    pub fn count(&self) -> usize {
+        self.rows.len()
     }
 
     /// The position of the only child that may cover `key`.
@@ -137,124 +188,23 @@ impl<'a> Index<'a> {
             .map(|(position, _)| position)
     }
 
-    /// Appends a copy in which `put` writes the children at the ascending `positions`. It is told which of those
-    /// is next, and where the new record starts in `out`. The checksum and the sums are left as they were.
-    pub fn copy(
-        &self,
-        positions: &[usize],
-        out: &mut Vec<u8>,
-        mut put: impl FnMut(usize, usize, &mut Vec<u8>),
-    ) {
-        let head = out.len();
-        out.extend([0; 4]);
-        out.extend_from_slice([self.rows.len() as u16, self.top].map(u16::to_le_bytes).as_flattened());
-        out.extend_from_slice(self.rows.as_flattened());
-        let (record, mut copied) = (out.len(), 0);
-        for (index, &position) in positions.iter().enumerate() {
-            let span = self.span(position);
-            out.extend_from_slice(&self.record[copied..span.start]);
-            put(index, record, out);
-            copied = span.end;
-            let shift = (out.len() - record).wrapping_sub(copied) as u32;
-            let rows = rows_mut(&mut out[head..]);
-            change_long(&mut rows[position], |start| start | CHANGED);
-            let moved = positions.get(index + 1).map_or(rows.len(), |next| next + 1);
-            rows[position + 1..moved]
-                .iter_mut()
-                .for_each(|row| change_long(row, |start| start.wrapping_add(shift)));
-        }
-        out.extend_from_slice(&self.record[copied..]);
-        let length = (out.len() - record) as u32;
-        change_long(&mut out[head..], |_| length);
-        out.extend_from_slice(self.sums.as_flattened());
-    }
-}
-
-/// Hashes the changed paths of many indexed records at once. They lie end to end in one buffer.
-#[derive(Default)]
-pub struct Rehash {
-    levels: Levels,
-    /// For each fork in `levels`: where its sum is in the buffer if it has one, and its size.
-    forks: Vec<(Option<usize>, Totals)>,
-}
-
-/// The work on one record.
-struct Paths<'a> {
-    index: Index<'a>,
-    /// Where its sums start in the buffer.
-    sums: usize,
-    is_summed: bool,
-    largest_child: u64,
-    smallest_fork: u64,
-}
-
-impl Rehash {
-    /// Adds the paths to the `changed` children of the buffer's last record, which begins at `start` and was in
-    /// `tier`. Gives where its own sum will be, unless its children no longer belong in one record of that tier.
-    pub fn add(
-        &mut self,
-        (range, tier): (Range, u32),
-        buffer: &mut Vec<u8>,
-        start: usize,
-        changed: &[usize],
-    ) -> Option<usize> {
-        let sums = start + record_span(&buffer[start..]).end;
-        let is_summed = buffer.len() > sums;
-        let count = Index::of(&buffer[start..]).rows.last().map_or(0, |row| short(row, 10));
-        buffer.resize(sums + usize::from(count) * size_of::<Sum>(), 0);
-        let index = Index::of(&buffer[start..]);
-        let mut paths = Paths { index, sums, is_summed, largest_child: 0, smallest_fork: u64::MAX };
-        let totals = self.side(&mut paths, index.top, changed).totals;
-        let floor = record::floor(range, tier);
-        (record::tier(range, totals) == tier && paths.largest_child <= floor && floor < paths.smallest_fork)
-            .then(|| sums + usize::from(short(&index.rows[usize::from(index.top)], 10)) * size_of::<Sum>())
+    /// The two sides of a fork.
+    #[inline(always)]
+    pub fn sides(&self, fork: u16) -> [u16; 2] {
+        let row = &self.rows[usize::from(fork)];
+        [short(row, 6), short(row, 8)]
     }
 
-    fn side<'a>(&mut self, paths: &mut Paths<'a>, at: u16, changed: &[usize]) -> Side<'a> {
-        let (index, number) = (paths.index, usize::from(at & !CHILD));
-        if at & CHILD != 0 {
-            let child = index.child(number);
-            paths.largest_child = paths.largest_child.max(child.splittable_bytes());
-            return child.side(index.record);
-        }
-        let row = &index.rows[number];
-        let kept = Some(short(row, 10)).filter(|sum| *sum != NO_SUM).map(usize::from);
-        if let Some(sum) = kept.filter(|_| changed.is_empty() && paths.is_summed).map(|sum| &index.sums[sum])
-        {
-            let hash = sum.first_chunk().expect("a sum starts with its hash");
-            return Side::hashed(index.child(number).lowest, short(row, 4), totals(sum), hash);
-        }
-        let (left, right) = changed.split_at(changed.partition_point(|position| *position <= number));
-        let (left, right) = (self.side(paths, short(row, 6), left), self.side(paths, short(row, 8), right));
-        let fork = self.levels.join(&left, &right, short(row, 4));
-        self.forks.push((kept.map(|sum| paths.sums + sum * size_of::<Sum>()), fork.totals));
-        paths.smallest_fork = paths.smallest_fork.min(fork.totals.bytes);
-        fork
+    /// Where the encoded summary of a side is among all the bytes. It is empty for a fork without a sum.
+    #[inline(always)]
+    pub fn summary(&self, side: u16) -> Span<usize> {
+        let (number, is_child) = (usize::from(side & !CHILD), side & CHILD != 0);
+        let (row, forks) = (&self.rows[number], self.rows.len() - 1);
+        let of_child = (forks, (long(row) & !CHANGED) as usize);
+        let (sums, offset) = std::hint::select_unpredictable(is_child, of_child, (number, 0));
+        let start = HEAD_BYTES + size_of_val(self.rows) + sums * usize::from(self.sum_bytes) + offset;
+        start..start + usize::from(row[11 - usize::from(is_child)])
     }
-
-    /// Fills in the sums of all that was added, and starts anew.
-    pub fn finish(&mut self, buffer: &mut [u8]) {
-        self.levels.hash_all();
-        for (index, (at, totals)) in self.forks.drain(..).enumerate() {
-            let Some(at) = at else { continue };
-            let sum = &mut buffer[at..][..size_of::<Sum>()];
-            sum[..32].copy_from_slice(self.levels.hash(index));
-            sum[32..].copy_from_slice([totals.items, totals.bytes].map(u64::to_le_bytes).as_flattened());
-        }
-        self.levels.clear();
-    }
-
-    /// The sum at a place that [`Self::add`] gave, after [`Self::finish`].
-    pub fn sum(buffer: &[u8], at: usize) -> (Hash, Totals) {
-        let sum: &Sum = buffer[at..].first_chunk().expect("a sum is there");
-        (Hash(*sum.first_chunk().expect("a sum starts with its hash")), totals(sum))
-    }
-}
-
-#[inline(always)]
-fn totals(sum: &Sum) -> Totals {
-    let [items, bytes] = [4, 5].map(|word| u64::from_le_bytes(sum.as_chunks().0[word]));
-    Totals { items, bytes }
 }
 
 #[inline(always)]

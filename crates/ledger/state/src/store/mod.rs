@@ -10,6 +10,7 @@ mod manifest;
 pub mod patch;
 pub mod recent;
 pub mod record;
+pub mod rehash;
 pub mod scratch;
 pub mod segment;
 pub mod space;

@@ -7,12 +7,27 @@
 use parking_lot::{Mutex, MutexGuard};
 
 use super::{cache::prefetch, record::Location};
+use crate::Range;
 
 /// The rings for each size of page.
 const RINGS: usize = 64;
 
-/// For each size: the longest record, the bytes of a ring, and its number of buckets. That is 160 MiB in all.
-const SIZES: [(u32, usize, usize); 2] = [(2 << 10, 1 << 20, 512), (24 << 10, 3 << 19, 64)];
+/// The rings for one size of page.
+struct Size {
+    longest: u32,
+    /// The bytes of a ring at first, and at most.
+    bytes: [usize; 2],
+    /// A ring has a bucket for so many of its bytes.
+    bucket_bytes: usize,
+    /// The rings grow until they hold the pages of so many blocks.
+    blocks: usize,
+}
+
+/// That is 128 MiB at first, and 1.5 GiB at most. Later blocks come back to many headers, and to few entries.
+const SIZES: [Size; 2] = [
+    Size { longest: 2 << 10, bytes: [1 << 20, 16 << 20], bucket_bytes: 2 << 10, blocks: 16 },
+    Size { longest: 24 << 10, bytes: [1 << 20, 8 << 20], bucket_bytes: 16 << 10, blocks: 2 },
+];
 
 /// Pages by their location. It allocates only as it fills.
 pub struct Recent([[Shared; RINGS]; SIZES.len()]);
@@ -36,8 +51,7 @@ struct Bucket([(u64, u64); 4]);
 
 impl Default for Recent {
     fn default() -> Self {
-        let ring = |capacity| Ring { bytes: Vec::new(), capacity, written: 0, buckets: Vec::new() };
-        Self(SIZES.map(|(_, capacity, _)| std::array::from_fn(|_| Shared(Mutex::new(ring(capacity))))))
+        Self(SIZES.map(|size| std::array::from_fn(|_| Shared(Mutex::new(Ring::of(size.bytes[0]))))))
     }
 }
 
@@ -45,16 +59,39 @@ impl Recent {
     /// The ring for a record whose page's keys start as `key` does, unless it is very long.
     #[inline]
     pub fn ring(&self, key: &[u8], location: Location) -> Option<MutexGuard<'_, Ring>> {
-        let size = SIZES.iter().position(|(longest, ..)| location.size <= *longest)?;
+        let size = SIZES.iter().position(|size| location.size <= size.longest)?;
         let mut ring = self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0.lock();
         if ring.buckets.is_empty() {
-            ring.buckets = vec![Bucket::default(); SIZES[size].2];
+            ring.buckets = vec![Bucket::default(); ring.capacity / SIZES[size].bucket_bytes];
         }
         Some(ring)
+    }
+
+    /// Makes room for blocks that change so many items of a range with so many `bytes`. Rings that grow start empty,
+    /// so they grow by half at least.
+    pub fn fit(&self, range: Range, changes: usize, bytes: u64) {
+        let Some((size, rings)) =
+            SIZES.iter().zip(&self.0).find(|(it, _)| range.page_bytes() <= it.longest.into())
+        else {
+            return;
+        };
+        // Pages are about three quarters full.
+        let wanted =
+            (changes * size.blocks * range.page_bytes() as usize / 4 * 3).min(2 * bytes as usize) / RINGS;
+        for mut ring in rings.iter().map(|ring| ring.0.lock()) {
+            if ring.capacity < size.bytes[1] && wanted > ring.capacity / 2 * 3 {
+                let capacity = wanted.min(size.bytes[1]);
+                *ring = Ring { bytes: Vec::with_capacity(capacity), ..Ring::of(capacity) };
+            }
+        }
     }
 }
 
 impl Ring {
+    fn of(capacity: usize) -> Self {
+        Self { bytes: Vec::new(), capacity, written: 0, buckets: Vec::new() }
+    }
+
     /// Has the processor start loading what a look-up reads first.
     #[inline]
     pub fn expect(&self, location: Location) {
@@ -79,12 +116,13 @@ impl Ring {
         }
         let end = start + record.len();
         if self.bytes.len() < end {
-            let length = (2 * end).min(self.capacity);
-            self.bytes.reserve_exact(length - self.bytes.len());
-            self.bytes.resize(length, 0);
+            self.bytes.truncate(start);
+            self.bytes.reserve_exact(end.next_power_of_two().min(self.capacity) - start);
+            self.bytes.extend_from_slice(record);
+        } else {
+            self.bytes[start..end].copy_from_slice(record);
+            prefetch(&self.bytes[end..(end + (1 << 10)).min(self.bytes.len())]);
         }
-        self.bytes[start..end].copy_from_slice(record);
-        prefetch(&self.bytes[end..(end + (1 << 10)).min(self.bytes.len())]);
         self.written += record.len() as u64;
         let bucket = location.bucket(self.buckets.len());
         let ways = self.buckets[bucket].0.iter_mut();

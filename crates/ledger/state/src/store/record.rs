@@ -16,7 +16,8 @@ use crate::format::{
     varint::{self, take_array},
 };
 
-const LOCATION_BYTES: usize = 12;
+/// The length of a location in a branch record.
+pub const LOCATION_BYTES: usize = 12;
 
 /// In the last byte of a location: a patch follows.
 const PATCHED: u8 = 0x80;
@@ -172,6 +173,11 @@ impl<'a> Encoded<'a> {
             totals: self.totals,
             hash: Hash(*self.hash()),
         }
+    }
+
+    /// The length of that summary when encoded.
+    pub fn summary_bytes(&self) -> usize {
+        self.summary.len()
     }
 
     /// Its hash.

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     Range, Result, Tree,
     format::{
-        Change, Summary, bit_at, check_item, first_difference,
+        Change, ChangeRef, Summary, bit_at, check_item, first_difference,
         page::{self, Batch},
     },
     store::{cache::prefetch, patch},
@@ -30,7 +30,7 @@ const CHECKED_CHANGES: usize = 4096;
 /// A page and any changes, or a branch and changes under its prefix.
 struct Edit<'a> {
     link: Link,
-    changes: &'a [Change],
+    changes: &'a [ChangeRef<'a>],
 }
 
 /// A branch whose changes all go to its children.
@@ -45,24 +45,42 @@ struct Opened {
 impl Tree {
     /// A fork with `changes` made. Their keys must be sorted and distinct.
     pub fn apply(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
+        self.apply_owned(Trie::hot(range), changes)
+    }
+
+    /// The same as [`Self::apply`], for changes that need no allocation each.
+    pub fn apply_borrowed(&self, range: Range, changes: &[ChangeRef]) -> Result<Self> {
         self.apply_by(Trie::hot(range), changes)
     }
 
     /// The same as [`Self::apply`], for items that no block is likely to touch soon.
     pub fn apply_bulk(&self, range: Range, changes: Vec<Change>) -> Result<Self> {
-        self.apply_by(Trie::cold(range), changes)
+        self.apply_owned(Trie::cold(range), changes)
     }
 
-    fn apply_by(&self, trie: Trie, changes: Vec<Change>) -> Result<Self> {
+    fn apply_owned(&self, trie: Trie, changes: Vec<Change>) -> Result<Self> {
+        let fork = self
+            .apply_by(trie, &Vec::from_iter(changes.iter().map(|(key, value)| (&key[..], value.as_deref()))));
+        changes.into_par_iter().with_min_len(CHECKED_CHANGES).for_each(drop);
+        fork
+    }
+
+    fn apply_by(&self, trie: Trie, changes: &[ChangeRef]) -> Result<Self> {
         changes.par_iter().enumerate().with_min_len(CHECKED_CHANGES).try_for_each(
             |(index, (key, value))| {
-                let previous = index.checked_sub(1).map_or(&[][..], |previous| &changes[previous].0);
-                check_item(previous, key, value.as_deref().unwrap_or_default())
+                let previous = index.checked_sub(1).map_or(&[][..], |previous| changes[previous].0);
+                check_item(previous, key, value.unwrap_or_default())
             },
         )?;
         let (range, mut pieces) = (trie.range, Vec::new());
-        trie.edit(self.top(range).as_slice(), &changes, &mut pieces)?;
-        changes.into_par_iter().with_min_len(CHECKED_CHANGES).for_each(drop);
+        trie.edit(self.top(range).as_slice(), changes, &mut pieces)?;
+        let is_busy =
+            |top: &&Link| trie.heat == Heat::Hot && changes.len() > CHECKED_CHANGES && !trie.is_page(top);
+        if let Some(top) = self.top(range).as_ref().filter(is_busy)
+            && let Some(pages) = top.branch(trie.heat)?.files().and_then(|files| files.cache().pages())
+        {
+            pages.fit(range, changes.len(), top.summary.totals.bytes);
+        }
         self.with_top(range, trie.join(&pieces)?)
     }
 }
@@ -70,7 +88,7 @@ impl Tree {
 impl Trie {
     /// Adds to `pieces` the result of `changes` on `links`. Together those two must be everything
     /// under some prefix, so that the new pieces cannot overlap others.
-    fn edit(self, links: &[Link], changes: &[Change], pieces: &mut Vec<Link>) -> Result<()> {
+    fn edit(self, links: &[Link], changes: &[ChangeRef], pieces: &mut Vec<Link>) -> Result<()> {
         let (Some((first, _)), Some((last, _))) = (changes.first(), changes.last()) else {
             pieces.extend_from_slice(links);
             return Ok(());
@@ -119,7 +137,7 @@ impl Trie {
         let mut opened = Vec::with_capacity(indexes.len());
         let wanted = Vec::from_iter(indexes.iter().map(|at| {
             let Edit { link, changes } = &edits[*at];
-            (link, (changes.len() == 1).then(|| &changes[0].0[..]))
+            (link, (changes.len() == 1).then(|| changes[0].0))
         }));
         for (&index, branch) in indexes.iter().zip(self.open_branches(&wanted, true)?.into_iter().flatten()) {
             let changes = edits[index].changes;
@@ -145,31 +163,37 @@ impl Trie {
         }
         let mut edited = vec![None; below.len()];
         self.edit_all(&below, &mut edited)?;
-        let mut intact = opened.iter().filter(|it| edited[it.below.clone()].iter().all(Option::is_some));
-        let revisions = Vec::from_iter(intact.clone().map(|Opened { index, branch, below }| Revision {
-            link: &edits[*index].link,
-            branch,
-            positions: &positions[below.clone()],
-            children: &edited[below.clone()],
-        }));
-        self.revise(&revisions, |link| results[intact.next().expect("each has a revision").index] = link);
-        for Opened { index, branch, below } in &opened {
-            if results[*index].is_none() {
-                let mut below = below.clone().peekable();
-                let pieces = branch.children().enumerate().filter_map(|(position, child)| {
-                    let at = below.next_if(|at| positions[*at] == position);
-                    at.map_or_else(|| Some(child.link()), |at| edited[at].take())
-                });
-                results[*index] = self.join(&Vec::from_iter(pieces))?;
+        let (mut revisions, mut places, mut loose) =
+            (Vec::with_capacity(opened.len()), Vec::with_capacity(opened.len()), Vec::new());
+        for Opened { index, branch, below } in opened {
+            let (positions, children) = (&positions[below.clone()], &edited[below]);
+            if children.iter().all(Option::is_some) {
+                revisions.push(Revision { link: &edits[index].link, branch, positions, children });
+                places.push(index);
+                continue;
             }
+            let pieces = branch.children().enumerate().filter_map(|(position, child)| {
+                positions
+                    .binary_search(&position)
+                    .map_or_else(|_| Some(child.link()), |at| children[at].clone())
+            });
+            loose.push((index, Vec::from_iter(pieces)));
+        }
+        let mut places = places.into_iter();
+        self.revise(revisions, |revised| match (places.next().expect("each has a revision"), revised) {
+            (index, Ok(link)) => results[index] = Some(link),
+            (index, Err(pieces)) => loose.push((index, pieces)),
+        });
+        for (index, pieces) in loose {
+            results[index] = self.join(&pieces)?;
         }
         Ok(())
     }
 
     /// Splits links and changes at the first bit in which any of them differ, and edits each side.
-    fn edit_halves(self, links: &[Link], changes: &[Change], pieces: &mut Vec<Link>) -> Result<()> {
-        let lowest = links[0].summary.prefix.lowest().min(&changes[0].0);
-        let highest = links[links.len() - 1].summary.prefix.lowest().max(&changes[changes.len() - 1].0);
+    fn edit_halves(self, links: &[Link], changes: &[ChangeRef], pieces: &mut Vec<Link>) -> Result<()> {
+        let lowest = links[0].summary.prefix.lowest().min(changes[0].0);
+        let highest = links[links.len() - 1].summary.prefix.lowest().max(changes[changes.len() - 1].0);
         let position = first_difference(lowest, highest);
         let links =
             links.split_at(links.partition_point(|link| !bit_at(link.summary.prefix.lowest(), position)));
@@ -196,7 +220,7 @@ impl Trie {
         desk: &mut Desk,
     ) -> Result<()> {
         let Desk { fetched, made, patch, .. } = desk;
-        let values = indexes.iter().filter_map(|at| edits[*at].changes[0].1.as_deref());
+        let values = indexes.iter().filter_map(|at| edits[*at].changes[0].1);
         values.for_each(prefetch);
         fetched.fetch(&Vec::from_iter(indexes.iter().map(|at| &edits[*at].link)), true)?;
         made.clear();

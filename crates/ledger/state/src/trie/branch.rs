@@ -22,6 +22,7 @@ use crate::{
         index::{self, Index},
         patch::Patch,
         record::{self, Address, Encoded, Location, Record},
+        rehash,
     },
 };
 
@@ -98,10 +99,45 @@ impl Branch {
         Self { bytes, is_indexed, is_cached, outside, origin: Origin::Read(address) }
     }
 
-    /// A later version of this branch, from its index. It may be a delta of some size on a base.
-    pub fn revised(&self, bytes: Record, outside: Outside, delta: Option<(Location, usize)>) -> Self {
-        let origin = delta.map_or(Origin::New, |(base, size)| Origin::Based(base, size as u32));
-        Self { bytes, is_indexed: true, is_cached: self.is_cached, outside, origin }
+    /// Has the cache let go of it, so that it can be edited without a copy.
+    #[inline]
+    pub fn leave_cache(&self) {
+        if let Some((address, files)) = self.address().zip(self.outside.files.as_ref()) {
+            files.cache().remove(address);
+        }
+    }
+
+    /// The index of an [indexed](Self::indexed) branch, and what leads to its children.
+    #[inline]
+    pub fn parts(&mut self) -> (Index<'_>, &mut Outside) {
+        assert!(self.is_indexed);
+        (Index::of(&self.bytes), &mut self.outside)
+    }
+
+    /// That index's bytes, which nothing else holds, with room for the record to grow. [`Self::close`] must follow.
+    #[inline]
+    pub fn editable(&mut self, growth: usize) -> &mut [u8] {
+        if Arc::strong_count(&self.bytes) > 1 || self.record_span().end + growth > self.bytes.len() {
+            self.bytes = index::copied(&self.bytes, growth);
+        }
+        Arc::make_mut(&mut self.bytes)
+    }
+
+    /// Ends an edit, and decides whether it is written as a delta. Gives its hash, from its sums unless that is `known`.
+    #[inline]
+    pub fn close(&mut self, known: Option<Hash>) -> Hash {
+        let (base, bytes) = (self.base(), Arc::make_mut(&mut self.bytes));
+        let hash = known.unwrap_or_else(|| rehash::hash(bytes));
+        let delta = base.and_then(|base| Some(Origin::Based(base, delta::size(Index::of(bytes))? as u32)));
+        if delta.is_none() {
+            index::forget_changes(bytes);
+        }
+        if self.outside.slots.is_empty() {
+            let record = index::record_span(bytes);
+            record::seal(&mut bytes[record], &hash, std::iter::empty());
+        }
+        self.origin = delta.unwrap_or(Origin::New);
+        hash
     }
 
     /// The same branch, ready for [`Self::index`] and [`Self::child`].
@@ -148,9 +184,9 @@ impl Branch {
         self.outside.slots.iter().map(|(_, slot)| slot)
     }
 
-    /// What leads to its children.
-    pub fn outside(&self) -> &Outside {
-        &self.outside
+    /// The commit that holds its children, unless all are in memory.
+    pub fn files(&self) -> Option<&Files> {
+        self.outside.files.as_deref()
     }
 
     /// Where it was read from, unless it has changed.
@@ -221,30 +257,29 @@ impl Child<'_> {
 }
 
 impl Outside {
-    /// The same commit, with no slots yet.
-    pub fn without_slots(&self) -> Self {
-        Self { files: self.files.clone(), slots: SmallVec::new() }
-    }
-
-    /// Appends a child to the record that begins at `start` of `out`. One that was reached from another
-    /// commit than the others gets a slot, which keeps its own files open.
-    pub fn push(&mut self, out: &mut Vec<u8>, start: usize, child: &Link) {
-        let Self { files, slots } = self;
-        match &child.place {
+    /// Appends to `out` a child that will begin at `start` of its record, and gives the length of its summary. One that was
+    /// reached from another commit than the others gets a slot, which keeps its own files open.
+    #[inline]
+    pub fn push(&mut self, out: &mut Vec<u8>, start: usize, child: &Link) -> usize {
+        let (Self { files, slots }, before) = (self, out.len());
+        let (end, slot) = match &child.place {
             Place::Shared(slot) => {
                 let (node, address) =
                     (slot.node(), Address { location: Location::default(), base: slot.base });
                 let patch = if let Node::Stored(stored) = &*node { &stored.patch[..] } else { &[] };
-                slots.push((record::put_child(out, &child.summary, address, patch) - start, slot.clone()));
+                (record::put_child(out, &child.summary, address, patch), Some(slot.clone()))
             }
             Place::Stored(stored) => {
-                let end = record::put_child(out, &child.summary, stored.address, &stored.patch) - start;
-                if !files.get_or_insert_with(|| stored.files.clone()).is_same_commit(&stored.files) {
-                    let node = Node::Stored(stored.clone());
-                    slots.push((end, Slot::new(node, child.summary.totals, Heat::Cold, None)));
-                }
+                let is_apart =
+                    !files.get_or_insert_with(|| stored.files.clone()).is_same_commit(&stored.files);
+                let slot = || Slot::new(Node::Stored(stored.clone()), child.summary.totals, Heat::Cold, None);
+                (record::put_child(out, &child.summary, stored.address, &stored.patch), is_apart.then(slot))
             }
+        };
+        if let Some(slot) = slot {
+            slots.push((start + end - before, slot));
         }
+        end - before - record::LOCATION_BYTES
     }
 }
 
@@ -256,7 +291,8 @@ impl BranchWriter {
 
     /// Adds the next child.
     pub fn push(&mut self, child: &Link) {
-        self.outside.push(&mut self.record, 0, child);
+        let start = self.record.len();
+        self.outside.push(&mut self.record, start, child);
     }
 
     /// The branch of the children so far, whose hash is known.

@@ -5,7 +5,7 @@
 use std::cell::Cell;
 
 use super::fetch::Fetched;
-use crate::{format::Levels, store::index::Rehash};
+use crate::{format::Levels, store::rehash::Rehash};
 
 /// A desk that huge values have made larger than this is not kept.
 const KEPT_BYTES: usize = 8 << 20;

@@ -1,36 +1,38 @@
 //! Replacing some children of many branches at once.
 //!
-//! Each new branch is one copy of the old one's [index](crate::store::index), in which only the paths to the new
-//! children are hashed again. It remembers what it replaces, so that a commit need not compare the two.
+//! A branch's [index](crate::store::index) is edited in place, and only the paths to the new children are hashed again.
+//! It is copied first if anything else holds it. The result remembers what it replaces, so that a commit need not
+//! compare the two.
 
 use smallvec::SmallVec;
 
 use super::{
     Trie,
-    branch::{Branch, Outside},
+    branch::Branch,
     desk::Desk,
-    link::{Link, Node, Place, Slot},
+    link::{Heat, Link, Node, Place, Slot},
 };
 use crate::{
-    format::Summary,
+    format::{Summary, Totals},
     store::{
-        delta,
-        index::{self, Index, Rehash},
-        record::{self, Address, tier},
+        index::{self, Index},
+        record::{Address, tier},
+        rehash::{self, Rehash},
     },
 };
 
-/// So many fill the hashes' lanes, and their bytes stay near the processor.
-const AT_ONCE: usize = 32;
-
-/// The processor loads this many branches ahead of the one that is being copied.
+/// The processor loads this many branches ahead of the one that is being edited.
 const AHEAD: usize = 2;
+
+/// A block takes the branches up to this tier out of the cache, since its commit would drop them anyway. A rival fork or a
+/// reader of the parent then reads them again. The few above are needed by every read, and are copied.
+const TAKEN_TIER: u32 = 2;
 
 /// A branch, and what becomes of some of its children. Each new one lies under the prefix of the old.
 pub struct Revision<'a> {
     pub link: &'a Link,
     /// Its top, [indexed](Branch::indexed).
-    pub branch: &'a Branch,
+    pub branch: Branch,
     /// Ascending.
     pub positions: &'a [usize],
     /// One for each position.
@@ -39,75 +41,94 @@ pub struct Revision<'a> {
 
 /// A revised branch that waits for its hashes.
 struct Draft {
-    /// Where it is in the buffer.
-    bytes: std::ops::Range<usize>,
-    outside: Outside,
-    /// Where its hash and size will be, if they change.
-    sum: Option<usize>,
+    /// Absent if its children no longer belong in one record.
+    totals: Option<Totals>,
+    has_new_hash: bool,
     replaces: Option<Address>,
 }
 
 impl Trie {
-    /// Gives `done` each new branch in turn, or `None` if its children no longer belong in one record.
-    pub(super) fn revise(self, revisions: &[Revision], mut done: impl FnMut(Option<Link>)) {
+    /// Gives `done` each new branch in turn, or its children if they no longer belong in one record.
+    pub(super) fn revise(self, mut revisions: Vec<Revision>, mut done: impl FnMut(Result<Link, Vec<Link>>)) {
         let expect = |revision: &Revision| revision.branch.expect(usize::MAX);
         revisions.iter().take(AHEAD).for_each(expect);
-        let (mut ahead, mut drafts) =
-            (revisions.iter().skip(AHEAD), Vec::with_capacity(revisions.len().min(AT_ONCE)));
+        let mut drafts = Vec::with_capacity(revisions.len());
         Desk::with(|Desk { made, rehash, .. }| {
-            for revisions in revisions.chunks(AT_ONCE) {
-                made.clear();
-                for revision in revisions {
-                    ahead.next().into_iter().for_each(expect);
-                    drafts.push(self.draft(revision, made, rehash));
-                }
-                rehash.finish(made);
-                for (revision, draft) in revisions.iter().zip(drafts.drain(..)) {
-                    done(draft.map(|draft| self.finish(revision, draft, made)));
-                }
+            let (mut records, mut rest) = (Vec::with_capacity(revisions.len()), &mut revisions[..]);
+            while let Some(revision) = rest.split_off_first_mut() {
+                rest.get(AHEAD - 1).into_iter().for_each(expect);
+                let (draft, bytes) = self.draft(revision, records.len(), made, rehash);
+                drafts.push(draft);
+                records.push(bytes);
             }
+            rehash.finish(&mut records);
         });
+        revisions.into_iter().zip(drafts).for_each(|(revision, draft)| done(self.finish(revision, draft)));
     }
 
-    fn draft(self, revision: &Revision, buffer: &mut Vec<u8>, rehash: &mut Rehash) -> Option<Draft> {
-        let Revision { link, branch, positions, children } = *revision;
-        let (start, index, mut outside) = (buffer.len(), branch.index(), branch.outside().without_slots());
-        let (mut old_slots, mut shift) = (branch.outside().slots.iter().peekable(), 0);
-        let (mut replaces, mut changed) = (branch.address(), SmallVec::<[usize; 16]>::new());
-        index.copy(positions, buffer, |at, record, buffer| {
-            let (old, new) = (index.child(positions[at]), children[at].as_ref().expect("no child has gone"));
+    fn draft<'r>(
+        self,
+        Revision { link, branch, positions, children }: &'r mut Revision,
+        number: usize,
+        made: &mut Vec<u8>,
+        rehash: &mut Rehash,
+    ) -> (Draft, &'r mut [u8]) {
+        let (mut replaces, tier) = (branch.address(), tier(self.range, link.summary.totals));
+        if self.heat == Heat::Hot && tier <= TAKEN_TIER {
+            branch.leave_cache();
+        }
+        let (index, outside) = branch.parts();
+        let mut old_slots = std::mem::take(&mut outside.slots).into_iter().peekable();
+        let (mut changed, mut lengths) =
+            (SmallVec::<[usize; 32]>::new(), SmallVec::<[[usize; 2]; 16]>::new());
+        let (mut shift, mut growth, mut is_resized) = (0isize, 0, false);
+        made.clear();
+        for (&position, new) in positions.iter().zip(*children) {
+            let (old, new) = (index.child(position), new.as_ref().expect("no child has gone"));
             while let Some((end, slot)) = old_slots.next_if(|(end, _)| *end <= old.end) {
-                outside.slots.extend((*end < old.end).then(|| (end.wrapping_add(shift), slot.clone())));
+                outside.slots.extend((end < old.end).then(|| (end.strict_add_signed(shift), slot)));
             }
-            outside.push(buffer, record, new);
-            shift = (buffer.len() - record).wrapping_sub(old.start + old.bytes.len());
+            let start = made.len();
+            let summary_bytes = outside.push(made, old.start.strict_add_signed(shift), new);
+            lengths.push([made.len() - start, summary_bytes]);
+            shift += (made.len() - start) as isize - old.bytes.len() as isize;
+            growth = growth.max(shift);
             let source = match &new.place {
                 Place::Stored(stored) => Some(stored.address),
                 Place::Shared(slot) => slot.replaces,
             };
             replaces = replaces.filter(|_| source == Some(old.address()));
-            changed.extend((*old.hash() != new.summary.hash.0).then_some(positions[at]));
-        });
-        outside.slots.extend(old_slots.map(|(end, slot)| (end.wrapping_add(shift), slot.clone())));
-        let class = (self.range, tier(self.range, link.summary.totals));
-        let sum = if changed.is_empty() { None } else { Some(rehash.add(class, buffer, start, &changed)?) };
-        Some(Draft { bytes: start..buffer.len(), outside, sum, replaces })
+            is_resized |= old.totals != new.summary.totals;
+            if *old.hash() != new.summary.hash.0 {
+                changed.push(position);
+            }
+        }
+        old_slots.for_each(|(end, slot)| outside.slots.push((end.strict_add_signed(shift), slot)));
+        if !changed.is_empty() && index.summary(index.top).is_empty() {
+            (changed, is_resized) = ((0..index.count()).collect(), true);
+        }
+
+        let (bytes, mut made) = (branch.editable(growth as usize), &made[..]);
+        for (&position, &[length, summary_bytes]) in positions.iter().zip(&lengths) {
+            index::replace(bytes, position, made.split_off(..length).expect("it was counted"), summary_bytes);
+        }
+        let totals = if is_resized {
+            rehash::resize(bytes, self.range, tier, &changed)
+        } else {
+            Some(link.summary.totals)
+        };
+        if totals.is_some() {
+            rehash.add(number, Index::of(bytes), &changed);
+        }
+        (Draft { totals, has_new_hash: !changed.is_empty(), replaces }, bytes)
     }
 
-    fn finish(self, revision: &Revision, draft: Draft, buffer: &mut [u8]) -> Link {
-        let old = &revision.link.summary;
-        let (hash, totals) = draft.sum.map_or((old.hash, old.totals), |at| Rehash::sum(buffer, at));
-        let bytes = &mut buffer[draft.bytes];
-        let delta = revision.branch.base().and_then(|base| Some((base, delta::size(Index::of(bytes))?)));
-        if delta.is_none() {
-            index::forget_changes(bytes);
-        }
-        if draft.outside.slots.is_empty() {
-            let record = index::record_span(bytes);
-            record::seal(&mut bytes[record], &hash, std::iter::empty());
-        }
-        let node = Node::Branch(hash, revision.branch.revised((*bytes).into(), draft.outside, delta));
-        let place = Place::Shared(Slot::new(node, totals, self.heat, draft.replaces));
-        Link { summary: Summary { prefix: old.prefix.clone(), totals, hash }, place }
+    #[inline]
+    fn finish(self, Revision { link, mut branch, .. }: Revision, draft: Draft) -> Result<Link, Vec<Link>> {
+        let totals =
+            draft.totals.ok_or_else(|| Vec::from_iter(branch.children().map(|child| child.link())))?;
+        let hash = branch.close(Some(link.summary.hash).filter(|_| !draft.has_new_hash));
+        let place = Place::Shared(Slot::new(Node::Branch(hash, branch), totals, self.heat, draft.replaces));
+        Ok(Link { summary: Summary { prefix: link.summary.prefix.clone(), totals, hash }, place })
     }
 }

@@ -176,9 +176,9 @@ impl<F: Fn(u32) -> bool> Mover<F> {
         } else if !must_move && children.is_empty() {
             return Ok(None);
         }
-        let (branch, mut moved) = (&branch.indexed(), None);
-        trie.revise(&[Revision { link, branch, positions: &positions, children: &children }], |it| {
-            moved = it
+        let (branch, mut moved) = (branch.indexed(), None);
+        trie.revise(vec![Revision { link, branch, positions: &positions, children: &children }], |it| {
+            moved = it.ok()
         });
         Ok(Some(moved.expect("no child has changed its size")))
     }
