@@ -109,16 +109,17 @@ fn table(Address { location, base }: Address) -> usize {
     TABLES.iter().filter(|(longest, ..)| base.unwrap_or(location).size > *longest).count()
 }
 
-/// Has the processor start loading the first 2 KiB of a value, and the counts that an `Arc` keeps before it.
+/// Has the processor start loading the first 3 KiB of a value, and the counts that an `Arc` keeps before it.
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let start = std::ptr::from_ref(value).cast::<i8>().wrapping_sub(16);
-    hint(start, start.addr() % 64 + 16 + size_of_val(value).min(2 << 10));
+    hint(start, start.addr() % 64 + 16 + size_of_val(value).min(3 << 10));
 }
 
+/// The same for a value that starts a cache line.
 #[inline(always)]
-fn prefetch_lines(set: &Set) {
-    hint(std::ptr::from_ref(set).cast(), size_of::<Set>());
+pub fn prefetch_lines<T>(value: &T) {
+    hint(std::ptr::from_ref(value).cast(), size_of::<T>());
 }
 
 #[inline(always)]

@@ -1,7 +1,7 @@
 //! A branch record as it is kept in memory: with the binary trie over its children, and that trie's summaries.
 //!
 //! So a key finds its child without decoding the others, and an edit hashes only its own path. It is one run of
-//! bytes, which is edited in place: a head, a row for each child, the *sums*, the record, and room for that to grow.
+//! bytes, which is edited in place: a head, a row for each child, the record, room for that to grow, and the *sums*.
 //!
 //! Between each child and the next lies one branch of the binary trie, called a *fork* here. It has the number
 //! of the child before it, and shares that child's row. Its sum is its encoded summary, once an edit has computed it.
@@ -31,6 +31,9 @@ const SPARE_BYTES: usize = 96;
 
 const HASH_BYTES: usize = 32;
 
+/// So many bytes follow the last sum, which can then be copied with a fixed size.
+const TAIL_BYTES: usize = 8;
+
 /// The parts of an indexed record.
 #[derive(Clone, Copy)]
 pub struct Index<'a> {
@@ -40,6 +43,8 @@ pub struct Index<'a> {
     /// The fork above all children.
     pub top: u16,
     sum_bytes: u16,
+    /// Where the sums start.
+    sums: u32,
 }
 
 /// Indexes a checked record, whose children at the `changed` positions differ from its base's.
@@ -69,8 +74,8 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
     // Within its tier a branch grows at most sixteenfold, and it has no more items than bytes.
     let mut sum_bytes = Prefix::most_bytes(deepest) + HASH_BYTES;
     varint::encode(size.bytes.saturating_mul(16), |_| sum_bytes += 2);
-    let start = HEAD_BYTES + rows.len() * size_of::<Row>() + (rows.len() - 1) * sum_bytes;
-    with_spare(start + record.len(), |bytes| {
+    let start = HEAD_BYTES + rows.len() * size_of::<Row>();
+    with_spare(start + record.len() + (rows.len() - 1) * sum_bytes + TAIL_BYTES, |bytes| {
         bytes[..4].copy_from_slice(&(record.len() as u32).to_le_bytes());
         let head = [rows.len() as u16, open[0], sum_bytes as u16].map(u16::to_le_bytes);
         bytes[4..HEAD_BYTES].copy_from_slice(head.as_flattened());
@@ -84,8 +89,23 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
 
 /// A copy in which the record can grow by `growth` bytes.
 pub fn copied(bytes: &[u8], growth: usize) -> Record {
-    let used = record_span(bytes).end;
-    with_spare(used + growth, |copy| copy[..used].copy_from_slice(&bytes[..used]))
+    let (front, sums) = (&bytes[..record_span(bytes).end], &bytes[sums_start(bytes)..]);
+    with_spare(front.len() + growth + sums.len(), |copy| {
+        let (start, end) = copy.split_at_mut(copy.len() - sums.len());
+        start[..front.len()].copy_from_slice(front);
+        end.copy_from_slice(sums);
+    })
+}
+
+/// By how much the record can grow in place.
+#[inline(always)]
+pub fn room(bytes: &[u8]) -> usize {
+    sums_start(bytes) - record_span(bytes).end
+}
+
+#[inline(always)]
+fn sums_start(bytes: &[u8]) -> usize {
+    bytes.len() - TAIL_BYTES - (usize::from(short(bytes, 4)) - 1) * usize::from(short(bytes, 8))
 }
 
 fn with_spare(length: usize, fill: impl FnOnce(&mut [u8])) -> Record {
@@ -98,8 +118,7 @@ fn with_spare(length: usize, fill: impl FnOnce(&mut [u8])) -> Record {
 #[inline(always)]
 pub fn record_span(bytes: &[u8]) -> Span<usize> {
     let head: &[u8; HEAD_BYTES] = bytes.first_chunk().expect("an index has a head");
-    let (count, sum_bytes) = (usize::from(short(head, 4)), usize::from(short(head, 8)));
-    let start = HEAD_BYTES + count * (size_of::<Row>() + sum_bytes) - sum_bytes;
+    let start = HEAD_BYTES + usize::from(short(head, 4)) * size_of::<Row>();
     start..start + long(head) as usize
 }
 
@@ -145,7 +164,13 @@ impl<'a> Index<'a> {
     pub fn of(bytes: &'a [u8]) -> Self {
         let record = &bytes[record_span(bytes)];
         let rows = &bytes[HEAD_BYTES..].as_chunks().0[..usize::from(short(bytes, 4))];
-        Self { record, rows, top: short(bytes, 6), sum_bytes: short(bytes, 8) }
+        Self {
+            record,
+            rows,
+            top: short(bytes, 6),
+            sum_bytes: short(bytes, 8),
+            sums: sums_start(bytes) as u32,
+        }
     }
 
     /// How many children it has.
@@ -199,10 +224,10 @@ impl<'a> Index<'a> {
     #[inline(always)]
     pub fn summary(&self, side: u16) -> Span<usize> {
         let (number, is_child) = (usize::from(side & !CHILD), side & CHILD != 0);
-        let (row, forks) = (&self.rows[number], self.rows.len() - 1);
-        let of_child = (forks, (long(row) & !CHANGED) as usize);
-        let (sums, offset) = std::hint::select_unpredictable(is_child, of_child, (number, 0));
-        let start = HEAD_BYTES + size_of_val(self.rows) + sums * usize::from(self.sum_bytes) + offset;
+        let row = &self.rows[number];
+        let child = HEAD_BYTES + size_of_val(self.rows) + (long(row) & !CHANGED) as usize;
+        let sum = self.sums as usize + number * usize::from(self.sum_bytes);
+        let start = std::hint::select_unpredictable(is_child, child, sum);
         start..start + usize::from(row[11 - usize::from(is_child)])
     }
 }

@@ -4,9 +4,12 @@
 //! So they are copied end to end into rings, where the newest overwrite the oldest. That allocates and frees nothing,
 //! and writes memory in order. The first bits of a page's keys choose its ring, so a thread stays with one for a while.
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 
-use super::{cache::prefetch, record::Location};
+use super::{
+    cache::{prefetch, prefetch_lines},
+    record::Location,
+};
 use crate::Range;
 
 /// The rings for each size of page.
@@ -41,7 +44,9 @@ pub struct Ring {
     capacity: usize,
     /// How many bytes it has ever taken or skipped.
     written: u64,
+    /// Empty until the first record comes.
     buckets: Vec<Bucket>,
+    bucket_count: usize,
 }
 
 /// Four records, each with its [number](Location::id) and what `written` was at its end.
@@ -51,20 +56,16 @@ struct Bucket([(u64, u64); 4]);
 
 impl Default for Recent {
     fn default() -> Self {
-        Self(SIZES.map(|size| std::array::from_fn(|_| Shared(Mutex::new(Ring::of(size.bytes[0]))))))
+        Self(SIZES.map(|size| std::array::from_fn(|_| Shared(Mutex::new(Ring::of(&size, size.bytes[0]))))))
     }
 }
 
 impl Recent {
     /// The ring for a record whose page's keys start as `key` does, unless it is very long.
     #[inline]
-    pub fn ring(&self, key: &[u8], location: Location) -> Option<MutexGuard<'_, Ring>> {
+    pub fn ring(&self, key: &[u8], location: Location) -> Option<&Mutex<Ring>> {
         let size = SIZES.iter().position(|size| location.size <= size.longest)?;
-        let mut ring = self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0.lock();
-        if ring.buckets.is_empty() {
-            ring.buckets = vec![Bucket::default(); ring.capacity / SIZES[size].bucket_bytes];
-        }
-        Some(ring)
+        Some(&self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0)
     }
 
     /// Makes room for blocks that change so many items of a range with so many `bytes`. Rings that grow start empty,
@@ -81,27 +82,33 @@ impl Recent {
         for mut ring in rings.iter().map(|ring| ring.0.lock()) {
             if ring.capacity < size.bytes[1] && wanted > ring.capacity / 2 * 3 {
                 let capacity = wanted.min(size.bytes[1]);
-                *ring = Ring { bytes: Vec::with_capacity(capacity), ..Ring::of(capacity) };
+                *ring = Ring { bytes: Vec::with_capacity(capacity), ..Ring::of(size, capacity) };
             }
         }
     }
 }
 
 impl Ring {
-    fn of(capacity: usize) -> Self {
-        Self { bytes: Vec::new(), capacity, written: 0, buckets: Vec::new() }
+    fn of(size: &Size, capacity: usize) -> Self {
+        Self {
+            bytes: Vec::new(),
+            capacity,
+            written: 0,
+            buckets: Vec::new(),
+            bucket_count: capacity / size.bucket_bytes,
+        }
     }
 
     /// Has the processor start loading what a look-up reads first.
     #[inline]
     pub fn expect(&self, location: Location) {
-        prefetch(&self.buckets[location.bucket(self.buckets.len())]);
+        self.buckets.get(location.bucket(self.bucket_count)).into_iter().for_each(prefetch_lines);
     }
 
     /// A record if it is held, and whether it is soon to be overwritten.
     #[inline]
     pub fn get(&self, location: Location) -> Option<(&[u8], bool)> {
-        let Bucket(bucket) = &self.buckets[location.bucket(self.buckets.len())];
+        let Bucket(bucket) = self.buckets.get(location.bucket(self.bucket_count))?;
         let (_, end) = bucket.iter().find(|(id, end)| *id == location.id() && *end > 0)?;
         let (start, capacity) = (end - u64::from(location.size), self.capacity as u64);
         let (age, record) = (self.written - start, &self.bytes[(start % capacity) as usize..]);
@@ -124,7 +131,8 @@ impl Ring {
             prefetch(&self.bytes[end..(end + (1 << 10)).min(self.bytes.len())]);
         }
         self.written += record.len() as u64;
-        let bucket = location.bucket(self.buckets.len());
+        self.buckets.resize(self.bucket_count, Bucket::default());
+        let bucket = location.bucket(self.bucket_count);
         let ways = self.buckets[bucket].0.iter_mut();
         let way = ways.min_by_key(|(id, end)| (*id != location.id(), *end)).expect("a bucket has ways");
         *way = (location.id(), self.written);
@@ -142,7 +150,7 @@ mod tests {
             let location =
                 |at: u32| Location { segment: longest, offset: at, size: longest - at * at % 1999 };
             let record = |at: u32| vec![at as u8; location(at).size as usize];
-            let mut ring = recent.ring(&[], location(0)).unwrap();
+            let mut ring = recent.ring(&[], location(0)).unwrap().lock();
             for at in 0..3000 {
                 ring.insert(location(at), &record(at));
                 assert!(ring.get(location(at)).is_some());

@@ -117,7 +117,7 @@ impl Branch {
     /// That index's bytes, which nothing else holds, with room for the record to grow. [`Self::close`] must follow.
     #[inline]
     pub fn editable(&mut self, growth: usize) -> &mut [u8] {
-        if Arc::strong_count(&self.bytes) > 1 || self.record_span().end + growth > self.bytes.len() {
+        if Arc::strong_count(&self.bytes) > 1 || growth > index::room(&self.bytes) {
             self.bytes = index::copied(&self.bytes, growth);
         }
         Arc::make_mut(&mut self.bytes)

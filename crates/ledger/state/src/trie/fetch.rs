@@ -19,6 +19,9 @@ use crate::{
     },
 };
 
+/// The processor loads this many pages ahead of the one that is being copied.
+const AHEAD: usize = 4;
+
 /// Some pages, in the order in which they were asked for.
 #[derive(Default)]
 pub struct Fetched {
@@ -67,9 +70,9 @@ impl Fetched {
     pub fn keep(&self, at: usize, link: &Link) {
         if matches!(self.pages[at].source, Source::Read | Source::Fading)
             && let Some((stored, record)) = stored(link).zip(self.record(at))
-            && let Some(mut ring) = stored.ring(&link.summary)
+            && let Some(ring) = stored.ring(&link.summary)
         {
-            ring.insert(stored.address.location, record);
+            ring.lock().insert(stored.address.location, record);
         }
     }
 
@@ -88,28 +91,33 @@ impl Fetched {
         let stored = Vec::from_iter(links.iter().map(|link| stored(link)));
         let on_disk =
             || (0..links.len()).filter_map(|at| Some((at, &links[at].summary, stored[at].as_deref()?)));
-        for (_, summary, stored) in on_disk() {
-            stored.ring(summary).inspect(|ring| ring.expect(stored.address.location));
-        }
-        for (_, summary, stored) in on_disk() {
-            stored
-                .ring(summary)
-                .and_then(|ring| ring.get(stored.address.location).map(|(it, _)| prefetch(it)));
-        }
-        for (at, summary, stored) in on_disk() {
-            let (location, start) = (stored.address.location, records.len());
-            let held = stored.ring(summary).and_then(|ring| {
-                let (record, is_fading) = ring.get(location)?;
+        let mut held = Vec::with_capacity(links.len());
+        held.extend(
+            on_disk().filter_map(|(at, summary, it)| Some((it.ring(summary)?, it.address.location, at))),
+        );
+        for run in held.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let ring = run[0].0.lock();
+            run.iter().for_each(|(_, location, _)| ring.expect(*location));
+            let found = Vec::from_iter(run.iter().map(|(_, location, _)| ring.get(*location)));
+            let mut ahead = found.iter().flatten().map(|(record, _)| prefetch(*record));
+            ahead.by_ref().take(AHEAD).for_each(drop);
+            for (&(.., at), found) in run.iter().zip(&found) {
+                let Some((record, is_fading)) = *found else { continue };
+                ahead.next();
+                let (start, source) =
+                    (records.len(), if is_fading { Source::Fading } else { Source::Memory });
                 records.extend_from_slice(record);
-                Some(if is_fading { Source::Fading } else { Source::Memory })
-            });
-            records.resize(start + location.size as usize, 0);
-            let source = match held {
-                Some(source) => source,
-                None if stored.files.read_at_once(location, &mut records[start..])? => Source::Read,
-                None => Source::OnDevice,
-            };
-            pages[at] = Page { source, record: Some(start..records.len()), other: None };
+                pages[at] = Page { source, record: Some(start..records.len()), other: None };
+            }
+        }
+        for (at, _, stored) in on_disk() {
+            if pages[at].record.is_none() {
+                let (location, start) = (stored.address.location, records.len());
+                records.resize(start + location.size as usize, 0);
+                let is_read = stored.files.read_at_once(location, &mut records[start..])?;
+                let source = if is_read { Source::Read } else { Source::OnDevice };
+                pages[at] = Page { source, record: Some(start..records.len()), other: None };
+            }
         }
         for ((page, link), stored) in pages.iter_mut().zip(links).zip(&stored) {
             let (start, record) = (others.len(), &mut records[page.record.clone().unwrap_or_default()]);

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use parking_lot::{MutexGuard, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use stepwise_types::Hash;
 
 use super::branch::Branch;
@@ -104,22 +104,22 @@ impl Stored {
     /// The checked record of the page that has this summary.
     pub fn base(&self, summary: &Summary, heat: Heat) -> Result<Record> {
         let location = self.address.location;
-        if let Some(record) = self.ring(summary).and_then(|ring| Some(ring.get(location)?.0.into())) {
+        if let Some(record) = self.ring(summary).and_then(|ring| Some(ring.lock().get(location)?.0.into())) {
             return Ok(record);
         }
         let record = self.files.read(location)?;
         checked_page(location, &self.patch, &summary.hash, &record)?;
         if heat == Heat::Hot
-            && let Some(mut ring) = self.ring(summary)
+            && let Some(ring) = self.ring(summary)
         {
-            ring.insert(location, &record);
+            ring.lock().insert(location, &record);
         }
         Ok(record)
     }
 
     /// Where the cache would hold the record of the page that has this summary.
     #[inline]
-    pub fn ring(&self, summary: &Summary) -> Option<MutexGuard<'_, Ring>> {
+    pub fn ring(&self, summary: &Summary) -> Option<&Mutex<Ring>> {
         self.files.cache().pages()?.ring(summary.prefix.lowest(), self.address.location)
     }
 
@@ -301,9 +301,9 @@ impl Slot {
                 out.extend_from_slice(page);
                 if let Some(pages) = cache.pages().filter(|_| self.heat == Heat::Hot)
                     && let Some((key, _)) = Reader::new(page).next_item()
-                    && let Some(mut ring) = pages.ring(key, location)
+                    && let Some(ring) = pages.ring(key, location)
                 {
-                    ring.insert(location, page);
+                    ring.lock().insert(location, page);
                 }
             }
             Node::Branch(hash, branch) => {
