@@ -1,0 +1,113 @@
+"""Finds whether four validators carry a rate of standard traffic, with every answer checked.
+
+They run marrow-v2, or with `--migrate` they migrate to it. A new chain starts with small blocks, so the figures
+leave out the first ones. docs/reference/performance.md has the results.
+"""
+
+import argparse
+import contextlib
+import itertools
+import re
+import shutil
+import signal
+import statistics
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+from network import Network
+from traffic import CALLS_PER_TRANSFER, CODE, processor_seconds
+
+PARTS = ["total_ms", "signatures_ms", "execution_ms", "commit_ms"]
+
+
+class Capacity(Network):
+    def prepare(self, accounts: int, is_converted: bool) -> None:
+        generate = f"genesis generate --profile standin --accounts {accounts} --seed 1 --out"
+        self.call(generate, "old" if is_converted else "genesis")
+        if is_converted:
+            self.call("migrate --snapshot old --out new --code", CODE)
+            self.call("genesis from-snapshot new --out genesis")
+            shutil.copytree(self.folder / "old/keys", self.folder / "genesis/keys")
+            for name in ("old", "new"):
+                shutil.rmtree(self.folder / name)
+
+    def run(self, rate: int, warm_blocks: int, blocks: int | None) -> tuple[Any, range, Counter[str]]:
+        """Measures some `blocks`, or else a migration. Gives the report, their heights, and the threads' seconds."""
+        self.found()
+        self.spawn_validators()
+        load = self.load(rate, 1, "--duration", "24h")
+        chain = (block for block in self.blocks() if block["transactions"] or load.poll() is not None)
+        last = list(itertools.islice(chain, warm_blocks))[-1]
+        first = last["height"] + 1 if blocks else self.authorize(CODE)
+        while last["height"] < first - 1:
+            last = next(chain)
+        before = sum(map(processor_seconds, self.validators), Counter[str]())
+        last = next(chain)
+        while last["height"] < first + (blocks or 0) - 1 or last["migration"]["phase"] == "migrating":
+            last = next(chain)
+        spent = sum(map(processor_seconds, self.validators), Counter[str]()) - before
+        load.send_signal(signal.SIGINT)
+        return self.finish(load), range(first, last["height"] + 1), spent
+
+    def votes(self, heights: range) -> list[dict[str, int]]:
+        """What those blocks took on the validators that did not lead them."""
+        lines = (line for home in self.homes for line in (home / "node.log").read_text().splitlines())
+        voted = (re.findall(r"(\w+)=(\d+)", line) for line in lines if "led=false" in line)
+        blocks = ({name: int(value) for name, value in fields} for fields in voted)
+        return [block for block in blocks if block["height"] in heights]
+
+
+def show(report: Any, heights: range, spent: Counter[str], votes: list[dict[str, int]]) -> None:
+    loaded = [block for block in report["blocks"] if block["finality_ms"]]
+    each = (f"{it['transactions'] // 1000}/{it['finality_ms']['p99'] / 1000:.1f}" for it in loaded)
+    print("thousand calls and p99 of each block:", *each)
+    measured = [block for block in loaded if block["height"] in heights]
+    calls, p99s = sum(it["transactions"] for it in measured), [it["finality_ms"]["p99"] for it in measured]
+    stamps = {block["height"]: block["time_ms"] for block in report["blocks"]}
+    seconds = (stamps[heights[-1]] - stamps[heights[0] - 1]) / 1000
+    print(
+        f"{len(heights)} blocks in {seconds:.0f} s carried {calls / CALLS_PER_TRANSFER / seconds:.0f} transfers a "
+        f"second; p99 {statistics.median(p99s):.0f} ms in the median block and {max(p99s):.0f} in the worst"
+    )
+    print(
+        "a voter's median block:",
+        *(f"{part}={statistics.median(it[part] for it in votes)}" for part in PARTS),
+    )
+    print("core µs a call:", *(f"{name}={1e6 * time / calls / 4:.1f}" for name, time in spent.most_common(7)))
+    problems = Counter(problem["check"] for problem in report["problems"])
+    print(
+        f"writes {report['writes']['final']} of {report['writes']['submitted']}, reads {report['reads']['checked']}; "
+        f"overruns {report['over_budget_blocks']}; peak {report['peak_rss_bytes'] / 2**30:.1f} GiB; "
+        f"failed checks {dict(problems)}"
+    )
+
+
+def main() -> int:
+    built = CODE.parents[2] / "target/release/stepwise"
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--rate", type=int, default=20_000, help="transfers a second (%(default)s)")
+    parser.add_argument("--cores", type=int, default=2, help="for each validator (%(default)s)")
+    parser.add_argument("--migrate", action="store_true", help="measure the blocks from H to F")
+    parser.add_argument("--accounts", type=int, default=10_000_000, help="accounts (%(default)s)")
+    parser.add_argument("--warm-blocks", type=int, default=8, help="blocks that are left out (%(default)s)")
+    parser.add_argument("--blocks", type=int, default=10, help="blocks that are measured (%(default)s)")
+    parser.add_argument("--binary", type=Path, default=built, help="the validators' program (this build)")
+    parser.add_argument("--client", type=Path, help="what sends and judges the load (the same program)")
+    options = parser.parse_args()
+
+    with contextlib.ExitStack() as cleanup:
+        folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
+        network = Capacity(options.binary.resolve(), options.cores, folder, cleanup)
+        network.client = (options.client or options.binary).resolve()
+        network.prepare(options.accounts, is_converted=not options.migrate)
+        blocks = None if options.migrate else options.blocks
+        report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)
+        show(report, heights, spent, network.votes(heights))
+    return 3 if report["problems"] else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
