@@ -8,12 +8,12 @@ use crate::{
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
+    numbering::Numbering,
     records::{self, Changes},
     sweep::Stage,
 };
-use foldhash::fast::RandomState;
 use rayon::prelude::*;
-use std::{collections::HashSet, iter};
+use std::iter;
 use stepwise_state::{Range, Seal};
 use stepwise_types::{
     Body, Hash, Header, Outcome, Receipt, Receipts, Transaction, encode,
@@ -57,7 +57,8 @@ pub(crate) struct Execution<'a> {
     message_bytes: usize,
     transaction_bytes: usize,
     write_limit: WriteLimit,
-    ids: HashSet<Hash, RandomState>,
+    /// The places of the receipts, by id.
+    ids: Numbering,
     receipts: Vec<Receipt>,
 }
 
@@ -132,7 +133,7 @@ impl<'a> Execution<'a> {
             message_bytes: 0,
             transaction_bytes: 0,
             write_limit: WriteLimit::NONE,
-            ids: HashSet::default(),
+            ids: Numbering::default(),
             receipts: Vec::new(),
         })
     }
@@ -206,7 +207,7 @@ impl<'a> Execution<'a> {
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let (parent, mut preparer) = (self.parent, Preparer::new(self.runtime, self.stored));
         // Growing these would copy them again and again, while the other cores wait.
-        self.ids.reserve(transactions.len());
+        self.ids.reserve(transactions.len(), |at| &self.receipts[at].id.0);
         self.receipts.reserve(transactions.len());
         self.calls.reserve(transactions.len());
         preparer.reserve(transactions.len());
@@ -240,7 +241,7 @@ impl<'a> Execution<'a> {
         for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
             if fate.is_ok() {
                 let bytes = self.transaction_bytes + transaction.encoded_size();
-                fate = if self.ids.contains(&id) {
+                fate = if self.ids.find(&id.0, |at| &self.receipts[at].id.0).is_some() {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::Repeated)
                 } else if bytes > most_bytes
@@ -252,8 +253,8 @@ impl<'a> Execution<'a> {
                     let ran = self.calls.run(&mut calls)?;
                     ran.map_err(LeftOut::Deferred).map(|outcome| {
                         self.transaction_bytes = bytes;
-                        self.ids.insert(id);
                         self.receipts.push(Receipt { id, expires: transaction.expires, outcome });
+                        self.ids.insert(self.receipts.len() - 1, |at| &self.receipts[at].id.0);
                     })
                 };
             }

@@ -36,9 +36,14 @@ pub fn entry_key(account: &Hash, generation: Generation, sub_key: &[u8]) -> Vec<
 
 /// The stored value of a header. The id must be at most `MAX_ACCOUNT_ID_BYTES` long.
 pub fn header_value(layout: Layout, generation: Generation, account: &str, body: &[u8]) -> Vec<u8> {
-    let length = u8::try_from(account.len()).expect("the vm bounds account ids");
+    [&header_start(layout, generation, account.as_bytes())[..], account.as_bytes(), body].concat()
+}
+
+/// What comes before the id in that value.
+#[inline]
+pub(crate) fn header_start(layout: Layout, generation: Generation, account: &[u8]) -> [u8; 5] {
     let ([a, b], [c, d]) = (layout.to_be_bytes(), generation.to_be_bytes());
-    [&[a, b, c, d, length], account.as_bytes(), body].concat()
+    [a, b, c, d, u8::try_from(account.len()).expect("the vm bounds account ids")]
 }
 
 /// The stored value of an entry.

@@ -33,6 +33,7 @@ mod keyring;
 mod ledger;
 mod long_lived;
 mod migration;
+mod numbering;
 mod owners;
 mod privacy;
 mod proof;

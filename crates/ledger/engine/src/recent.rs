@@ -1,7 +1,8 @@
 //! The ids that have run and have not expired, so that none runs twice.
 
+use crate::ledger::leading;
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 use stepwise_types::{Hash, Height, Receipt};
 
 /// Sorted ids by expiry, in a few lists for each. An id covers its expiry, so a lookup
@@ -30,12 +31,20 @@ impl List {
 
     fn contains(&self, id: &Hash) -> bool {
         let index = bucket(id, self.starts.len() - 1);
-        self.ids[self.starts[index] as usize..self.starts[index + 1] as usize].binary_search(id).is_ok()
+        self.ids[self.starts[index] as usize..self.starts[index + 1] as usize]
+            .binary_search_by(|it| order(it, id))
+            .is_ok()
     }
 }
 
 fn bucket(Hash([a, b, c, d, ..]): &Hash, buckets: usize) -> usize {
     ((u64::from(u32::from_be_bytes([*a, *b, *c, *d])) * buckets as u64) >> 32) as usize
+}
+
+/// The order of ids, which their first bytes nearly always settle.
+#[inline(always)]
+fn order(a: &Hash, b: &Hash) -> Ordering {
+    leading(a).cmp(&leading(b)).then_with(|| a.cmp(b))
 }
 
 impl Recent {
@@ -46,7 +55,7 @@ impl Recent {
     /// Adds the receipts of block `height`, and forgets what no later block could run.
     pub fn add(&mut self, height: Height, receipts: &[Receipt]) {
         let mut ids: Vec<_> = receipts.iter().map(|receipt| (receipt.expires, receipt.id)).collect();
-        ids.par_sort_unstable();
+        ids.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| order(&a.1, &b.1)));
         for run in ids.chunk_by(|a, b| a.0 == b.0) {
             let lists = self.0.entry(run[0].0).or_default();
             let mut ids = Vec::from_iter(run.iter().map(|(_, id)| *id));
@@ -54,7 +63,7 @@ impl Recent {
             while let Some(last) = lists.pop_if(|last| last.ids.len() <= 2 * ids.len()) {
                 ids.extend(&last.ids);
             }
-            ids.par_sort();
+            ids.sort_by(order);
             lists.push(List::new(ids.into()).into());
         }
         self.0.retain(|expires, _| *expires > height);

@@ -10,7 +10,7 @@
 )]
 
 use crate::Checked;
-use commonware_codec::DecodeExt;
+use commonware_codec::{Copying, DecodeExt};
 use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{Signature, VerifyingKey};
 use commonware_parallel::Sequential;
@@ -27,6 +27,7 @@ use std::{
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
+use stepwise_state::prefetch;
 use stepwise_types::{Block, Hash, Transaction};
 
 /// The signatures checked together: each core gets an equal share, within these bounds.
@@ -34,6 +35,12 @@ const BATCH: RangeInclusive<usize> = 256..=4096;
 
 /// Fewer signatures than this gain nothing from the wide library.
 const SMALLEST_WIDE_BATCH: usize = 4;
+
+/// The processor loads this many calls ahead.
+const AHEAD: usize = 6;
+
+/// Few signatures cover more.
+const USUAL_SIGNED_BYTES: usize = 224;
 
 /// The wide library, until its first panic.
 static WIDE: Fuse = Fuse::new();
@@ -181,16 +188,25 @@ fn has_wide_lanes() -> bool {
 }
 
 fn is_signed(chain_id: &Hash, batch: &[&Transaction], is_wide: bool) -> bool {
-    let signed = Vec::from_iter(batch.iter().map(|transaction| transaction.signed_bytes(chain_id)));
-    let (mut wide, mut narrow) = (Vec::new(), None::<Verifier>);
-    for (transaction, bytes) in batch.iter().zip(&signed) {
+    // A signer's transactions lie all over the block.
+    let (mut signed, mut ends) = (Vec::with_capacity(batch.len() * USUAL_SIGNED_BYTES), vec![0]);
+    for (index, transaction) in batch.iter().enumerate() {
+        batch.get(index + 2 * AHEAD).inspect(|later| prefetch(**later));
+        batch.get(index + AHEAD).inspect(|later| prefetch(&*later.call));
+        transaction
+            .signed_parts(chain_id, |parts| parts.iter().for_each(|part| signed.extend_from_slice(part)));
+        ends.push(signed.len());
+    }
+    let (mut wide, mut narrow) =
+        (Vec::with_capacity(if is_wide { batch.len() } else { 0 }), None::<Verifier>);
+    for (transaction, bytes) in batch.iter().zip(ends.windows(2).map(|ends| &signed[ends[0]..ends[1]])) {
         let (signer, signature) = (transaction.signing_key(), &transaction.signature);
         let Some(parts) = framed(bytes).filter(|_| is_wide) else {
             let key = VerificationKeyBytes::from(signer.0);
             narrow.get_or_insert_default().queue((key, signature.0.into(), bytes));
             continue;
         };
-        match (VerifyingKey::decode(signer.0.to_vec()), Signature::decode(signature.0.to_vec())) {
+        match (VerifyingKey::decode(Copying(&signer.0)), Signature::decode(Copying(&signature.0))) {
             (Ok(key), Ok(signature)) => wide.push((key, signature, parts)),
             _ => return false,
         }

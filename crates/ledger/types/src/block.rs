@@ -1,14 +1,15 @@
 //! Blocks and their results.
 
 use crate::{
-    Hash, Height, Progress, Transaction, encode, encode_large, governance::Message,
-    limits::MAX_GOVERNANCE_MESSAGES,
+    Hash, Height, Progress, Transaction, encode, governance::Message, limits::MAX_GOVERNANCE_MESSAGES,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::io;
 use utoipa::ToSchema;
+
+const BODY_DOMAIN: &[u8] = b"stepwise-body-v1";
 
 /// Names a block's content and commits to the result of running it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
@@ -95,13 +96,13 @@ fn read_governance(reader: &mut impl io::Read) -> io::Result<Vec<Message>> {
 impl Body {
     /// Covers every byte of the body, signatures included.
     pub fn hash(&self) -> Hash {
-        encoded_body_hash(&encode_large(self))
+        Hash::of_encoded(BODY_DOMAIN, self)
     }
 }
 
 /// [`Body::hash`] of an encoded body, so that a peer's bytes can be checked before they are decoded.
 pub fn encoded_body_hash(bytes: &[u8]) -> Hash {
-    Hash::of_parts(&[b"stepwise-body-v1", bytes])
+    Hash::of_parts(&[BODY_DOMAIN, bytes])
 }
 
 /// A header and its body.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use sha2::{Digest, Sha256};
-use std::{fmt, marker::PhantomData, str::FromStr};
+use std::{fmt, io, marker::PhantomData, str::FromStr};
 
 /// Text that is not the expected number of hex digits.
 #[derive(Debug, thiserror::Error)]
@@ -101,10 +101,30 @@ fixed_bytes!(
     4
 );
 
+struct Hashing(Sha256);
+
+impl io::Write for Hashing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Hash {
     /// Hashes one byte string.
     pub fn of(bytes: &[u8]) -> Self {
         Self(Sha256::digest(bytes).into())
+    }
+
+    /// Hashes `domain` and the binary form of a value, without holding all of that in memory.
+    pub fn of_encoded(domain: &[u8], value: &impl BorshSerialize) -> Self {
+        let mut writer = io::BufWriter::new(Hashing(Sha256::new_with_prefix(domain)));
+        let written = value.serialize(&mut writer).and_then(|()| Ok(writer.into_inner()?));
+        Self(written.expect("hashing cannot fail").0.finalize().into())
     }
 
     /// Hashes the concatenation of `parts`.

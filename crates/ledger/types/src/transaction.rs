@@ -70,26 +70,34 @@ impl Transaction {
     }
 
     /// The key under which the signature must hold.
+    #[inline]
     pub fn signing_key(&self) -> &PublicKey {
         self.key.as_ref().unwrap_or(&self.signer)
     }
 
     /// The key that the binary form states. A client may name the first key too, but no block does.
+    #[inline]
     fn later_key(&self) -> Option<&PublicKey> {
         self.key.as_ref().filter(|key| **key != self.signer)
     }
 
     /// The bytes that the signature and the id cover.
     pub fn signed_bytes(&self, chain_id: &Hash) -> Vec<u8> {
+        self.signed_parts(chain_id, |parts| parts.concat())
+    }
+
+    /// Shows `take` those bytes in a few parts, which needs no allocation.
+    #[inline]
+    pub fn signed_parts<T>(&self, chain_id: &Hash, take: impl FnOnce(&[&[u8]]) -> T) -> T {
         let (starts, expires) = (self.starts.map(Height::to_be_bytes), self.expires.to_be_bytes());
         let (domain, starts) =
             starts.as_ref().map_or((DOMAIN, &[][..]), |starts| (LONG_LIVED_DOMAIN, starts));
-        [domain, &chain_id.0, &self.signer.0, starts, &expires, &self.nonce.0, self.call.as_bytes()].concat()
+        take(&[domain, &chain_id.0, &self.signer.0, starts, &expires, &self.nonce.0, self.call.as_bytes()])
     }
 
     /// The id. It does not cover the signature.
     pub fn id(&self, chain_id: &Hash) -> Hash {
-        Hash::of(&self.signed_bytes(chain_id))
+        self.signed_parts(chain_id, Hash::of_parts)
     }
 
     /// Whether the signature holds.
@@ -98,6 +106,7 @@ impl Transaction {
     }
 
     /// The bytes that it takes in a block.
+    #[inline]
     pub fn encoded_size(&self) -> usize {
         32 + 8
             + 16

@@ -4,6 +4,7 @@ use crate::{
     entry::{Entry, Label, memory},
     queue::Queue,
 };
+use foldhash::fast::RandomState;
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
@@ -15,14 +16,14 @@ use stepwise_types::{Hash, Height, PublicKey};
 pub const COPY_BLOCKS: Height = 3;
 
 /// Any peer may fill the clients' memory over this. Each also has an even part of as much again to itself.
-const MEMORY_DIVISOR: u64 = 4;
+const MEMORY_DIVISOR: u64 = 2;
 
 #[derive(Default)]
 pub struct Copies {
     /// By number, each with its sender.
     entries: BTreeMap<u64, (PublicKey, Entry)>,
     /// Never iterated.
-    numbers: HashMap<Hash, u64>,
+    numbers: HashMap<Hash, u64, RandomState>,
     peer_bytes: BTreeMap<PublicKey, u64>,
     bytes: u64,
 }

@@ -15,9 +15,10 @@ use crate::{
     entry::{COMMON_COST, Entry},
     queue::Queue,
 };
+use foldhash::fast::RandomState;
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, HashSet},
+    collections::{BTreeMap, BinaryHeap, HashMap, HashSet},
     iter,
     sync::Arc,
 };
@@ -57,16 +58,17 @@ impl Queue {
             Vec::from_iter(in_turn.iter().map(|(_, entry)| ((entry.due(), entry.arrival), *entry)));
         by_age.sort_by_key(|(age, _)| *age);
 
-        let mut members = BTreeMap::new();
+        let mut members = HashMap::with_hasher(RandomState::default());
         let mut rounds = Vec::from_iter(by_age.into_iter().map(|(_, entry)| {
             let signer = &entry.checked.signer;
-            let turn = members.entry(signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
+            let turn = members.entry(*signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
             (turn.round(entry, self), entry)
         }));
         rounds.sort_by_key(|(round, _)| *round);
 
         let accepted = in_turn.iter().filter(|(_, entry)| entry.is_accepted);
         let mut block = Block { most, ..Block::default() };
+        block.ids.reserve(most.min(rounds.len()));
         block.share([&mut rounds.iter().take_while(|(round, _)| *round == 0).map(|(_, entry)| *entry)]);
         block.share([&mut rounds.iter().map(|(_, entry)| *entry), &mut accepted.map(|(_, entry)| *entry)]);
         block.calls
@@ -127,7 +129,7 @@ struct Block<'a> {
     most: usize,
     calls: Vec<&'a Arc<Checked>>,
     /// Never iterated.
-    ids: HashSet<Hash>,
+    ids: HashSet<Hash, RandomState>,
 }
 
 impl<'a> Block<'a> {

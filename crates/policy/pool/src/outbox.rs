@@ -9,6 +9,7 @@ use crate::{
     order::{CanRun, add},
     queue::Queue,
 };
+use foldhash::fast::RandomState;
 use std::{
     collections::{BTreeSet, HashSet},
     sync::Arc,
@@ -31,7 +32,7 @@ pub struct Outbox {
     /// Some of these may have left the queue since.
     unsent: BTreeSet<u64>,
     /// Never iterated.
-    sent: HashSet<u64>,
+    sent: HashSet<u64, RandomState>,
     /// What the window has left for queued calls that come later.
     spare: u64,
 }

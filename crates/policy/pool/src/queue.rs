@@ -7,6 +7,7 @@ use crate::{
     shares::{Shares, Volume},
     sleep::Wait,
 };
+use foldhash::fast::RandomState;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -97,7 +98,7 @@ pub struct Queue {
     /// By number. Every entry comes in through [`Self::put`] and leaves through [`Self::take`], which keep the rest true.
     pub(crate) entries: BTreeMap<u64, Entry>,
     /// Never iterated.
-    numbers: HashMap<Hash, u64>,
+    numbers: HashMap<Hash, u64, RandomState>,
     pub(crate) members: BTreeMap<PublicKey, Member>,
     pub(crate) sums: Sums,
     pub(crate) latest: u64,

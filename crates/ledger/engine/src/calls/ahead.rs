@@ -7,6 +7,9 @@
 //! The hints make guesses right. A call starts once the earlier calls that name any of its items have run,
 //! and is given what they left. No thread ever waits: whichever ends a call's last forerunner runs it. Each
 //! call runs ahead at most once, so wrong hints cost at most a second run.
+//!
+//! The calls on the busiest account form a chain, which no number of cores can shorten. So a thread goes on with the
+//! call that has the longest chain behind it, and hands the others to threads that have nothing to do.
 
 use super::{Executor, Logic, prepare::Prepared};
 use crate::{
@@ -21,6 +24,8 @@ use rayon::Scope;
 use smallvec::SmallVec;
 use std::{
     borrow::Cow,
+    cmp::Reverse,
+    collections::BinaryHeap,
     sync::{
         OnceLock,
         atomic::{
@@ -29,6 +34,7 @@ use std::{
         },
     },
 };
+use stepwise_state::prefetch;
 use stepwise_types::postings::CallPostings;
 use stepwise_vm::{Abort, Block, Failure, Metered, PlaceRef, Stop};
 
@@ -39,12 +45,16 @@ const ROUND_GAS: u64 = 50_000_000;
 /// The calls that a thread takes from the list at a time.
 const STRIDE: usize = 16;
 
-/// A thread with more runnable calls than this hands half of them on.
-const MAX_BACKLOG: usize = 32;
+/// A thread with more runnable calls than this shares them with one that is idle.
+const MAX_BACKLOG: usize = 6;
+
+/// The processor loads this many calls ahead of the one that is being settled.
+const AHEAD: usize = 6;
 
 /// The calls of one batch, and the guesses at them.
 pub(super) struct Ahead {
     turns: Vec<Turn>,
+    guesses: Vec<OnceLock<Guess>>,
     /// The calls that the next round offers, in order.
     offered: Vec<u32>,
     /// The version of the first call's guessed writes. The others follow.
@@ -55,8 +65,17 @@ struct Turn {
     items: Items,
     /// How many earlier calls it still waits for, plus one until a round has offered it.
     waits: AtomicU32,
-    guess: OnceLock<Guess>,
+    /// The longest run of calls that starts with it, in which each waits for the one before.
+    chain: u32,
 }
+
+/// For each slot, the last call that named it: the version of its guess, and a position among its items.
+/// A block keeps it from batch to batch.
+#[derive(Default)]
+pub(super) struct LastUses(Vec<(Version, u8)>);
+
+/// Calls that wait for nothing, each after its chain. The earlier of two equals goes first.
+type Runnable = BinaryHeap<(u32, Reverse<u32>)>;
 
 type Items = SmallVec<[Item; 2]>;
 
@@ -104,9 +123,10 @@ pub(super) struct Right<'g> {
 
 impl Ahead {
     /// Orders `calls`, whose places are all in `ledger`.
-    pub fn plan(calls: &[Prepared<'_>], ledger: &mut Ledger<'_>) -> Self {
-        let (mut turns, mut last) =
-            (Vec::<Turn>::with_capacity(calls.len()), vec![None::<Source>; ledger.slots()]);
+    pub fn plan(calls: &[Prepared<'_>], ledger: &mut Ledger<'_>, LastUses(last): &mut LastUses) -> Self {
+        let (mut turns, first_version) =
+            (Vec::<Turn>::with_capacity(calls.len()), ledger.new_versions(calls.len()));
+        last.resize(ledger.slots(), (0, 0));
         for (index, call) in (0..).zip(calls) {
             let (mut items, mut waits) = (Items::new(), 1);
             for (place, (number, id, entry)) in (0..).zip(call.named()) {
@@ -117,9 +137,11 @@ impl Ahead {
                     }
                     // Many calls read a setting and few write one, so waiting for each other would cost more.
                     let is_ordered = id != SETTINGS.as_bytes();
-                    let previous = is_ordered
-                        .then(|| last[spot.slot as usize].replace((index, items.len() as u8)))
-                        .flatten();
+                    let (version, there) = std::mem::replace(
+                        &mut last[spot.slot as usize],
+                        (first_version + index, items.len() as u8),
+                    );
+                    let previous = version.checked_sub(first_version).filter(|_| is_ordered).zip(Some(there));
                     if let Some((previous, there)) = previous {
                         turns[previous as usize].items[usize::from(there)].next = Some(index);
                         waits += 1;
@@ -127,13 +149,14 @@ impl Ahead {
                     items.push(Item { spot, place, previous, next: None });
                 }
             }
-            turns.push(Turn { items, waits: AtomicU32::new(waits), guess: OnceLock::new() });
+            turns.push(Turn { items, waits: AtomicU32::new(waits), chain: 0 });
         }
-        Self {
-            turns,
-            offered: (0..calls.len() as u32).collect(),
-            first_version: ledger.new_versions(calls.len()),
+        for index in (0..turns.len()).rev() {
+            let later = turns[index].items.iter().filter_map(|item| item.next);
+            turns[index].chain = 1 + later.map(|next| turns[next as usize].chain).max().unwrap_or(0);
         }
+        let guesses = std::iter::repeat_with(OnceLock::new).take(calls.len()).collect();
+        Self { turns, guesses, offered: (0..calls.len() as u32).collect(), first_version }
     }
 
     /// How many calls it orders.
@@ -148,7 +171,11 @@ impl Ahead {
         call: &'g Prepared<'_>,
         ledger: &mut Ledger<'_>,
     ) -> Option<Right<'g>> {
-        let Turn { items, guess, .. } = &self.turns[index];
+        if let Some((turn, guess)) = self.turns.get(index + AHEAD).zip(self.guesses.get(index + AHEAD)) {
+            turn.items.iter().for_each(|item| ledger.expect(item.spot.slot));
+            prefetch(guess);
+        }
+        let (items, guess) = (&self.turns[index].items, &self.guesses[index]);
         let Guess { uses, ran, postings, effects } =
             guess.get().expect("a round runs the call whose turn it is");
         let Metered { gas, result } = ran.as_ref()?;
@@ -179,7 +206,7 @@ impl Ahead {
         logic: &Logic<'_>,
         ledger: &Ledger<'_>,
     ) -> Result<(), Fault> {
-        if self.turns[index].guess.get_mut().is_none() {
+        if self.guesses[index].get_mut().is_none() {
             let threads = rayon::current_num_threads();
             let round = Round {
                 ahead: self,
@@ -188,12 +215,13 @@ impl Ahead {
                 ledger,
                 first: index as u32,
                 most_gas: ROUND_GAS * threads as u64,
-                taken: AtomicUsize::new(0),
-                gas: AtomicU64::new(0),
+                taken: Apart::default(),
+                idle: Apart::default(),
+                gas: Apart::default(),
                 put_off: Mutex::default(),
                 fault: OnceLock::new(),
             };
-            rayon::scope(|scope| (0..threads).for_each(|_| round.spawn(scope, Vec::new())));
+            rayon::scope(|scope| (0..threads).for_each(|_| round.spawn(scope, Runnable::new())));
             let Round { put_off, fault, .. } = round;
             fault.into_inner().map_or(Ok(()), Err)?;
             self.offered = put_off.into_inner();
@@ -221,48 +249,78 @@ struct Round<'r> {
     first: u32,
     most_gas: u64,
     /// How many of the offered calls threads have taken.
-    taken: AtomicUsize,
-    gas: AtomicU64,
+    taken: Apart<AtomicUsize>,
+    /// How many threads have found no more work.
+    idle: Apart<AtomicUsize>,
+    gas: Apart<AtomicU64>,
     put_off: Mutex<Vec<u32>>,
     fault: OnceLock<Fault>,
 }
 
+/// A counter on cache lines of its own, so that a change of it costs the readers of its neighbours nothing.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
+
 impl Round<'_> {
-    fn spawn<'s>(&'s self, scope: &Scope<'s>, runnable: Vec<u32>) {
+    fn spawn<'s>(&'s self, scope: &Scope<'s>, runnable: Runnable) {
         scope.spawn(|scope| _ = self.work(scope, runnable).map_err(|fault| self.fault.set(fault)));
     }
 
-    fn work<'s>(&'s self, scope: &Scope<'s>, mut runnable: Vec<u32>) -> Result<(), Fault> {
-        let Ahead { turns, offered, .. } = self.ahead;
-        let is_freed = |index: &u32| turns[*index as usize].waits.fetch_sub(1, AcqRel) == 1;
+    fn work<'s>(&'s self, scope: &Scope<'s>, mut runnable: Runnable) -> Result<(), Fault> {
+        let Ahead { turns, guesses, offered, .. } = self.ahead;
         // Gas is added to the round's now and then, since every thread reads that count.
         let (mut executor, mut gas) = (self.logic.executor()?, 0);
         loop {
-            while let Some(index) = runnable.pop() {
+            while let Some((chain, Reverse(index))) = runnable.pop() {
                 let turn = &turns[index as usize];
-                if index != self.first && self.gas.load(Relaxed) >= self.most_gas {
+                if index != self.first && self.gas.0.load(Relaxed) >= self.most_gas {
                     turn.waits.store(1, Relaxed);
                     self.put_off.lock().push(index);
                     continue;
                 }
+                if runnable.len() > MAX_BACKLOG
+                    && self.idle.0.try_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
+                {
+                    let mut kept = runnable.into_vec();
+                    self.spawn(scope, kept.split_off((kept.len() / 2).saturating_sub(chain as usize)).into());
+                    runnable = kept.into();
+                }
+                let next = || turn.items.iter().filter_map(|item| item.next);
+                next().for_each(|next| prefetch(&turns[next as usize]));
+                prefetch(&guesses[index as usize]);
                 let guess = self.run(&mut executor, index)?;
                 gas += guess.ran.as_ref().map_or(stepwise_vm::gas::TRAP, |ran| ran.gas);
                 if gas >= ROUND_GAS / 64 {
-                    self.gas.fetch_add(std::mem::take(&mut gas), Relaxed);
+                    self.gas.0.fetch_add(std::mem::take(&mut gas), Relaxed);
                 }
-                turn.guess.get_or_init(|| guess);
-                runnable.extend(turn.items.iter().filter_map(|item| item.next).filter(is_freed));
-                if runnable.len() > MAX_BACKLOG {
-                    self.spawn(scope, runnable.drain(..MAX_BACKLOG / 2).collect());
-                }
+                guesses[index as usize].get_or_init(|| guess);
+                next().for_each(|next| self.free(next, &mut runnable));
             }
-            let Some(rest) = offered.get(self.taken.fetch_add(STRIDE, Relaxed)..) else { return Ok(()) };
-            runnable.extend(rest.iter().take(STRIDE).rev().copied().filter(is_freed));
+            let Some(rest) = offered.get(self.taken.0.fetch_add(STRIDE, Relaxed)..) else {
+                self.gas.0.fetch_add(gas, Relaxed);
+                self.idle.0.fetch_add(1, Relaxed);
+                return Ok(());
+            };
+            rest.iter().take(STRIDE).for_each(|index| prefetch(&turns[*index as usize]));
+            rest.iter().take(STRIDE).for_each(|index| self.free(*index, &mut runnable));
+        }
+    }
+
+    /// Ends one of a call's waits. After the last it is runnable.
+    #[inline]
+    fn free(&self, index: u32, runnable: &mut Runnable) {
+        let Turn { items, waits, chain } = &self.ahead.turns[index as usize];
+        if waits.fetch_sub(1, AcqRel) == 1 {
+            prefetch(&self.calls[index as usize]);
+            items.iter().for_each(|item| self.ledger.expect(item.spot.slot));
+            runnable.push((*chain, Reverse(index)));
         }
     }
 
     fn run(&self, executor: &mut Executor<'_>, index: u32) -> Result<Guess, Fault> {
         let (call, items) = (&self.calls[index as usize], &self.ahead.turns[index as usize].items);
+        prefetch(call.call);
         let mut uses: SmallVec<[Use; 2]> = items.iter().map(|item| self.start(item)).collect();
         if items.iter().any(|item| self.ledger.is_blocked(item.spot.slot)) {
             return Ok(Guess {
@@ -311,7 +369,7 @@ impl Round<'_> {
     }
 
     fn used(&self, (call, position): Source) -> &Use {
-        let guess = self.ahead.turns[call as usize].guess.get().expect("a call starts after its forerunners");
+        let guess = self.ahead.guesses[call as usize].get().expect("a call starts after its forerunners");
         &guess.uses[usize::from(position)]
     }
 }

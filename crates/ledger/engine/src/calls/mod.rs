@@ -16,7 +16,7 @@ use crate::{
     registers::Effects,
     weight,
 };
-use ahead::{Ahead, Right};
+use ahead::{Ahead, LastUses, Right};
 use journal::Journal;
 use logic::Executor;
 use prepare::Prepared;
@@ -35,6 +35,7 @@ const ENTRIES_AT_ONCE: usize = 1024;
 pub(crate) struct Calls<'a> {
     logic: Logic<'a>,
     ledger: Ledger<'a>,
+    last_uses: LastUses,
     /// The weight of the calls so far.
     pub weight: u64,
     /// The most that they may weigh.
@@ -93,6 +94,7 @@ impl<'a> Calls<'a> {
             journal: Journal::new(logic.rules),
             logic,
             ledger: Ledger::new(stored, block),
+            last_uses: LastUses::default(),
             weight: 0,
             room,
             awaited: BTreeSet::new(),
@@ -120,7 +122,7 @@ impl<'a> Calls<'a> {
         }
         let is_parallel = loaded > CALLS_PER_THREAD && rayon::current_num_threads() > 1;
         Ok(Loaded {
-            ahead: is_parallel.then(|| Ahead::plan(&calls[..loaded], &mut self.ledger)),
+            ahead: is_parallel.then(|| Ahead::plan(&calls[..loaded], &mut self.ledger, &mut self.last_uses)),
             calls,
             next: 0,
         })

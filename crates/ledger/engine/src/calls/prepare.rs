@@ -4,10 +4,9 @@ use super::for_each_call;
 use crate::{
     Fault,
     ledger::{Headers, Id, Stored},
+    numbering::Numbering,
 };
-use foldhash::fast::RandomState;
 use smallvec::SmallVec;
-use std::collections::HashMap;
 use stepwise_types::Transaction;
 use stepwise_vm::{Places, Runtime, Signer};
 
@@ -22,7 +21,8 @@ pub(crate) struct Preparer<'a> {
     pub runtime: &'a Runtime,
     stored: Stored<'a>,
     /// The accounts whose headers were in a batch, numbered in that order.
-    fetched: HashMap<Id, u32, RandomState>,
+    fetched: Vec<Id>,
+    numbers: Numbering,
     /// The calls that are worth offering for the next batch. Those past its end are prepared again.
     pub width: usize,
 }
@@ -60,12 +60,13 @@ impl Batch<'_> {
 
 impl<'a> Preparer<'a> {
     pub fn new(runtime: &'a Runtime, stored: Stored<'a>) -> Self {
-        Self { runtime, stored, fetched: HashMap::default(), width: BATCH }
+        Self { runtime, stored, fetched: Vec::new(), numbers: Numbering::default(), width: BATCH }
     }
 
     /// Makes room for the accounts of about this many calls.
     pub fn reserve(&mut self, calls: usize) {
-        self.fetched.reserve(calls);
+        self.fetched.reserve(calls + calls / 4);
+        self.numbers.reserve(calls, |at| &self.fetched[at]);
     }
 
     /// Asks the runtime what each call will touch, and reads those headers, on all cores. The batch
@@ -82,10 +83,13 @@ impl<'a> Preparer<'a> {
         let least = calls.first().map_or(0, |call| call.places.names().count());
         for Prepared { places, accounts, .. } in &mut calls {
             for (id, _) in places.names() {
-                accounts.push(*self.fetched.entry(Id::from_slice(id)).or_insert_with(|| {
+                let number = self.numbers.find(id, |at| &self.fetched[at]).unwrap_or(self.fetched.len());
+                if number == self.fetched.len() {
                     new.push(id);
-                    (known + new.len() - 1) as u32
-                }));
+                    self.fetched.push(Id::from_slice(id));
+                    self.numbers.insert(number, |at| &self.fetched[at]);
+                }
+                accounts.push(number as u32);
             }
         }
         let headers = self.stored.headers(&new, least, most)?;
@@ -93,8 +97,8 @@ impl<'a> Preparer<'a> {
             self.width = BATCH.max(BATCH_PER_THREAD * rayon::current_num_threads().min(16));
             return Ok(Batch { calls, headers, first: known });
         }
-        for unread in &new[headers.len()..] {
-            self.fetched.remove(*unread);
+        for (number, unread) in (known + headers.len()..).zip(self.fetched.drain(known + headers.len()..)) {
+            self.numbers.remove(number, &unread);
         }
         let is_unread = |number: &u32| *number as usize >= self.fetched.len();
         let end = calls.iter().position(|call| call.accounts.iter().any(is_unread));

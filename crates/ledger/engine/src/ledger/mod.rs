@@ -14,18 +14,14 @@ use crate::{
     Fault,
     fold::{Obstacle, Restructured},
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
+    numbering::Numbering,
     registers::{Books, CellList},
     weight,
 };
 use bytes::Bytes;
-use foldhash::fast::RandomState;
 use smallvec::SmallVec;
-use std::{
-    borrow::Cow,
-    collections::{BTreeMap, HashMap},
-    ops::Bound,
-};
-use stepwise_state::Range;
+use std::{borrow::Cow, collections::BTreeMap, ops::Bound};
+use stepwise_state::{Range, prefetch};
 use stepwise_types::Hash;
 use stepwise_vm::{
     Abort, Block, PlaceRef, WriteSet,
@@ -54,9 +50,10 @@ pub(crate) enum Halted {
 pub(crate) struct Ledger<'a> {
     stored: Stored<'a>,
     pub block: Block,
-    /// Where each account's header is, by the account's id.
-    headers: HashMap<Id, Spot, RandomState>,
-    /// The same for each account that was prefetched, by its number.
+    /// The places of the first `named` accounts, by id. Most blocks never ask, so it is filled only when one does.
+    names: Numbering,
+    named: usize,
+    /// Where the header of each prefetched account is, by its number.
     prefetched: Vec<Spot>,
     accounts: Vec<Account>,
     slots: Vec<Slot>,
@@ -128,7 +125,8 @@ impl<'a> Ledger<'a> {
         Self {
             stored,
             block,
-            headers: HashMap::default(),
+            names: Numbering::default(),
+            named: 0,
             prefetched: Vec::new(),
             accounts: Vec::new(),
             slots: Vec::new(),
@@ -143,7 +141,6 @@ impl<'a> Ledger<'a> {
 
     /// Makes room for this many more accounts, and some entries.
     pub fn reserve(&mut self, accounts: usize) {
-        self.headers.reserve(accounts);
         self.prefetched.reserve(accounts);
         self.accounts.reserve(accounts + accounts / 4);
         self.slots.reserve(accounts + accounts / 2);
@@ -153,8 +150,12 @@ impl<'a> Ledger<'a> {
     pub fn take_headers(&mut self, first: usize, Headers(headers): Headers) {
         self.prefetched.truncate(first);
         assert_eq!(self.prefetched.len(), first, "a batch was passed over");
+        if first == 0 {
+            self.name_all();
+        }
         for (account, slot) in headers.into_iter().flatten() {
-            let header = self.add(account, slot);
+            // A call may have loaded and written an account that it did not name, and then that one stays.
+            let header = self.header_of(&account.id).unwrap_or_else(|| self.add(account, slot));
             self.prefetched.push(header);
         }
     }
@@ -189,6 +190,11 @@ impl<'a> Ledger<'a> {
         self.slot(slot).body.as_deref()
     }
 
+    /// Has the processor start loading a slot.
+    pub fn expect(&self, slot: u32) {
+        prefetch(self.slot(slot));
+    }
+
     pub fn version(&self, slot: u32) -> Version {
         self.slot(slot).version
     }
@@ -205,8 +211,9 @@ impl<'a> Ledger<'a> {
     }
 
     /// Whether an account is loaded, and waits for its job.
-    pub fn is_converting(&self, id: &[u8]) -> bool {
-        self.headers.get(id).is_some_and(|it| self.account(it.account).obstacle == Some(Obstacle::Converting))
+    pub fn is_converting(&mut self, id: &[u8]) -> bool {
+        self.name_all();
+        self.header_of(id).is_some_and(|it| self.account(it.account).obstacle == Some(Obstacle::Converting))
     }
 
     /// Charges the current call for a place, and says where it is.
@@ -254,7 +261,11 @@ impl<'a> Ledger<'a> {
                 let entries = self.accounts[spot.account as usize].entries.get_or_insert_default();
                 entries.written.insert(sub_key.to_vec(), spot.slot);
             }
-            (slot.body, slot.version) = (body.map(Body::from_slice), version);
+            slot.version = version;
+            match (&mut slot.body, body) {
+                (Some(old), Some(new)) if old.len() == new.len() => old.copy_from_slice(new),
+                (old, new) => *old = new.map(Body::from_slice),
+            }
         }
         self.first_touched.clear();
         self.weight = 0;
@@ -275,19 +286,22 @@ impl<'a> Ledger<'a> {
         }
         let account = self.account(spot.account);
         let is_first = |it: &&Entries| it.written.is_empty() && !self.slot(account.header).is_written();
-        let folded =
-            account.entries.as_deref().filter(is_first).map_or(0, |it| it.restructured.written_bytes());
+        let entries = self.stored.folds().then_some(&account.entries).and_then(Option::as_deref);
+        let folded = entries.filter(is_first).map_or(0, |it| it.restructured.written_bytes());
         let range = if spot.is_entry { Range::Entries } else { Range::Headers };
         range.page_bytes() + body.map_or(0, <[u8]>::len) as u64 + folded
     }
 
     fn touch_header(&mut self, id: &[u8]) -> Result<Spot, Fault> {
-        let header = match self.headers.get(id) {
-            Some(header) => *header,
+        self.name_all();
+        let header = match self.header_of(id) {
+            Some(header) => header,
             None => {
                 let Headers(read) = self.stored.headers(&[id], 1, u64::MAX)?;
                 let (account, slot) = read.into_iter().flatten().next().expect("the first is always read");
-                self.add(account, slot)
+                let header = self.add(account, slot);
+                self.name_all();
+                header
             }
         };
         self.charge(header.slot);
@@ -303,14 +317,25 @@ impl<'a> Ledger<'a> {
         Ok(Spot { slot, account, is_entry: true })
     }
 
-    /// A call may have loaded and written an account that it did not name, and then that one stays.
+    /// Adds an account that it lacks.
     fn add(&mut self, account: Account, slot: Slot) -> Spot {
-        *self.headers.entry(account.id.clone()).or_insert_with(|| {
-            let (header, index) = (self.slots.len() as u32, self.accounts.len() as u32);
-            self.accounts.push(Account { header, ..account });
-            self.slots.push(slot);
-            Spot { slot: header, account: index, is_entry: false }
-        })
+        let (header, index) = (self.slots.len() as u32, self.accounts.len() as u32);
+        self.accounts.push(Account { header, ..account });
+        self.slots.push(slot);
+        Spot { slot: header, account: index, is_entry: false }
+    }
+
+    /// Where an account's header is, if it is among the named.
+    fn header_of(&self, id: &[u8]) -> Option<Spot> {
+        let account = self.names.find(id, |at| &self.accounts[at].id)? as u32;
+        Some(Spot { slot: self.account(account).header, account, is_entry: false })
+    }
+
+    fn name_all(&mut self) {
+        self.names.reserve(self.accounts.len() - self.named, |at| &self.accounts[at].id);
+        for account in std::mem::replace(&mut self.named, self.accounts.len())..self.named {
+            self.names.insert(account, |at| &self.accounts[at].id);
+        }
     }
 
     fn load_entries(&mut self, entries: Vec<(u32, &[u8])>) -> Result<(), Fault> {
@@ -396,7 +421,8 @@ impl<'a> Ledger<'a> {
 }
 
 /// The first bytes of a key as a number, which sorts nearly all keys without comparing them.
-fn leading(key: &Hash) -> u64 {
+#[inline(always)]
+pub(crate) fn leading(key: &Hash) -> u64 {
     u64::from_be_bytes(key.0.as_chunks().0[0])
 }
 

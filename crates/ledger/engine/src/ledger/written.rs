@@ -9,10 +9,16 @@ use crate::{
 };
 use rayon::prelude::*;
 use smallvec::SmallVec;
-use stepwise_state::{Change, Range, Tree};
+use stepwise_state::{Batch, Change, Range, Tree, prefetch};
 
 /// The accounts that a thread takes at a time.
 const SHARE: usize = 1024;
+
+/// The processor loads this many accounts ahead.
+const AHEAD: usize = 8;
+
+/// Few headers are longer, with their keys.
+const USUAL_HEADER_BYTES: usize = 128;
 
 /// A block's writes.
 pub(crate) struct Written {
@@ -32,7 +38,7 @@ pub(crate) struct Replaced {
 /// The writes to some accounts, in key order.
 #[derive(Default)]
 struct Changes {
-    headers: Vec<Change>,
+    headers: Batch,
     entries: Vec<Change>,
     old: Vec<Replaced>,
     entering: CellList,
@@ -47,25 +53,34 @@ impl Ledger<'_> {
                 || it.entries.as_ref().is_some_and(|it| !it.written.is_empty())
         };
         let written = accounts.par_iter_mut().with_min_len(SHARE).filter(is_written);
-        let mut written: Vec<_> = written.map(|account| (leading(&account.key), account)).collect();
-        written.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.key.cmp(&b.1.key)));
-        let share = |accounts: &mut [(u64, &mut Account)]| {
-            let mut changes = Changes { headers: Vec::with_capacity(accounts.len()), ..Changes::default() };
-            accounts.iter_mut().for_each(|(_, account)| changes.add(stored, account, &slots));
+        let mut written: Vec<_> =
+            written.map(|account| (leading(&account.key), account.header, account)).collect();
+        written.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.2.key.cmp(&b.2.key)));
+        let share = |mut accounts: &mut [(u64, u32, &mut Account)]| {
+            let headers = Batch::with_capacity(accounts.len() * USUAL_HEADER_BYTES);
+            let mut changes = Changes { headers, ..Changes::default() };
+            while let Some((.., account)) = accounts.split_off_first_mut() {
+                if let Some((_, header, later)) = accounts.get(AHEAD) {
+                    prefetch(&**later);
+                    prefetch(&slots[*header as usize]);
+                }
+                changes.add(stored, account, &slots);
+            }
             changes
         };
-        let mut all = Changes { headers: Vec::with_capacity(written.len()), ..Changes::default() };
-        for Changes { headers, entries, old, entering } in
-            written.par_chunks_mut(SHARE).map(share).collect::<Vec<_>>()
-        {
-            all.headers.extend(headers);
-            all.entries.extend(entries);
-            all.old.extend(old);
-            all.entering.add(&entering);
+        let mut shares: Vec<_> = written.par_chunks_mut(SHARE).map(share).collect();
+        let (mut headers, mut all) = (Vec::with_capacity(written.len()), Changes::default());
+        for share in &mut shares {
+            headers.extend(share.headers.iter().map(|(key, value)| (key, Some(value))));
+            all.entries.append(&mut share.entries);
+            all.old.append(&mut share.old);
+            all.entering.add(&share.entering);
         }
-        let Changes { headers, entries, old, entering } = all;
-        let apply =
-            || books.finish(stored.tree.apply(Range::Headers, headers)?.apply(Range::Entries, entries)?);
+        let Changes { entries, old, entering, .. } = all;
+        let apply = || {
+            books
+                .finish(stored.tree.apply_borrowed(Range::Headers, &headers)?.apply(Range::Entries, entries)?)
+        };
         let (tree, _) = rayon::join(apply, || rayon::join(|| drop(accounts), || drop(slots)));
         Ok(Written { tree: tree?, old, entering })
     }
@@ -74,27 +89,25 @@ impl Ledger<'_> {
 impl Changes {
     fn add(&mut self, stored: Stored<'_>, account: &mut Account, slots: &[Slot]) {
         let Self { headers, entries, old, entering } = self;
-        let mut change = |key: Vec<u8>, slot: &Slot, items: usize, value: Option<Vec<u8>>| {
+        let mut replace = |key: &[u8], slot: &Slot, items: usize| {
             if slot.is_old {
                 slot.entering.iter().for_each(|cells| entering.add(cells));
-                old.push(Replaced {
-                    key: SmallVec::from_slice(&key),
-                    items: items as u64,
-                    is_deleted: value.is_none(),
-                });
+                let (key, is_deleted) = (SmallVec::from_slice(key), slot.body.is_none());
+                old.push(Replaced { key, items: items as u64, is_deleted });
             }
-            (key, value)
         };
         let (layout, slot) = (stored.layout, &slots[account.header as usize]);
-        let Entries { written, restructured, .. } =
-            account.entries.take().map(|boxed| *boxed).unwrap_or_default();
-        let Restructured { entries: made, old_keys } = restructured;
         if slot.is_written() || slot.is_old && stored.folds() {
-            let id = str::from_utf8(&account.id).expect("the vm checks ids");
-            let value =
-                slot.body.as_ref().map(|body| item::header_value(layout, account.generation, id, body));
-            headers.push(change(account.key.0.to_vec(), slot, 1 + old_keys.len(), value));
+            let body = slot.body.as_ref().expect("the vm deletes no header, and writes no entry without one");
+            let start = item::header_start(layout, account.generation, &account.id);
+            headers.push(&account.key.0, &start);
+            headers.extend_last(&account.id);
+            headers.extend_last(body);
+            let old_entries = account.entries.as_ref().map_or(0, |it| it.restructured.old_keys.len());
+            replace(&account.key.0, slot, 1 + old_entries);
         }
+        let Some(loaded) = account.entries.take() else { return };
+        let Entries { written, restructured: Restructured { entries: made, old_keys }, .. } = *loaded;
         let start = entries.len();
         let kept = made.iter().filter(|(key, _)| !written.contains_key(&key[ENTRY_PREFIX_BYTES..]));
         entries.extend(old_keys.into_iter().map(|key| (key, None)));
@@ -103,7 +116,8 @@ impl Changes {
             let (key, slot) =
                 (item::entry_key(&account.key, account.generation, sub_key), &slots[*slot as usize]);
             let value = slot.body.as_ref().map(|body| item::entry_value(layout, body));
-            entries.push(change(key, slot, 1, value));
+            replace(&key, slot, 1);
+            entries.push((key, value));
         }
         entries[start..].sort();
     }
