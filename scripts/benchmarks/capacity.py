@@ -28,11 +28,9 @@ class Capacity(Network):
         generate = f"genesis generate --profile standin --accounts {accounts} --seed 1 --out"
         self.call(generate, "old" if is_converted else "genesis")
         if is_converted:
-            self.call("migrate --snapshot old --out new --code", CODE)
-            self.call("genesis from-snapshot new --out genesis")
+            self.call("migrate --snapshot old --out genesis --code", CODE)
             shutil.copytree(self.folder / "old/keys", self.folder / "genesis/keys")
-            for name in ("old", "new"):
-                shutil.rmtree(self.folder / name)
+            shutil.rmtree(self.folder / "old")
 
     def run(self, rate: int, warm_blocks: int, blocks: int | None) -> tuple[Any, range, Counter[str]]:
         """Measures some `blocks`, or else a migration. Gives the report, their heights, and the threads' seconds."""
