@@ -41,6 +41,12 @@ struct Options {
     /// Run this many blocks after the migration has finished.
     #[arg(long, default_value_t = 0)]
     after: usize,
+    /// Rules that take over for those blocks.
+    #[arg(long)]
+    then: Option<PathBuf>,
+    /// In staged mode, the most time for a block's steps.
+    #[arg(long, default_value_t = u64::MAX)]
+    steps_ms: u64,
     /// The most steps of each block from H on. The last number repeats.
     #[arg(long, value_delimiter = ',', default_value = "1000000")]
     steps: Vec<u32>,
@@ -149,6 +155,10 @@ fn main() -> Result<()> {
         "{blocks} blocks from H. Core-ns an item: stager {stager:.0}, steps {steps:.0}, calls and commits {rest:.0}"
     );
     println!("peak memory {} MB", counter("status", "VmHWM:")? / 1000);
+    if let Some(rules) = &bench.options.then {
+        state = state.rehearsal(&fs::read(rules)?, Ceiling::default(), *state.params())??;
+        state.compile_ahead()?;
+    }
     bench.spent = [0.0; 3];
     for _ in 0..bench.options.after {
         let calls = runnable_calls(&state, &mut traffic, bench.options.calls)?;
@@ -195,7 +205,11 @@ impl Bench {
         while draft.steps() < most
             && draft.can_step()
             && match mode {
-                Mode::Staged => draft.steps() == 0 || draft.next_is_staged(),
+                Mode::Staged => {
+                    draft.steps() == 0
+                        || !draft.waits_for_staging()
+                            && start.elapsed() < Duration::from_millis(self.options.steps_ms)
+                }
                 Mode::Idle => draft.steps() == 0 || start.elapsed() + self.tail < slot,
                 Mode::Fixed => true,
             }

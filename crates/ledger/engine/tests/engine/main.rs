@@ -15,6 +15,7 @@ mod parallel;
 mod privacy;
 mod proof;
 mod races;
+mod registers;
 mod repair;
 mod staging;
 mod upgrade;
