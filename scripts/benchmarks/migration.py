@@ -36,6 +36,7 @@ class Migrations(Network):
     """A network that is upgraded under load, while `faults` strike."""
 
     faults: Faults
+    skips_trial = False
 
     def measure(
         self, codes: list[Path], rate: int, strike: Callable[[int], None], cut_seconds: float
@@ -55,7 +56,7 @@ class Migrations(Network):
 
     def follow(self, code: Path, strike: Callable[[int], None], cut_seconds: float) -> bool:
         """One migration, and whether it finished in time. The last one's victims return during its notice."""
-        enactment, deadline = self.authorize(code), float("inf")
+        enactment, deadline = self.authorize(code, *["--skip-trial"] * self.skips_trial), float("inf")
         blocks = self.blocks()
         next(blocks)
         self.faults.settle()
@@ -161,6 +162,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     parser.add_argument("--seed", type=int, default=1, help="of churn (%(default)s)")
     parser.add_argument("--cut", type=float, default=600, help="seconds to give a migration (%(default)s)")
+    parser.add_argument("--skip-trial", action="store_true", help="for a module that would fail its trial")
     parser.add_argument("--verify", action="store_true", help="compare the result with the offline migration")
     parser.add_argument("--scratch", type=Path, help="a folder on the disk to measure (the temporary one)")
     parser.add_argument("--out", type=Path, help="a folder for the report and the logs")
@@ -175,7 +177,7 @@ def main() -> int:
         scratch = tempfile.TemporaryDirectory(prefix="stepwise-bench-", dir=options.scratch)
         folder = Path(cleanup.enter_context(scratch)).resolve()
         network = Migrations(options.binary.resolve(), options.cores, folder, cleanup, options.validators)
-        network.client = options.client.resolve()
+        network.client, network.skips_trial = options.client.resolve(), options.skip_trial
         if options.out:
             options.out.mkdir(parents=True, exist_ok=True)
             cleanup.callback(network.keep_logs, options.out)

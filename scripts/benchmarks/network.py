@@ -116,9 +116,9 @@ class Network:
         line = f"--json load --dir net --snapshot genesis --rate {rate} --seed {seed}"
         return self.spawn([self.client, *line.split(), *more], self.client_cores)
 
-    def authorize(self, code: Path) -> int:
+    def authorize(self, code: Path, *options: str) -> int:
         """Schedules an upgrade, and gives its height."""
-        return int(self.finish(self.start("devnet upgrade --dir net --code", code))["height"])
+        return int(self.finish(self.start("devnet upgrade --dir net --code", code, *options))["height"])
 
     def migrate(self, code: Path, rate: int) -> tuple[Any, list[dict[str, int]]]:
         """Upgrades under load until the sweep ends. Gives the load's report, and a sample for each block."""

@@ -13,7 +13,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
 from item_cost import ROOT, SHIPPED, build
@@ -41,12 +40,11 @@ def make_ledger(stepwise: Path, accounts: int, scratch: Path, ledger: Path) -> N
         shutil.rmtree(folder)
 
 
-def side_by_side(commands: dict[str, list[object]], pause_seconds: float, lines: int) -> bool:
+def side_by_side(commands: dict[str, list[object]], lines: int) -> bool:
     """Gives each command an equal share of the cores, and prints the last lines of each."""
     cores = sorted(os.sched_getaffinity(0))
     each, processes = len(cores) // len(commands), {}
     for index, (name, command) in enumerate(commands.items()):
-        time.sleep(pause_seconds if index else 0)
         pin = ["taskset", "-c", ",".join(map(str, cores[index * each : (index + 1) * each]))]
         processes[name] = subprocess.Popen([*pin, *map(str, command)], stdout=subprocess.PIPE, text=True)
     for name, process in processes.items():
@@ -78,15 +76,22 @@ def main() -> int:
             cases = {
                 "no registers": [*engine, plain, *rest],
                 "an index and a sum": [*engine, v4, *rest],
-                "the same with a checked position": [*engine, v4, *rest, "--then", SHIPPED / "marrow-v4.1.wasm"],
+                "the same with a checked position": [
+                    *engine,
+                    v4,
+                    *rest,
+                    "--then",
+                    SHIPPED / "marrow-v4.1.wasm",
+                ],
             }
-            has_passed &= side_by_side(cases, 0, 3)
+            has_passed &= side_by_side(cases, 3)
         if "live" in options.parts:
             live = [sys.executable, Path(__file__).with_name("migration.py"), "none", "--validators", 4]
             live += ["--genesis", ledger, "--runtimes", scratch, "--skip-trial"]
             live += ["--binary", built / "stepwise", "--client", built / "stepwise", "--to"]
-            # The second network looks for free ports once the first has its own.
-            has_passed &= side_by_side({"an index and a sum": [*live, "v4"], "no registers": [*live, "plain"]}, 45, 8)
+            has_passed &= side_by_side(
+                {"an index and a sum": [*live, "v4"], "no registers": [*live, "plain"]}, 8
+            )
     return 0 if has_passed else 3
 
 

@@ -24,6 +24,8 @@ pub type Stored = (Vec<u8>, Bytes);
 pub struct Code {
     pub runtime: Runtime,
     pub inverse: Option<Inverse>,
+    /// The modules that define its layout's cells.
+    pub definers: Vec<Runtime>,
 }
 
 pub struct Candidate {
@@ -38,8 +40,13 @@ pub struct Candidate {
 impl Candidate {
     pub fn of(state: &State) -> Result<Self, Fault> {
         let enacted = &state.as_if_enacted();
-        let code =
-            |state: &State| Ok::<_, Fault>(Code { runtime: state.runtime()?, inverse: state.inverse()? });
+        let code = |state: &State| {
+            Ok::<_, Fault>(Code {
+                runtime: state.runtime()?,
+                inverse: state.inverse()?,
+                definers: state.definers()?,
+            })
+        };
         let described = |state: &State| {
             Ok::<_, Fault>(state.code(&state.system().code_hash)?.and_then(|code| describe(&code).ok()?))
         };

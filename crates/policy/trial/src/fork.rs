@@ -7,17 +7,22 @@ use crate::candidate::{Room, Stored, Worker, item, range_of};
 use bytes::Bytes;
 use std::{
     borrow::Cow,
+    cell::RefCell,
     collections::BTreeMap,
     ops::Bound::{Excluded, Unbounded},
 };
 use stepwise_engine::{
     Fault,
     item::{account_key, entry_value, header_value},
+    registers::{Books, Effects},
 };
 use stepwise_inspect::Problem;
 use stepwise_state::{Range, Tree};
 use stepwise_types::Layout;
-use stepwise_vm::{Abort, Block, Ledger, PlaceRef, Writes};
+use stepwise_vm::{
+    Abort, Block, Failure, Ledger, PlaceRef, Writes,
+    abi::{Register, Request},
+};
 
 /// An entry's sub-key, or nothing for the header.
 pub type SubKey = Option<Vec<u8>>;
@@ -27,8 +32,8 @@ pub type Bodies = BTreeMap<SubKey, Bytes>;
 
 /// Why a call cannot be compared.
 pub enum Stopped {
-    /// A fold would make it wait for a large account.
-    Large,
+    /// It would wait for a large account in a fold, or for a register that is being built.
+    Waits,
     /// The candidate cannot convert an item of this account.
     Failed(String, Problem),
     Fault(Fault),
@@ -45,11 +50,12 @@ pub struct Fork {
     layout: Layout,
     pub block: Block,
     written: BTreeMap<Vec<u8>, Option<Bytes>>,
+    pub books: RefCell<Books>,
 }
 
 impl Fork {
     pub fn new(tree: Tree, layout: Layout, block: Block) -> Self {
-        Self { tree, layout, block, written: BTreeMap::new() }
+        Self { tree, layout, block, written: BTreeMap::new(), books: RefCell::default() }
     }
 
     pub fn write(&mut self, writes: &Writes) -> Result<(), Fault> {
@@ -116,7 +122,7 @@ impl Fork {
         })?;
         items.extend(self.written_under(&prefix, prefix.clone()).take_while(|(_, value)| room.take(value)));
         items.sort();
-        if room.is_exceeded() { Err(Stopped::Large) } else { Ok(items) }
+        if room.is_exceeded() { Err(Stopped::Waits) } else { Ok(items) }
     }
 }
 
@@ -136,6 +142,11 @@ pub struct View<'a, 'c> {
 impl<'a, 'c> View<'a, 'c> {
     pub fn new(fork: &'a Fork, worker: Option<&'a mut Worker<'c>>) -> Self {
         Self { fork, worker, folded: BTreeMap::new(), stopped: None, undeclared: None }
+    }
+
+    /// A call's failure, if one of its guards does not hold.
+    pub fn judge(&self, effects: &Effects) -> Result<Option<Failure>, Fault> {
+        Ok(self.fork.books.borrow_mut().judge(&self.fork.tree, effects)?.1)
     }
 
     /// The records of an account with these keys or, in a fold, all of them.
@@ -211,12 +222,13 @@ impl Ledger for View<'_, '_> {
         self.next(account, after).map_err(|why| self.stop(why))
     }
 
-    fn register(
-        &mut self,
-        _: &stepwise_vm::abi::Register,
-        _: stepwise_vm::abi::Request<'_>,
-    ) -> Result<Option<Vec<u8>>, Abort> {
-        Err(self.stop(Stopped::Large))
+    fn register(&mut self, register: &Register, request: Request<'_>) -> Result<Option<Vec<u8>>, Abort> {
+        let conversion = self.worker.as_ref().and_then(|worker| worker.candidate.conversion.as_ref());
+        if conversion.is_some_and(|it| it.builds(register.number)) {
+            return Err(self.stop(Stopped::Waits));
+        }
+        let answer = self.fork.books.borrow_mut().answer(&self.fork.tree, register, request);
+        answer.map(|(_, answer)| answer).map_err(|fault| self.stop(fault.into()))
     }
 
     fn block(&self) -> Block {

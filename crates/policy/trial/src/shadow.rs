@@ -10,7 +10,10 @@ use crate::{
     fork::{Bodies, Fork, Stopped, SubKey, View},
 };
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_engine::{Fault, Inverse, Reverter, State};
+use stepwise_engine::{
+    Fault, Inverse, Reverter, State,
+    registers::{Counter, Effects},
+};
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
 use stepwise_types::{Block, Hash, Transaction, reason::Reason};
 use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
@@ -36,6 +39,9 @@ pub struct Shadow {
 struct Runner {
     instance: Instance,
     reverter: Option<Reverter>,
+    counter: Counter,
+    /// Those of the last call, if it succeeded.
+    effects: Effects,
     checks_totals: bool,
     gas: u64,
 }
@@ -53,11 +59,13 @@ impl Shadow {
 
     /// Repeats some calls, and says whether the block is done.
     pub fn step(&mut self, candidate: &Candidate, log: &mut Log) -> Result<bool, Fault> {
-        let runner = |Code { runtime, inverse }: &Code| {
+        let runner = |Code { runtime, inverse, definers }: &Code| {
             let reverter = inverse.as_ref().map(Inverse::reverter).transpose()?;
             Ok::<_, Fault>(Runner {
                 instance: runtime.instance()?,
                 reverter,
+                counter: Counter::new(definers)?,
+                effects: Effects::default(),
                 checks_totals: self.checks_totals,
                 gas: 0,
             })
@@ -73,7 +81,7 @@ impl Shadow {
             let problems = match self.compare(&mut worker, &mut runners, &call) {
                 Ok(Some(problems)) => problems,
                 Err(Stopped::Failed(account, problem)) => vec![within(&account, problem)],
-                Ok(None) | Err(Stopped::Large) => {
+                Ok(None) | Err(Stopped::Waits) => {
                     log.coverage.skipped_calls += 1;
                     continue;
                 }
@@ -112,7 +120,10 @@ impl Shadow {
             }
         }
         let tried = self.try_candidate(worker, new, call, &was);
-        was.iter().try_for_each(|writes| self.fork.write(writes))?;
+        if let Ok(writes) = &was {
+            self.fork.write(writes)?;
+            self.fork.books.get_mut().keep(&old.effects);
+        }
         let written = match tried? {
             Ok(written) => written,
             Err(outcome) => return Ok(Some(vec![outcome])),
@@ -171,18 +182,31 @@ impl Runner {
     /// Runs a call with the host's checks, as a block would.
     fn run(&mut self, call: &Transaction, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
         let (signer, runtime) = (Signer::Member(call.signer), self.instance.runtime().clone());
-        let ran = match self.instance.execute_in_place(signer, &call.call, view, self.checks_totals) {
-            Ok(ran) => ran,
-            Err(Stop::Aborted) => return Err(view.stopped.take().expect("only the view stops a call")),
-            Err(Stop::Fault(fault)) => return Err(fault.into()),
-        };
+        let ran = self
+            .instance
+            .execute_in_place(signer, &call.call, view, self.checks_totals)
+            .map_err(|stop| stopped(stop, view))?;
         self.gas += ran.gas;
         if let (Some(reverter), Ok(writes)) = (&mut self.reverter, &ran.result)
             && let Err(failure) = reverter.check_writes(&runtime, writes)?.result
         {
             return Ok(Err(failure));
         }
+        if let Ok(writes) = ran.result {
+            let counted =
+                self.counter.effects(writes, view, &mut self.effects).map_err(|stop| stopped(stop, view))?;
+            if let Some(failure) = counted.result.err().or(view.judge(&self.effects)?) {
+                return Ok(Err(failure));
+            }
+        }
         Ok(ran.result.map(stepwise_vm::WriteSet::owned))
+    }
+}
+
+fn stopped(stop: Stop, view: &mut View) -> Stopped {
+    match stop {
+        Stop::Aborted => view.stopped.take().expect("only the view stops a call"),
+        Stop::Fault(fault) => fault.into(),
     }
 }
 

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
+use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
 use stepwise_trial::{Log, Trial, notice};
 use stepwise_types::{
     api::TrialCoverage,
@@ -277,4 +278,35 @@ fn known_issue_a_member_cannot_keep_an_earlier_module_from_coming_back() {
     let mut trial = begin(&mut chain, "marrow-v2");
     shadow(&mut trial, &mut chain, &[json!({"batch": {"transfers": [transfer("a1", "a2", 1)["transfer"]]}})]);
     assert_eq!(trial.log().objection(), None, "known issue: a member blocks a rollback");
+}
+
+/// A chain of `tally` with a position for each owner, and the trial of `next` on it.
+fn tally_trial(next: &Tally) -> (Chain, Trial) {
+    let (mut chain, code) =
+        (Chain::of_code(&Tally { needs: true, ..Tally::new(1, &[POSITION]) }.code()), next.code());
+    tally::opening().chunks(70).for_each(|calls| drop(chain.block(0, calls)));
+    chain.decide(Action::Upgrade(Upgrade::new(stepwise_types::Hash::of(&code), 60, next.layout)));
+    assert_eq!(chain.govern(vec![Message::Upload(code)]), 1);
+    let trial = new_trial(&chain);
+    (chain, trial)
+}
+
+#[test]
+fn the_shadow_reads_carried_registers_judges_guards_and_skips_calls_on_new_ones() {
+    let (mut chain, mut trial) =
+        tally_trial(&Tally { needs: true, cells_trap: 9, ..Tally::new(2, &[BY_OWNER, POSITION]) });
+    let observe = |index| json!({"observe": {"account": "a1", "owner": 1, "index": index}});
+    let pay = |floor| json!({"pay": {"account": "a9", "to": "a2", "amount": 400, "floor": floor}});
+    shadow(&mut trial, &mut chain, &[observe(false), pay(u32::MAX), pay(0)]);
+    assert_eq!((trial.coverage().calls, kinds(&trial)), (3, vec![]));
+    shadow(&mut trial, &mut chain, &[observe(true), json!({"edit": {"account": "a1", "tag": 9}})]);
+    assert_eq!(trial.coverage().skipped_calls, 1);
+    assert!(kinds(&trial)[0].starts_with("fails: cells: the runtime trapped"), "{:?}", kinds(&trial));
+}
+
+#[test]
+fn the_full_trial_finds_a_conversion_that_changes_a_carried_sum() {
+    let (chain, mut trial) = tally_trial(&Tally { conversion_steals: 1, ..Tally::new(2, &[POSITION]) });
+    convert_all(&mut trial, &chain);
+    assert!(trial.log().objection().unwrap().contains("a register that is carried on"));
 }

@@ -5,7 +5,7 @@
 use super::prepare::Prepared;
 use crate::{
     Fault, Inverse, Reverter,
-    registers::{Cells, Counter, Effects},
+    registers::{Counter, Effects},
 };
 use stepwise_types::Rules;
 use stepwise_vm::{Instance, Ledger, Metered, Runtime, Stop, WriteSet};
@@ -26,8 +26,7 @@ pub(super) struct Executor<'a> {
     instance: Instance,
     checks_totals: bool,
     reverter: Option<Reverter>,
-    /// With room for its work.
-    counter: Option<(Counter, Cells)>,
+    counter: Counter,
 }
 
 impl<'a> Logic<'a> {
@@ -41,10 +40,7 @@ impl<'a> Logic<'a> {
             checks_totals: rules.commits_postings
                 || rules.checks_totals && may_check && runtime.buckets().is_some(),
             reverter: inverse.as_ref().map(Inverse::reverter).transpose()?,
-            counter: (!definers.is_empty())
-                .then(|| Counter::new(definers))
-                .transpose()?
-                .map(|it| (it, Cells::default())),
+            counter: Counter::new(definers)?,
         })
     }
 }
@@ -63,8 +59,8 @@ impl Executor<'_> {
             let Metered { gas, result } = reverter.check_writes(self.runtime, writes)?;
             ran = Metered { gas: ran.gas + gas, result: result.map(|()| writes) };
         }
-        if let (Some((counter, scratch)), &Ok(writes)) = (&mut self.counter, &ran.result) {
-            let Metered { gas, result } = counter.effects(writes, ledger, scratch, effects)?;
+        if let Ok(writes) = ran.result {
+            let Metered { gas, result } = self.counter.effects(writes, ledger, effects)?;
             ran = Metered { gas: ran.gas + gas, result: result.map(|()| writes) };
         }
         Ok(ran)

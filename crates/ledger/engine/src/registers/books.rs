@@ -29,7 +29,7 @@ type Key = SmallVec<[u8; 40]>;
 
 /// What one call does to the registers, in one buffer. It is empty if the layout has none.
 #[derive(Clone, Default)]
-pub(crate) struct Effects(Vec<u8>);
+pub struct Effects(Vec<u8>);
 
 /// One of those effects. Each has a cell's key, an amount and a text.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,19 +68,23 @@ impl Effects {
 
 impl Counter {
     /// Finds the effects of a call that made these `writes` on `ledger`. It may use as much gas as a call.
-    pub(crate) fn effects(
+    pub fn effects(
         &mut self,
         writes: &WriteSet,
         ledger: &mut dyn Ledger,
-        scratch: &mut Cells,
+
         effects: &mut Effects,
     ) -> Result<Metered<()>, Stop> {
+        if self.modules.is_empty() {
+            return Ok(Metered { gas: 0, result: Ok(()) });
+        }
         let (mut bodies, mut ids) = (SmallVec::<[_; 4]>::new(), SmallVec::<[_; 2]>::new());
         for (place, new) in writes.iter().filter(|(place, _)| self.counts(place.entry.is_some())) {
             let old = ledger.get(place).map_err(|_| Stop::Aborted)?;
             let sides = [(-1, old.as_deref()), (1, new)].into_iter().filter(|_| old.as_deref() != new);
             bodies.extend(sides.filter_map(|(sign, body)| Some((place, sign, Body::from_slice(body?)))));
         }
+        let mut scratch = std::mem::take(&mut self.scratch);
         scratch.clear();
         effects.0 = Vec::with_capacity(256);
         // Most calls leave every index as it is. So an account has only a number here, until a cell needs its key.
@@ -113,6 +117,7 @@ impl Counter {
             cell.extend_from_slice(key);
             effects.push(effect, [&cell, &bound.to_le_bytes(), &reason[..reason.len().min(u8::MAX.into())]]);
         }
+        self.scratch = scratch;
         Ok(counted)
     }
 
@@ -149,7 +154,7 @@ impl Counter {
 
 /// The cells that a block's calls have touched.
 #[derive(Default)]
-pub(crate) struct Books {
+pub struct Books {
     cells: HashMap<Key, Line, RandomState>,
     /// The keys of those that belong to indexes.
     listed: BTreeSet<Key>,

@@ -14,6 +14,8 @@ use stepwise_vm::{
 pub struct Counter {
     pub(super) registers: Vec<Register>,
     pub(super) modules: Vec<Instance>,
+    /// Kept to save allocations.
+    pub(super) scratch: Cells,
 }
 
 /// A record, and the key of its account.
@@ -28,7 +30,7 @@ impl Counter {
             .filter(|_| !registers.is_empty())
             .map(Runtime::instance)
             .collect::<Result<_, _>>()?;
-        Ok(Self { registers, modules })
+        Ok(Self { registers, modules, scratch: Cells::default() })
     }
 
     /// Whether headers, or entries, can have cells.

@@ -27,7 +27,7 @@ mod gifts;
 mod read;
 mod runs;
 
-pub(crate) use books::{Books, Effects};
+pub use books::{Books, Effects};
 pub use catalog::{Catalog, Defined, refusal};
 pub use cells::{Amount, CellList, decode_amount, encode_amount};
 pub(crate) use cells::{Cells, Packed};
