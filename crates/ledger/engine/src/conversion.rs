@@ -63,12 +63,9 @@ impl Conversion {
         self.target().layout
     }
 
-    /// The modules that define the new layout's cells.
-    pub fn definers(&self) -> &[Runtime] {
-        self.inverse
-            .as_ref()
-            .filter(|_| self.converters.is_empty())
-            .map_or(&self.converters, |inverse| &inverse.definers[0])
+    /// The modules that define the old layout's cells. A return has none, since it leaves no item behind.
+    pub fn old_definers(&self) -> &[Runtime] {
+        &self.old_definers
     }
 
     /// Whether its headers may give money to a pot.
@@ -309,7 +306,12 @@ impl Converter {
         &self.entering
     }
 
-    /// The same for an item of the last run.
+    /// The gifts that it made, as the module gave them.
+    pub fn gifts(&self) -> &[u8] {
+        &self.gifts
+    }
+
+    /// What an item of the last run adds to the registers that are being built.
     #[inline]
     pub(crate) fn entering_in_run(&self, index: usize) -> CellList {
         CellList(

@@ -17,7 +17,7 @@ pub struct Inverse {
     old: Runtime,
     modules: Vec<Runtime>,
     /// The modules that define the cells of the old layout, and of the new.
-    pub(crate) definers: [Vec<Runtime>; 2],
+    definers: [Vec<Runtime>; 2],
 }
 
 /// Runs an [`Inverse`] on one thread.

@@ -70,7 +70,11 @@ impl State {
         system.adopt(genesis.params.protocol)?;
         let runtime = runtimes.compile(code)?;
         system.v4.catalog.current = crate::registers::Defined::by(genesis.code_hash, runtime.manifest());
-        if runtime.manifest().needs_registers() && !system.rules().keeps_registers {
+        // A genesis folder has no validators, and its protocol is chosen when it founds a network.
+        if runtime.manifest().needs_registers()
+            && !system.rules().keeps_registers
+            && !genesis.validators.is_empty()
+        {
             return Err(Fault::Inconsistent(
                 "the genesis code has registers, and its protocol has none".into(),
             ));

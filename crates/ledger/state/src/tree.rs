@@ -187,6 +187,13 @@ impl Tree {
         fork
     }
 
+    /// A fork whose items in `range` are those of another tree of the same store.
+    pub fn with_range_of(&self, range: Range, other: &Self) -> Self {
+        let mut fork = self.clone();
+        fork.tops[range as usize].clone_from(other.top(range));
+        fork
+    }
+
     /// The ledger of a committed tree, read past the store's cache and apart from all other forks. So its
     /// reader takes no lock that they need. `None` unless the tree is committed.
     pub fn detached(&self) -> Option<Self> {

@@ -170,6 +170,16 @@ impl Chain {
         Self::on(ledger(), Options::default(), params(BLOCK_TIME))
     }
 
+    /// A quiet chain without accounts, under any code.
+    pub fn of_code(code: &[u8]) -> Self {
+        let (root, members) = (tempfile::tempdir().unwrap(), ledger());
+        let path = root.path().join("genesis");
+        let writer = Snapshot::create(&path).unwrap();
+        let empty = writer.store().empty();
+        crate::genesis::finish(writer, empty, &members.state(), code).unwrap();
+        Self { is_quiet: true, ..Self::on(Ledger { root, path }, Options::default(), params(BLOCK_TIME)) }
+    }
+
     /// As 0.4.0 founds one.
     pub fn on_first_protocol() -> Self {
         Self::on_protocol(1)
@@ -226,7 +236,13 @@ impl Chain {
         let disks = Disks::at(&ledger.root.path().join("node")).unwrap();
         let data = Data::open(disks, &genesis, crate::runtimes(), options).unwrap();
         let state = data.found(&snapshot).unwrap();
-        let traffic = Traffic::new(1, sample(&state, 1000, &|owner| *owner == key(1).public()).unwrap());
+        // A ledger without accounts gets no traffic, so any sample will do.
+        let sampled = if state.tree().totals(Range::Headers).items == 0 {
+            self::ledger().state()
+        } else {
+            state.clone()
+        };
+        let traffic = Traffic::new(1, sample(&sampled, 1000, &|owner| *owner == key(1).public()).unwrap());
         Self { ledger, state, data, validators, traffic, sent: 0, waiting: Vec::new(), is_quiet: false }
     }
 

@@ -4,7 +4,7 @@
 //! and adding its changes wait for its turn. So a sum that every call changes does not make calls run one by one.
 
 use super::{
-    Amount, CellList, Cells, Counter, Listing,
+    Amount, CellList, Counter, Listing,
     counter::{checked, push},
     decode_amount, encode_amount,
     gifts::pot_key,

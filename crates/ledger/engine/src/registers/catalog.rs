@@ -127,19 +127,17 @@ impl System {
                 "a layout with registers takes at most {MAX_REPAIRS} repairs: export the rules without their conversion"
             )));
         }
-        refusal((self.layout, self.registers()), manifest, mode, |pot| {
-            Ok(tree.totals_under(Range::Cells, &[pot.number])?.items > 0)
-        })
+        refusal(tree, (self.layout, self.registers()), manifest, mode)
     }
 }
 
 /// Why a module cannot follow a layout with the `old` registers, if it cannot.
-pub fn refusal<E>(
+fn refusal(
+    tree: &Tree,
     (layout, old): (Layout, &[Register]),
     manifest: &Manifest,
     mode: Mode,
-    has_money: impl Fn(&Register) -> Result<bool, E>,
-) -> Result<Option<String>, E> {
+) -> Result<Option<String>, Fault> {
     let (new, is_provisional) = (&manifest.registers, mode == Mode::Provisional);
     if mode == Mode::Return {
         return Ok(None);
@@ -154,7 +152,7 @@ pub fn refusal<E>(
     }
     let plan = Plan::between(old, new);
     for pot in plan.retired.iter().filter(|it| it.kind == RegisterKind::Pot) {
-        if has_money(pot)? {
+        if tree.totals_under(Range::Cells, &[pot.number])?.items > 0 {
             return Ok(Some(format!(
                 "the module retires the pot `{}`, which still has money: take that first",
                 pot.name()
@@ -186,6 +184,11 @@ pub fn refusal<E>(
 }
 
 impl State {
+    /// Why no protocol would let a module's registers follow this state's, if that is so.
+    pub fn refuses_registers(&self, manifest: &Manifest) -> Result<Option<String>, Fault> {
+        refusal(self.tree(), (self.system().layout, self.system().registers()), manifest, Mode::Final)
+    }
+
     /// The modules that define the cells of the layout in force, in order. There are none if it has no registers.
     pub fn definers(&self) -> Result<Vec<Runtime>, Fault> {
         self.system().v4.catalog.current.compiled(|hash| self.compiled(hash))

@@ -4,13 +4,13 @@
 //! bucket held before, and one for what it held after: under 0, 1, the number of the layout's first new pot, the layout,
 //! the account's key, the asset, the bucket, and 0 or 1. It is deleted with that pot.
 
-use super::{Amount, CellList, Plan, decode_amount};
+use super::{Amount, CellList, Plan, decode_amount, read::under, runs::visit_waiting};
 use crate::{Fault, State, item::Item, unit::stored};
-use stepwise_state::Range;
+use stepwise_state::{Range, Tree};
 use stepwise_types::{Hash, Layout, reason::Reason};
 use stepwise_vm::{
     Manifest,
-    abi::{Gift, Holding, MAX_CELLS, RegisterKind, read_short},
+    abi::{Gift, Holding, MAX_CELLS, Register, RegisterKind, read_short},
     append_canonical,
 };
 
@@ -24,6 +24,54 @@ pub fn is_gift_record(key: &[u8]) -> bool {
 /// The key of the cell that a gift goes to.
 pub(super) fn pot_key(Gift { pot, key, money }: Gift<'_>) -> Vec<u8> {
     [&[pot], key, &names(money)].concat()
+}
+
+/// The money under one key of a pot.
+#[derive(Clone, Copy, Debug)]
+pub struct PotCell<'a> {
+    /// The pot.
+    pub pot: &'a Register,
+    /// The key.
+    pub key: &'a [u8],
+    /// The asset's name.
+    pub asset: &'a [u8],
+    /// The bucket's name.
+    pub bucket: &'a [u8],
+    /// The amount, in that bucket's unit.
+    pub amount: Amount,
+}
+
+impl<'a> PotCell<'a> {
+    /// Reads a cell, if it belongs to a pot among `registers`.
+    pub fn read(registers: &'a [Register], cell: &'a [u8], amount: &[u8]) -> Option<Self> {
+        let pot =
+            registers.iter().find(|it| it.kind == RegisterKind::Pot && cell.starts_with(&[it.number]))?;
+        let (key, mut names) = cell[1..].split_at_checked(pot.key_bytes.into())?;
+        Some(Self {
+            pot,
+            key,
+            asset: read_short(&mut names)?,
+            bucket: read_short(&mut names)?,
+            amount: decode_amount(amount),
+        })
+    }
+}
+
+/// Shows `visit` all that `tree` has of the pots among `registers` and of their records of gifts. A key comes several
+/// times if additions to it still wait in runs.
+pub fn visit_pots<E: From<Fault>>(
+    tree: &Tree,
+    registers: &[Register],
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    for pot in registers.iter().filter(|it| it.kind == RegisterKind::Pot).map(|it| [it.number]) {
+        for cell in under(tree, &pot, &[]).chain(under(tree, &[&GIFTS[..], &pot].concat(), &[])) {
+            let (key, amount) = cell?;
+            visit(&key, &amount)?;
+        }
+        visit_waiting(tree, |key, amount| if key.starts_with(&pot) { visit(key, amount) } else { Ok(()) })?;
+    }
+    Ok(())
 }
 
 fn names(Holding { asset, bucket, .. }: Holding<'_>) -> Vec<u8> {

@@ -28,12 +28,12 @@ mod read;
 mod runs;
 
 pub use books::{Books, Effects};
-pub use catalog::{Catalog, Defined, refusal};
+pub use catalog::{Catalog, Defined};
 pub use cells::{Amount, CellList, decode_amount, encode_amount};
 pub(crate) use cells::{Cells, Packed};
 pub use counter::Counter;
 pub(crate) use counter::{Crossing, Plan};
-pub use gifts::{Given, is_gift_record};
+pub use gifts::{Given, PotCell, is_gift_record, visit_pots};
 pub use read::{Listing, listed};
 pub use runs::Filing;
 pub(crate) use runs::{Filed, add};

@@ -7,6 +7,9 @@ use stepwise_vm::abi::Register;
 /// An index names an account by this much of its key, which leaves room for a sub-key.
 pub(super) const ACCOUNT_BYTES: usize = 20;
 
+/// A cell's key and value.
+pub(super) type Stored = (Vec<u8>, bytes::Bytes);
+
 /// A record in an index.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Listing {
@@ -24,10 +27,8 @@ pub fn listed<'t>(
     index: Register,
     from: &[u8],
 ) -> impl Iterator<Item = Result<Listing, Fault>> + use<'t> {
-    tree.items(Range::Cells, from.max(&[index.number])).map_while(move |cell| match cell {
-        Ok((cell, _)) => (cell[0] == index.number).then(|| Listing::of(tree, &index, cell)),
-        Err(fault) => Some(Err(fault.into())),
-    })
+    under(tree, &[index.number], from.get(1..).unwrap_or_default())
+        .map(move |cell| Listing::of(tree, &index, cell?.0))
 }
 
 impl Listing {
@@ -51,4 +52,16 @@ pub(super) fn place<'c>(index: &Register, cell: &'c [u8]) -> (&'c [u8], Option<&
     let place = cell.get(1 + usize::from(index.key_bytes)..).unwrap_or_default();
     let (account, entry) = place.split_at_checked(ACCOUNT_BYTES).unwrap_or_default();
     (account, (!entry.is_empty()).then_some(entry))
+}
+
+/// The cells whose keys start with `prefix`, from the one that goes on with `from`.
+pub(super) fn under(
+    tree: &Tree,
+    prefix: &[u8],
+    from: &[u8],
+) -> impl Iterator<Item = Result<Stored, Fault>> + use<> {
+    let (cells, prefix) = (tree.items(Range::Cells, &[prefix, from].concat()), prefix.to_vec());
+    cells
+        .map(|cell| Ok(cell?))
+        .take_while(move |cell| cell.as_ref().map_or(true, |(key, _)| key.starts_with(&prefix)))
 }

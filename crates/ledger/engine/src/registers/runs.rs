@@ -10,10 +10,11 @@
 //! | 0, 0, 1, the run's number, a chunk's number | The start of the next chunk's first key, and packed cells |
 
 use super::{
-    Cells, Packed, Plan,
+    CellList, Cells, Packed, Plan,
     books::sum,
     decode_amount,
     gifts::{GIFTS, is_gift_record},
+    read::{Stored, under},
 };
 use crate::{Cursor, Fault, Migration, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -71,9 +72,7 @@ impl Migration {
         for prefix in
             retired.flat_map(|number| [vec![number], [&GIFTS[..], &[number]].concat()]).chain([RUNS.to_vec()])
         {
-            while let Some((first, _)) = tree.items(Range::Cells, &prefix).next().transpose()?
-                && first.starts_with(&prefix)
-            {
+            while let Some((first, _)) = under(tree, &prefix, &[]).next().transpose()? {
                 if limit.after(filed.weight, filed.visited).is_spent() {
                     return Ok(filed);
                 }
@@ -112,13 +111,8 @@ impl Filing {
             && let Some((run, chunk)) = heads.take()?
         {
             let value = tree.get(Range::Cells, &chunk_key(run, chunk))?;
-            let (mut packed, mut count) = (value.as_deref().unwrap_or_default(), 0);
-            let next = read_short(&mut packed).ok_or_else(|| broken("a run lacks a chunk"))?;
+            let (count, next) = unpack(value.as_deref().unwrap_or_default(), &mut cells.list)?;
             heads.known.extend((!next.is_empty()).then(|| (head_key(next, run), chunk + 1)));
-            Packed::unpack(packed, |key, amount| {
-                cells.list.push_stored(key, amount);
-                count += 1;
-            });
             self.waiting = self.waiting.saturating_sub(count);
             filed.weight += weight::RANDOM_READ + weight::MERGED_CELL * count;
             filed.visited += 1;
@@ -139,8 +133,34 @@ impl Filing {
     }
 }
 
+/// Shows `visit` the key and the amount of each addition that waits in a run.
+pub(super) fn visit_waiting<E: From<Fault>>(
+    tree: &Tree,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+) -> Result<(), E> {
+    for head in under(tree, &HEADS, &[]) {
+        let (head, first_chunk) = head?;
+        for chunk in under(tree, &[&CHUNKS, &head[head.len().saturating_sub(8)..]].concat(), &first_chunk) {
+            let mut cells = CellList::default();
+            unpack(&chunk?.1, &mut cells)?;
+            cells.iter().try_for_each(|(key, amount)| visit(key, amount))?;
+        }
+    }
+    Ok(())
+}
+
+/// Adds a chunk's cells to `out`. Gives their number, and the start of the next chunk's first key.
+fn unpack<'c>(mut chunk: &'c [u8], out: &mut CellList) -> Result<(u64, &'c [u8]), Fault> {
+    let (mut count, next) = (0, read_short(&mut chunk).ok_or_else(|| broken("a run lacks a chunk"))?);
+    Packed::unpack(chunk, |key, amount| {
+        out.push_stored(key, amount);
+        count += 1;
+    });
+    Ok((count, next))
+}
+
 /// Adds cells to those that are stored, at once.
-pub(crate) fn add(tree: &Tree, cells: super::CellList) -> Result<Tree, Fault> {
+pub(crate) fn add(tree: &Tree, cells: CellList) -> Result<Tree, Fault> {
     let mut sorted = Batch::default();
     Cells::from(cells).add_up(|key, _, amount| sorted.push(key, amount));
     add_sorted(tree, &sorted)
@@ -162,7 +182,7 @@ fn add_sorted(tree: &Tree, cells: &Batch) -> Result<Tree, Fault> {
 
 /// The heads of the runs, as one step of the merge moves them on.
 struct Heads {
-    unread: Box<dyn Iterator<Item = stepwise_state::Result<(Vec<u8>, bytes::Bytes)>>>,
+    unread: Box<dyn Iterator<Item = Result<Stored, Fault>>>,
     /// The keys of those that were read.
     read: Vec<Vec<u8>>,
     /// Those that were read or moved, and not taken since. It has the last one read, unless none is unread.
@@ -171,17 +191,13 @@ struct Heads {
 
 impl Heads {
     fn new(tree: &Tree) -> Result<Self, Fault> {
-        let mut heads = Self {
-            unread: Box::new(tree.items(Range::Cells, &HEADS)),
-            read: Vec::new(),
-            known: BTreeMap::new(),
-        };
+        let mut heads =
+            Self { unread: Box::new(under(tree, &HEADS, &[])), read: Vec::new(), known: BTreeMap::new() };
         heads.read_one().map(|()| heads)
     }
 
     fn read_one(&mut self) -> Result<(), Fault> {
-        if let Some((key, chunk)) = self.unread.next().transpose()?.filter(|(key, _)| key.starts_with(&HEADS))
-        {
+        if let Some((key, chunk)) = self.unread.next().transpose()? {
             let chunk = chunk.first_chunk().ok_or_else(|| broken("a run's head is cut short"))?;
             self.known.insert(key.clone(), u32::from_be_bytes(*chunk));
             self.read.push(key);

@@ -19,6 +19,7 @@ mod overload;
 mod power_cuts;
 mod races;
 mod recoveries;
+mod registers;
 mod rejoining;
 mod relayed_loss;
 mod restores;

@@ -12,6 +12,7 @@ use crate::{
         scan::{Unit, items_in, ledger_items, scan_accounts, scan_units},
     },
     meter::Meter,
+    migrate::registers::Recount,
 };
 use std::{
     fs::{File, Permissions},
@@ -20,7 +21,8 @@ use std::{
     path::Path,
 };
 use stepwise_chain::Snapshot;
-use stepwise_engine::State;
+use stepwise_engine::{State, registers::PotCell};
+use stepwise_vm::abi::RegisterKind;
 use unfinished::{Padded, Pieces};
 
 /// Ends an export that failed. Whole rows alone would pass for the whole ledger, and an open quote is
@@ -60,7 +62,7 @@ pub fn export_snapshot(
     exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }
 
-/// Writes every account and then every hold to `out`, and returns the number of rows. Only its last write ends
+/// Writes every account, every hold and then the money in pots to `out`, and returns the number of rows. Only its last write ends
 /// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
@@ -104,7 +106,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         ends.into_iter().try_for_each(add).map_err(failed())
     };
     let scanned = match logic.folds() {
-        false => scan_units(tree, false, work, write),
+        false => scan_units(tree, false, work, &mut write),
         true => scan_accounts(tree, &large_accounts(tree)?, work, |large, following| {
             if let Some(stored) = large.map(|key| Large::open(tree, key)).transpose()? {
                 meter.add(1 + stored.entries as u64);
@@ -128,10 +130,28 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
             write(following)
         }),
     };
+    let scanned = scanned.and_then(|()| {
+        if logic.registers().iter().all(|it| it.kind != RegisterKind::Pot) {
+            Ok(())
+        } else {
+            Recount::of_pots(tree, &logic)?.finish(|key, amount| {
+                write(render(Vec::from_iter(PotCell::read(logic.registers(), key, amount).map(pot_row)))?)
+            })
+        }
+    });
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
     let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
     scanned.and(finished.map_err(failed()))?;
     Ok(total)
+}
+
+fn pot_row(PotCell { pot, key, asset, bucket, amount }: PotCell) -> String {
+    let [pot, asset, bucket] = [pot.name().as_bytes(), asset, bucket]
+        .map(|name| serde_json::Value::from(String::from_utf8_lossy(name)));
+    format!(
+        r#"{{"pot":{pot},"key":"{}","asset":{asset},"bucket":{bucket},"amount":"{amount}"}}"#,
+        hex::encode(key)
+    )
 }
 
 /// JSON allows three characters in a string that some readers take for the end of a line. A backslash is spelled

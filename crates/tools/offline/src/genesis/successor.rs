@@ -54,7 +54,7 @@ pub struct Successor {
     pub old_chain_id: Hash,
     /// The snapshot's height.
     pub old_height: Height,
-    /// The root of the accounts. It is the snapshot's, unless a migration or a correction was open.
+    /// The root of the accounts. It is the snapshot's, unless a migration or a correction was open, or the code counts other cells.
     pub ledger_root: Hash,
     /// The runtime that reads them.
     pub code_hash: Hash,
@@ -68,6 +68,8 @@ pub struct Successor {
     pub converted: u64,
     /// The calls of an unfinished correction that were run.
     pub correction_calls: u64,
+    /// Whether the code counts other indexes or sums than the modules that defined them on the old chain.
+    pub other_cells: bool,
     /// The money in the snapshot and in the folder.
     pub totals: Totals,
     /// The code of an upgrade that was authorized and not enacted. It is not carried over.
@@ -96,6 +98,9 @@ pub fn from_snapshot(
         }
         Some(_) => return Err(Error::Refused("no migration is open, so there is nothing to repair".into())),
     };
+    if let Some(cause) = state.refuses_registers(logic.current.manifest())? {
+        return Err(Error::Refused(cause));
+    }
     if repair.is_some()
         && let Some(problem) = unused_conversion(state, &logic.current, options.correction.as_deref())?
     {
@@ -119,6 +124,7 @@ pub fn from_snapshot(
         }
         None => (tree, 0),
     };
+    let (as_counted, tree) = (tree.ledger_root(), logic.counted_for_genesis(tree, writer.store())?);
     let report = Successor {
         old_chain_id: *state.chain_id(),
         old_height: state.height(),
@@ -129,6 +135,7 @@ pub fn from_snapshot(
         items: conversion.items,
         converted: conversion.converted,
         correction_calls,
+        other_cells: as_counted != tree.ledger_root(),
         totals: conversion.totals,
         dropped_upgrade: system.pending.as_ref().map(|pending| pending.upgrade.code_hash),
         dropped,
@@ -166,6 +173,12 @@ impl fmt::Display for Successor {
                 f,
                 "The correction was finished: {} calls were run.",
                 HumanCount(self.correction_calls)
+            )?;
+        }
+        if self.other_cells {
+            writeln!(
+                f,
+                "The new chain has other indexes or sums, since its code counts otherwise than the layout's first module did."
             )?;
         }
         for dropped in &self.dropped {

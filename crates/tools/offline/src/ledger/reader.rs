@@ -26,6 +26,8 @@ pub struct Logic {
     pub current: Runtime,
     /// While a migration is open: the code of the old layout, and the way out of it.
     pub migration: Option<(Runtime, Conversion)>,
+    /// The modules that define the cells of the layout in force, if it has registers.
+    pub definers: Vec<Runtime>,
 }
 
 impl Logic {
@@ -38,7 +40,7 @@ impl Logic {
             Some(migration) => Some((state.compiled(&migration.old_code)?, state.conversion_of(migration)?)),
             None => None,
         };
-        Ok(Self { current: state.runtime()?, migration })
+        Ok(Self { current: state.runtime()?, migration, definers: state.definers()? })
     }
 
     /// The logic of the next block, even if that begins a migration which has nothing to convert.
@@ -52,13 +54,19 @@ impl Logic {
     pub fn upgraded(self, next: Runtime) -> Result<Self, Error> {
         let (layout, Manifest { layout: to, converts_from, .. }) =
             (self.current.manifest().layout, next.manifest());
+        let mut definers = self.definers;
         let migration = match self.migration {
             None if *to == layout => None,
             None if *to > layout && *converts_from == Some(layout) => {
-                Some((self.current.clone(), Conversion::new(self.current, next.clone())))
+                let old_definers = std::mem::replace(&mut definers, vec![next.clone()]);
+                Some((
+                    self.current.clone(),
+                    Conversion::new(self.current, next.clone()).counted_by(old_definers),
+                ))
             }
             Some((old, conversion)) if *to == layout && *converts_from == Some(conversion.from()) => {
                 conversion.takes_repair(next.manifest()).map_err(Error::Refused)?;
+                definers.push(next.clone());
                 Some((old, conversion.repaired_by(next.clone())))
             }
             Some(open) if *to == layout => Some(open),
@@ -73,7 +81,8 @@ impl Logic {
                 return Err(Error::Refused(cause));
             }
         };
-        Ok(Self { current: next, migration })
+        definers.retain(|module| !module.manifest().registers.is_empty());
+        Ok(Self { current: next, migration, definers })
     }
 
     /// Whether accounts convert whole.

@@ -4,6 +4,7 @@ pub mod one_shot;
 pub mod overruled;
 pub mod prediction;
 pub mod reference;
+pub mod registers;
 pub mod totals;
 
 use crate::{
@@ -62,6 +63,9 @@ pub fn migrate(
             "nothing to convert: the snapshot and the module both have layout {layout}"
         )));
     }
+    if let Some(cause) = state.refuses_registers(logic.current.manifest())? {
+        return Err(Error::Refused(cause));
+    }
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;
@@ -71,6 +75,7 @@ pub fn migrate(
         overruled::Overruled::of(state, &logic.current)?
             .and_then(|found| found.problem().or(found.warning())),
     );
+    let tree = if problems.is_empty() { logic.counted_for_genesis(tree, writer.store())? } else { tree };
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
         genesis::finish(writer, tree, state, code)?;

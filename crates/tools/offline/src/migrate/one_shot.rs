@@ -12,7 +12,7 @@ use crate::{
         scan::{Key, Stretch, Unit, ledger_items, part, scan_accounts, scan_stretches, whole_account},
     },
     meter::Meter,
-    migrate::totals::Sums,
+    migrate::{registers::Recount, totals::Sums},
 };
 use serde::Serialize;
 use std::cmp::Reverse;
@@ -40,6 +40,9 @@ pub struct Converted {
     /// The money in the items that it converted.
     #[serde(skip)]
     pub(crate) moved: Sums,
+    /// The money that was in pots before.
+    #[serde(skip)]
+    pub(crate) in_pots: Sums,
 }
 
 /// An item that is costly to convert.
@@ -108,7 +111,17 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
         };
         scan_stretches(tree, work, |done| collect(None, done))?;
     }
-    Ok((builder.finish()?, report))
+    let mut converted = builder.finish()?;
+    if !logic.registers().is_empty() {
+        let cells = Recount::of_pots(tree, logic)?;
+        for money in [&cells.in_pots, &cells.given] {
+            report.totals.merge(&Totals { before: money.clone(), after: money.clone() });
+        }
+        report.moved.merge(&cells.given);
+        report.in_pots = cells.in_pots.clone();
+        converted = cells.store(&converted, store)?;
+    }
+    Ok((converted, report))
 }
 
 type Borrowed<'a> = (Range, &'a [u8], &'a [u8]);
@@ -200,7 +213,7 @@ impl<'a> Batch<'a> {
             old.add(&item, &mut self.kept)?;
             self.out.push(range, key, value);
         } else {
-            // The converter has found the old item's holdings equal to these.
+            // The converter has found the old item's holdings equal to these and its gifts.
             self.report.moved.add(converter.holdings());
             self.report.converted += 1;
             self.out.push(range, key, &self.value);
@@ -324,8 +337,9 @@ impl Counter {
     }
 }
 
-/// The ledger root of `tree` and its money as `runtime` counts it, both from its items alone.
-pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
+/// The ledger root of `tree` and its money under `logic`, both from its records and its pots alone.
+pub fn recount(tree: &Tree, logic: &Logic) -> Result<(Hash, Sums), Error> {
+    let runtime = &logic.current;
     let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
     let work = |stretch: Stretch| {
@@ -338,5 +352,11 @@ pub fn recount(tree: &Tree, runtime: &Runtime) -> Result<(Hash, Sums), Error> {
         money.merge(&sums);
         Ok(hasher.add(pages)?)
     })?;
+    if !logic.registers().is_empty() {
+        let mut cells = Recount::of_pots(tree, logic)?;
+        money.merge(&cells.in_pots);
+        cells.add_records(tree)?;
+        cells.finish(|key, value| Ok(hasher.push(Range::Cells, key, value)?))?;
+    }
     Ok((ledger_root_of(&hasher.finish()), money))
 }

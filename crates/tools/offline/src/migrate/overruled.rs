@@ -169,15 +169,17 @@ impl Rivals {
             return Ok(None);
         }
         let old = state.compiled(&migration.old_code)?;
+        let original = state.conversion_of(migration)?;
         let alone = |code: &Runtime| {
-            let conversion = Conversion::new(old.clone(), code.clone());
+            let conversion =
+                Conversion::new(old.clone(), code.clone()).counted_by(original.old_definers().to_vec());
             // A module's own holdings for the old layout are used only when it is a repair, so it is also put
             // behind itself as one.
             if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
         };
         let enacted = match corrected_by {
             Some(code_hash) => alone(&state.compiled(&code_hash)?),
-            None => state.conversion_of(migration)?,
+            None => original.clone(),
         };
         Ok(Some(Self { enacted, own: alone(next) }))
     }
@@ -193,7 +195,27 @@ impl Rivals {
 }
 
 impl Converters<'_> {
+    /// Whether both convert a header, and give different money to pots.
+    fn gifts_differ(&mut self, unit: &Unit) -> Result<bool, Error> {
+        let header = unit.items().next().expect("a unit has an item")?;
+        if !(unit.has_header() && header.layout == self.rivals.own.from() && self.rivals.own.gives()) {
+            return Ok(false);
+        }
+        for converter in [&mut self.enacted, &mut self.own] {
+            if converter.convert(&header, &mut Vec::new())?.failure.is_some() {
+                return Ok(false);
+            }
+        }
+        Ok(self.enacted.gifts() != self.own.gifts())
+    }
+
     pub fn compare(&mut self, unit: &Unit) -> Result<Verdict, Error> {
+        if self.gifts_differ(unit)? {
+            return Ok(Verdict::Fails(
+                "it gives other money to a pot than the enacted conversion did, and only calls can move that"
+                    .into(),
+            ));
+        }
         let enacted = reader::convert_whole(&mut self.enacted, &self.rivals.enacted, unit)?;
         Ok(match (enacted, reader::convert_whole(&mut self.own, &self.rivals.own, unit)?) {
             (_, Err(reason)) => Verdict::Fails(reason),

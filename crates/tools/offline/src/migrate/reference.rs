@@ -130,8 +130,8 @@ impl Reference {
     }
 
     /// The ledger root and the money, recomputed from the items alone.
-    pub fn recount(&self, runtime: &stepwise_vm::Runtime) -> Result<(Hash, Sums), Error> {
-        one_shot::recount(self.tree(), runtime)
+    pub fn recount(&self, logic: &Logic) -> Result<(Hash, Sums), Error> {
+        one_shot::recount(self.tree(), logic)
     }
 
     /// Gives back its disk space.

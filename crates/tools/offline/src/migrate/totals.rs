@@ -36,7 +36,7 @@ impl Sums {
         }
     }
 
-    fn add_to(&mut self, asset: &[u8], bucket: &[u8], amount: I256) {
+    pub fn add_to(&mut self, asset: &[u8], bucket: &[u8], amount: I256) {
         match self.0.get_mut(asset).and_then(|buckets| buckets.get_mut(bucket)) {
             Some(sum) => *sum += amount,
             None => _ = self.0.entry(asset.to_vec()).or_default().insert(bucket.to_vec(), amount),

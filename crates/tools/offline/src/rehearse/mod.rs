@@ -433,7 +433,7 @@ fn run_offline(
     drop(meter);
     let (tree, description) = (reference.tree(), terms.new.as_ref());
     comparison.every_invariant(Invariants { tree, logic, description, when: " after the traffic" })?;
-    let (root, money) = reference.recount(&logic.current)?;
+    let (root, money) = reference.recount(logic)?;
     let disagreement =
         (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root));
     Ok(Offline { conversion, at_finish: Some(money), disagreement })

@@ -242,12 +242,15 @@ impl<'a> Auditor<'a> {
     /// Compares the reference with block F.
     fn close(&mut self, header: &Header, seal: Option<Seal>) -> Result<(), Error> {
         let reference = self.reference.take().expect("a migration is open");
-        let (offline_root, after) = reference.recount(&self.state.runtime()?)?;
+        let (offline_root, after) = reference.recount(&Logic::of(&self.state)?)?;
         let mut before = Sums::default();
         let is_return = self.migration().is_return();
         // A return does not move the items that were parked.
         let passes = self.migration().conversions.iter();
         passes.for_each(|pass| before.merge(if is_return { &pass.totals.before } else { &pass.moved }));
+        if !is_return {
+            before.merge(&self.migration().conversions[0].in_pots);
+        }
         let supplies = [&self.supplies, &Supplies::of(&self.state)?];
         self.migration().money = Some(Money::between(Totals { before, after }, supplies));
         reference.discard(self.scratch)?;
@@ -281,13 +284,19 @@ impl<'a> Auditor<'a> {
     pub fn finish(mut self) -> Result<(), Error> {
         self.end_layout()?;
         let header = self.state.header().clone();
+        let has_registers = !self.state.system().registers().is_empty();
+        let is_uncounted = self
+            .report
+            .migrations
+            .last()
+            .is_none_or(|last| has_registers && last.finish_height != Some(header.height));
         if self.reference.take().is_some() {
             let (height, phase, items) = (header.height, header.migration.phase, counters(&header.migration));
             self.report
                 .problems
                 .push(format!("the migration is unfinished at height {height} ({phase}): {items}"));
-        } else if self.report.migrations.is_empty()
-            && recount(self.state.tree(), &self.state.runtime()?)?.0 != header.ledger_root
+        } else if is_uncounted
+            && recount(self.state.tree(), &Logic::of(&self.state)?)?.0 != header.ledger_root
         {
             self.report
                 .problems

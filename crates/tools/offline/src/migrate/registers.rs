@@ -1,0 +1,148 @@
+//! The reference for registers: indexes and sums counted from the records alone, and pots.
+//!
+//! It shares the call to a module's `cells` with the live chain, and neither its runs nor its updates.
+
+use crate::{
+    Error,
+    genesis::import::sorter::ItemSorter,
+    ledger::{
+        reader::{Logic, Names},
+        scan::{Stretch, ledger_items, scan_stretches},
+    },
+    meter::Meter,
+    migrate::totals::Sums,
+};
+use stepwise_engine::{
+    item::Item,
+    registers::{CellList, Counter, PotCell, decode_amount, encode_amount, is_gift_record, visit_pots},
+};
+use stepwise_state::{Range, Store, Tree};
+use stepwise_types::account_in_words;
+use stepwise_vm::{Runtime, abi::Register};
+
+/// Cells on their way into key order.
+pub struct Recount<'a> {
+    logic: &'a Logic,
+    sorter: ItemSorter,
+    /// The money that was in pots already.
+    pub in_pots: Sums,
+    /// The money that the old headers give them.
+    pub given: Sums,
+}
+
+impl<'a> Recount<'a> {
+    /// Starts with the pots and the record of gifts, as they are once all of `tree` is converted.
+    pub fn of_pots(tree: &Tree, logic: &'a Logic) -> Result<Self, Error> {
+        let (registers, mut sorter) = (&logic.current.manifest().registers, ItemSorter::new()?);
+        let (mut in_pots, mut given) = (Sums::default(), Sums::default());
+        let mut add =
+            |money: &mut Sums, key: &[u8], amount: &[u8]| match PotCell::read(registers, key, amount) {
+                Some(cell) => {
+                    money.add_to(cell.asset, cell.bucket, cell.amount);
+                    sorter.push(key, amount)
+                }
+                None if is_gift_record(key) => sorter.push(key, amount),
+                None => Ok(()),
+            };
+        visit_pots(tree, registers, |key, amount| add(&mut in_pots, key, amount))?;
+        if let Some((_, conversion)) = logic.migration.as_ref().filter(|(_, it)| it.gives()) {
+            let convert = |stretch: Stretch| {
+                let (mut converter, mut cells) = (conversion.converter()?, Vec::new());
+                for (key, value) in read_if(stretch.range == Range::Headers, &stretch)?.iter() {
+                    let header = Item::parse(Range::Headers, key, value)?;
+                    if header.layout == conversion.from() {
+                        converter.convert(&header, &mut Vec::new())?;
+                        cells.push(converter.entering().clone());
+                    }
+                }
+                Ok(cells)
+            };
+            scan_stretches(tree, convert, |cells: Vec<CellList>| {
+                cells
+                    .iter()
+                    .flat_map(CellList::iter)
+                    .try_for_each(|(key, amount)| add(&mut given, key, amount))
+            })?;
+        }
+        Ok(Self { logic, sorter, in_pots, given })
+    }
+
+    /// Adds the cells of all records. One that did not convert counts only in the registers that are carried on.
+    pub fn add_records(&mut self, tree: &Tree) -> Result<(), Error> {
+        let (logic, manifest) = (self.logic, self.logic.current.manifest());
+        let meter = Meter::new("counting indexes and sums", ledger_items(tree), "items");
+        let count = |stretch: Stretch| {
+            let old_definers = logic.migration.as_ref().map_or(&[][..], |(_, it)| it.old_definers());
+            let (mut new, mut old) = (
+                (Counter::new(&logic.definers)?, CellList::default()),
+                (Counter::new(old_definers)?, CellList::default()),
+            );
+            let items = read_if(new.0.counts(stretch.range == Range::Entries), &stretch)?;
+            for (key, value) in items.iter() {
+                let item = Item::parse(stretch.range, key, value)?;
+                let (counter, cells) = if item.layout == manifest.layout { &mut new } else { &mut old };
+                if let Err(failure) = counter.count(&item, cells)?.result {
+                    let account = account_in_words(Names::new(tree).of(&item)?);
+                    return Err(Error::Refused(format!(
+                        "the code cannot give the cells of an item of {account}: {failure}"
+                    )));
+                }
+            }
+            meter.add(items.len() as u64);
+            Ok([new.1, old.1])
+        };
+        scan_stretches(tree, count, |lists: [CellList; 2]| {
+            let mut cells = lists
+                .iter()
+                .flat_map(CellList::iter)
+                .filter(|(key, _)| manifest.registers.iter().any(|it| it.number == key[0]));
+            cells.try_for_each(|(key, amount)| self.sorter.push(key, amount))
+        })
+    }
+
+    /// Shows `visit` each cell's key and stored value, in order.
+    pub fn finish(self, mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        let mut sorted = self.sorter.finish()?.peekable();
+        while let Some([key, mut value]) = sorted.next().transpose()? {
+            let mut total = decode_amount(&value);
+            while let Some(same) = sorted.next_if(|next| next.as_ref().is_ok_and(|[other, _]| *other == key))
+            {
+                total += decode_amount(&same?[1]);
+            }
+            value.clear();
+            encode_amount(total, &mut value);
+            if total != 0 {
+                visit(&key, &value)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the records of `tree`, and gives it those cells in place of its own.
+    pub fn store(mut self, tree: &Tree, store: &Store) -> Result<Tree, Error> {
+        self.add_records(tree)?;
+        let mut builder = store.builder();
+        self.finish(|key, value| Ok(builder.push(Range::Cells, key, value)?))?;
+        Ok(tree.with_range_of(Range::Cells, &builder.finish()?))
+    }
+}
+
+impl Logic {
+    pub fn registers(&self) -> &[Register] {
+        &self.current.manifest().registers
+    }
+
+    /// A converted `tree` as a new chain needs it. There, the code in force defines the cells alone.
+    pub fn counted_for_genesis(&self, tree: Tree, store: &Store) -> Result<Tree, Error> {
+        if self.definers.iter().map(Runtime::hash).all(|hash| hash == self.current.hash()) {
+            return Ok(tree);
+        }
+        let alone =
+            Self { current: self.current.clone(), migration: None, definers: vec![self.current.clone()] };
+        Recount::of_pots(&tree, &alone)?.store(&tree, store)
+    }
+}
+
+fn read_if(is_wanted: bool, stretch: &Stretch) -> Result<stepwise_state::Batch, Error> {
+    if is_wanted { stretch.read() } else { Ok(Default::default()) }
+}
