@@ -78,6 +78,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
 | [member-keys.md](decisions/member-keys.md) | Members that outlive their keys |
 | [privacy.md](decisions/privacy.md) | Privacy between members |
+| [real-migrations.md](decisions/real-migrations.md) | Which of 34 real migrations fit |
+| [scheduled-calls.md](decisions/scheduled-calls.md) | Scheduled calls, and a changeover made of calls |
 
 | File | Findings of |
 |---|---|

@@ -217,3 +217,11 @@ tests:
       - expr: ALERTS{alertname="StepwiseWrongClocks", alertstate="firing"}
         eval_time: 30m
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseWrongClocks", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
+      - {series: 'stepwise_overdue_seconds{instance="bad", schedule="expiry"}', values: 0+60x30}
+      - {series: 'stepwise_overdue_seconds{instance="good", schedule="expiry"}', values: 6x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing", instance="bad", schedule="expiry", severity="warning"}'}]

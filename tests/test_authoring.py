@@ -43,17 +43,29 @@ KEEP_LOAD_REPORT = """stepwise() {
 """
 
 
+def follow(page, folder, env):
+    """Runs a page's commands and applies its diffs. Gives what they print."""
+    printed = ""
+    for kind, block in re.findall(r"```(sh|diff)\n(.*?)```", (ROOT / page).read_text(), re.DOTALL):
+        if kind == "diff":
+            apply(folder, block)
+            continue
+        script = ["bash", "-euo", "pipefail", "-c", KEEP_LOAD_REPORT + block + "pwd"]
+        printed += subprocess.check_output(script, cwd=folder, env=env, text=True, timeout=HANG_SECONDS)
+        folder /= printed.splitlines()[-1]
+    return printed
+
+
+def test_the_page_on_work_across_accounts_works_as_written(tmp_path, env):
+    follow("docs/upgrade/across-accounts.md", tmp_path, env)
+    module = tmp_path / "escrow/dist/escrow.wasm"
+    checked = stepwise("runtime", "check", module, "--against", RUNTIMES / "marrow-v4.1.wasm")
+    assert (checked["layout"], checked["differences"]) == (5, ["+ query escrow: {currency: string}"])
+
+
 def test_the_guide_works_as_written(tmp_path, env):
-    folder, printed = tmp_path, ""
-    guide = (ROOT / "docs/upgrade/authoring.md").read_text()
     try:
-        for kind, block in re.findall(r"```(sh|diff)\n(.*?)```", guide, re.DOTALL):
-            if kind == "diff":
-                apply(folder, block)
-                continue
-            script = ["bash", "-euo", "pipefail", "-c", KEEP_LOAD_REPORT + block + "pwd"]
-            printed += subprocess.check_output(script, cwd=folder, env=env, text=True, timeout=HANG_SECONDS)
-            folder = tmp_path / printed.splitlines()[-1]
+        printed = follow("docs/upgrade/authoring.md", tmp_path, env)
     finally:
         attempt("devnet", "down", "--dir", tmp_path / "net")
     report = json.loads((tmp_path / "load.json").read_text())

@@ -116,6 +116,12 @@ groups:
         annotations:
           summary: Some items did not convert, and their owners are refused
           runbook: docs/operate/alerts.md#stepwiseitemsparked
+      - alert: StepwiseCallsOverdue
+        expr: stepwise_overdue_seconds > 600
+        labels: {severity: warning}
+        annotations:
+          summary: A record has waited over 10 minutes for its scheduled call
+          runbook: docs/operate/alerts.md#stepwisecallsoverdue
       - alert: StepwiseNoMargin
         expr: max without (kind) (stepwise_notice{kind=~"no-margin|no-quorum"}) == 1
         for: 2m

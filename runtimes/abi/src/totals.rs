@@ -1,6 +1,6 @@
 //! How buckets add up to an asset's total, and whether a call has kept every total.
 
-use crate::{Holding, MAX_NAME_BYTES, read_short};
+use crate::{Holding, MAX_NAME_BYTES, Rate, read_short};
 use alloc::vec::Vec;
 use core::fmt;
 
@@ -59,6 +59,11 @@ impl Bucket {
         matches!(self.role, Role::Sum | Role::Detail) && self.name[..self.length] == *name
     }
 
+    /// Whether it counts a [finer unit](Self::finer_by).
+    pub const fn is_finer(&self) -> bool {
+        self.decimals > 0
+    }
+
     const fn new(role: Role, text: &[u8]) -> Self {
         assert!(!text.is_empty() && text.len() <= MAX_NAME_BYTES, "a bucket's name has 1 to 32 bytes");
         let mut name = [0; MAX_NAME_BYTES];
@@ -101,6 +106,8 @@ pub enum Imbalance<'a> {
     Destroyed(&'a str),
     /// The details and their sums changed by different amounts.
     Unlisted(&'a str),
+    /// The two assets of this rate changed their joint value, or too much was booked as rounding.
+    OffRate(&'a Rate),
 }
 
 impl fmt::Display for Imbalance<'_> {
@@ -108,6 +115,7 @@ impl fmt::Display for Imbalance<'_> {
         match self {
             Self::Created(asset) => write!(f, "the call would create {asset}, and does not declare it"),
             Self::Destroyed(asset) => write!(f, "the call would destroy {asset}, and does not declare it"),
+            Self::OffRate(rate) => write!(f, "the call would not keep to the rate of {rate}"),
             Self::Unlisted(asset) => {
                 write!(f, "the call would change the details of {asset} by another amount than their sums")
             }
@@ -117,25 +125,39 @@ impl fmt::Display for Imbalance<'_> {
 
 /// The first asset, by name, that the written items do not hold as much of `after` a call as `before` it.
 /// Both are sequences of [`Holding`]. `declared` is the output of `execute`: the assets that may change, as shorts.
+/// The assets of a `rate` count together, unless the call declares one of them. A module with a rate has no finer bucket.
 pub fn imbalance<'a>(
     buckets: &[Bucket],
+    rate: Option<&'a Rate>,
     [before, after]: [&'a [u8]; 2],
     mut declared: &[u8],
 ) -> Option<Imbalance<'a>> {
     let mut holdings = Vec::with_capacity(8);
-    for (sign, mut side) in [(-1, before), (1, after)] {
+    for (sign, mut side) in [(-1i64, before), (1, after)] {
         holdings.extend(core::iter::from_fn(|| Holding::read(&mut side)).map(|holding| (holding, sign)));
     }
     holdings.sort_unstable_by_key(|(holding, _)| holding.asset);
     let mut declared = Vec::from_iter(core::iter::from_fn(|| read_short(&mut declared)));
     declared.sort_unstable();
     let finest = buckets.iter().map(|bucket| bucket.decimals).max().unwrap_or(0);
+    let describe = |bucket: &[u8]| {
+        let described = buckets.iter().find(|it| it.name[..it.length] == *bucket);
+        described.map_or((Role::Money, 0), |it| (it.role, it.decimals))
+    };
+
+    let rate = rate.filter(|rate| !declared.iter().any(|asset| rate.covers(asset)));
+    if let Some(rate) = rate {
+        let but = |role| holdings.iter().copied().filter(move |(it, _)| describe(it.bucket).0 != role);
+        let old_amounts = but(Role::Sum).filter(|(it, _)| it.asset == rate.assets()[0]);
+        if !rate.is_kept(but(Role::Detail), old_amounts.map(|(_, sign)| -sign).sum()) {
+            return Some(Imbalance::OffRate(rate));
+        }
+    }
 
     holdings.chunk_by(|one, other| one.0.asset == other.0.asset).find_map(|of_asset| {
         let (mut total, mut unlisted) = (Sum::default(), Sum::default());
         for (Holding { bucket, amount, .. }, sign) in of_asset {
-            let described = buckets.iter().find(|it| it.name[..it.length] == **bucket);
-            let (role, decimals) = described.map_or((Role::Money, 0), |it| (it.role, it.decimals));
+            let (role, decimals) = describe(bucket);
             let factor = sign * 10i64.pow((finest - decimals).into());
             if role != Role::Detail {
                 total.add(*amount, factor);
@@ -145,7 +167,8 @@ pub fn imbalance<'a>(
             }
         }
         let asset = of_asset[0].0.asset;
-        let imbalance = match (total.sign(), unlisted.sign()) {
+        let change = if rate.is_some_and(|rate| rate.covers(asset)) { 0 } else { total.sign() };
+        let imbalance = match (change, unlisted.sign()) {
             (0, 0) => return None,
             (0, _) => Imbalance::Unlisted,
             (1, _) => Imbalance::Created,
@@ -157,16 +180,21 @@ pub fn imbalance<'a>(
 
 /// A signed number in four digits of 32 bits, whose carries wait. No call has enough holdings to overflow one.
 #[derive(Default)]
-struct Sum([i128; 4]);
+pub(crate) struct Sum([i128; 4]);
 
 impl Sum {
-    fn add(&mut self, amount: u128, factor: i64) {
+    pub fn add(&mut self, amount: u128, factor: i64) {
         for (index, digit) in self.0.iter_mut().enumerate() {
             *digit += i128::from((amount >> (32 * index)) as u32) * i128::from(factor);
         }
     }
 
-    fn sign(&self) -> i128 {
+    /// Adds `other` times -1, 0 or 1.
+    pub fn merge(&mut self, other: &Self, sign: i128) {
+        self.0.iter_mut().zip(other.0).for_each(|(digit, other)| *digit += other * sign);
+    }
+
+    pub fn sign(&self) -> i128 {
         let (mut carry, mut has_rest) = (0, false);
         for digit in self.0 {
             has_rest |= (digit + carry) as u32 != 0;
@@ -177,22 +205,24 @@ impl Sum {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::{Imbalance::*, *};
 
     const BUCKETS: [Bucket; 3] =
         [Bucket::sum("held"), Bucket::detail("hold"), Bucket::money("dust").finer_by(3)];
 
+    pub fn encoded(holdings: &[(&str, &str, u128)]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for &(asset, bucket, amount) in holdings {
+            Holding { asset: asset.as_bytes(), bucket: bucket.as_bytes(), amount }.write(&mut bytes);
+        }
+        bytes
+    }
+
     #[track_caller]
     fn check(sides: [&[(&str, &str, u128)]; 2], declared: &[u8], expected: Option<Imbalance>) {
-        let [before, after] = sides.map(|side| {
-            let mut bytes = Vec::new();
-            for &(asset, bucket, amount) in side {
-                Holding { asset: asset.as_bytes(), bucket: bucket.as_bytes(), amount }.write(&mut bytes);
-            }
-            bytes
-        });
-        assert_eq!(imbalance(&BUCKETS, [&before, &after], declared), expected);
+        let [before, after] = sides.map(encoded);
+        assert_eq!(imbalance(&BUCKETS, None, [&before, &after], declared), expected);
     }
 
     #[test]

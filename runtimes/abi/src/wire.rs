@@ -38,10 +38,12 @@ pub enum Signer {
     Member([u8; 32]),
     /// More than two-thirds of the operators.
     Operators,
+    /// Nobody: the record that the call names is due.
+    Schedule,
 }
 
 impl Signer {
-    /// Appends 0 and the key, or 1.
+    /// Appends 0 and the key, or 1, or 2.
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Self::Member(key) => {
@@ -49,6 +51,7 @@ impl Signer {
                 out.extend_from_slice(key);
             }
             Self::Operators => out.push(1),
+            Self::Schedule => out.push(2),
         }
     }
 
@@ -58,6 +61,7 @@ impl Signer {
         match read_array(input)? {
             [0] => read_array(input).map(Self::Member),
             [1] => Some(Self::Operators),
+            [2] => Some(Self::Schedule),
             _ => None,
         }
     }

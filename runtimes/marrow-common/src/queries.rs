@@ -5,7 +5,7 @@ use alloc::{string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
 use stepwise_sdk::{Integer, Ledger, Result, json, require};
 
-const MAX_PAGE_HOLDS: u128 = 100;
+const MAX_PAGE_ROWS: u128 = 100;
 
 /// A page ends once its memos have this many bytes, so it fits an answer with every byte escaped.
 const PAGE_MEMO_BYTES: usize = 32 << 10;
@@ -30,7 +30,8 @@ impl AccountQuery {
 pub struct HoldQuery {
     /// The account's id.
     pub account: AccountId,
-    hold: HoldId,
+    /// The hold's id.
+    pub hold: HoldId,
 }
 
 impl HoldQuery {
@@ -60,8 +61,7 @@ struct Page<Row> {
 impl HoldsQuery {
     /// The answer, as JSON.
     pub fn answer<B: Book>(self, ledger: &Ledger<B>) -> Result<String> {
-        let limit = self.limit.map_or(MAX_PAGE_HOLDS, |limit| limit.0);
-        require((1..=MAX_PAGE_HOLDS).contains(&limit), "`limit` must be from 1 to 100")?;
+        let limit = page_size(self.limit)?;
         if ledger.header(&self.account)?.is_none() {
             return json::to_string(&());
         }
@@ -71,7 +71,7 @@ impl HoldsQuery {
             let key = key.as_slice().as_flattened();
             // Reading one hold past the page tells whether there is a next one.
             let Some((key, hold)) = B::next_hold(ledger, &self.account, key)? else { break None };
-            if holds.len() as u128 == limit || memo_bytes >= PAGE_MEMO_BYTES {
+            if holds.len() == limit || memo_bytes >= PAGE_MEMO_BYTES {
                 break after;
             }
             let id = HoldId::from_key(&key)?;
@@ -82,4 +82,10 @@ impl HoldsQuery {
         let holds = holds.iter().map(|(id, hold)| B::hold_row(&self.account, *id, hold)).collect();
         json::to_string(&Page { holds, next })
     }
+}
+
+/// The rows of a page, for a query with this `limit`.
+pub fn page_size(limit: Option<Integer>) -> Result<usize> {
+    let limit = limit.map_or(MAX_PAGE_ROWS, |limit| limit.0);
+    require((1..=MAX_PAGE_ROWS).contains(&limit), "`limit` must be from 1 to 100").map(|()| limit as usize)
 }

@@ -18,6 +18,7 @@
 //! | `repair` | it also audits layout 1 itself; it has no bug |
 //! | `logic` | it converts nothing, and refuses to open an id that starts with `reserved-` |
 //! | `padded` | converting an account does about 120 µs of extra work |
+//! | `recoded` | converting a hold reverses its memo |
 //! | `slow` | every conversion does extra work, at far more time per gas for a hold than for an account |
 
 #![no_std]
@@ -32,7 +33,7 @@ use marrow_common::{ORIGINAL, rows::Row};
 use marrow_v1::LayoutV1;
 use marrow_v2::{Account, Call, Currency, Hold, LayoutV2, MarrowV2, Query};
 use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Revert, Runtime, Signer};
-use stepwise_sdk::{Upgrade, require};
+use stepwise_sdk::{Text, Upgrade, require};
 
 #[cfg(feature = "logic")]
 stepwise_sdk::export_runtime!(Variant);
@@ -56,7 +57,7 @@ impl Runtime for Variant {
     #[rustfmt::skip]
     const NAME: &str = name_of!(
         "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
-        "repair", "logic", "padded", "slow", "mint", "mint-declared", "clock", "lossy"
+        "repair", "logic", "padded", "recoded", "slow", "mint", "mint-declared", "clock", "lossy"
     );
     type Layout = LayoutV2;
     type Call = Call;
@@ -133,6 +134,7 @@ impl Upgrade for Variant {
         if cfg!(feature = "lossy") && old.amount == MARK {
             old.memo = String::from("lost").into();
         }
+        recode(&mut old.memo);
         MarrowV2::convert_entry(key, old)
     }
 
@@ -153,11 +155,19 @@ impl Revert for Variant {
         if spoil_inverse(&mut new.amount) {
             new.memo = String::from("lost").into();
         }
+        recode(&mut new.memo);
         MarrowV2::revert_entry(key, new)
     }
 
     fn revert_setting(key: &[u8], new: Currency) -> Result<()> {
         MarrowV2::revert_setting(key, new)
+    }
+}
+
+#[inline(always)]
+fn recode(memo: &mut Text) {
+    if cfg!(feature = "recoded") {
+        *memo = String::from_iter(String::from_utf8_lossy(memo.as_bytes()).chars().rev()).into();
     }
 }
 

@@ -45,6 +45,11 @@ impl Code {
         Ok(Self::padded(text))
     }
 
+    /// The code with its padding, as the key of a register.
+    pub fn to_array(self) -> [u8; 8] {
+        self.0
+    }
+
     /// The code without its padding, which is also the key of its setting.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
@@ -149,7 +154,8 @@ impl AddCurrency {
 /// Creates money in an added currency. Only its issuer can.
 #[derive(Deserialize)]
 pub struct Issue {
-    currency: Code,
+    /// The currency.
+    pub currency: Code,
     /// The account that receives it.
     pub to: AccountId,
     amount: Integer,

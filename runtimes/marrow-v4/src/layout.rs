@@ -1,13 +1,14 @@
 //! What v4 stores, and its rows.
 
+use crate::registers::{self, BY_OWNER, EXPIRY, POSITION};
 use crate::{Clearing, Terms};
 use alloc::vec::Vec;
 use borsh::{BorshDeserialize, BorshSerialize};
 use marrow_common::{Book, HOLD_BUCKET, HoldId, Purse};
 use marrow_v2::{BalanceRow, Code, Currency, HoldRow, LayoutV2};
 use serde::Serialize;
-use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey};
-use stepwise_sdk::{Result, Stored, Text};
+use stepwise_sdk::{Bucket, Cells, Holdings, Integer, Layout, Ledger, Places, PublicKey};
+use stepwise_sdk::{Register, Result, Stored, Text};
 
 /// An account's header.
 #[derive(BorshSerialize, BorshDeserialize, Stored)]
@@ -39,6 +40,7 @@ pub struct LayoutV4;
 impl Layout for LayoutV4 {
     const VERSION: u16 = 4;
     const BUCKETS: &[Bucket] = marrow_common::BUCKETS;
+    const REGISTERS: &[Register] = &[BY_OWNER, POSITION, EXPIRY];
     type Header = Account;
     type Entry = Hold;
     type Setting = Currency;
@@ -51,6 +53,16 @@ impl Layout for LayoutV4 {
     #[inline]
     fn entry_holdings(_: &[u8], hold: &Hold, holdings: &mut Holdings) {
         holdings.add(hold.currency.as_bytes(), HOLD_BUCKET, hold.amount.0);
+    }
+
+    #[inline]
+    fn header_cells(_: &str, account: &Account, cells: &mut Cells) {
+        registers::header_cells(&account.money, account.floor, cells);
+    }
+
+    #[inline]
+    fn entry_cells(_: &[u8], hold: &Hold, cells: &mut Cells) {
+        registers::entry_cells(&hold.terms, cells);
     }
 }
 

@@ -7,6 +7,7 @@ extern crate alloc;
 pub mod calls;
 mod convert;
 mod layout;
+pub mod registers;
 mod terms;
 
 pub use calls::Call;
@@ -17,9 +18,10 @@ use alloc::string::String;
 use marrow_common::queries::{AccountQuery, HoldQuery, HoldsQuery};
 use marrow_common::{Book, rows::Row};
 use marrow_v2::{Code, Currency, CurrencyQuery};
-use marrow_v3::{HoldCountsQuery, rows};
+use marrow_v3::{HoldCountsQuery, holds::Counts, rows};
+use registers::{AccountsQuery, PositionQuery};
 use serde::Deserialize;
-use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Result, Runtime, Signer};
+use stepwise_sdk::{Imported, Integer, Ledger, Places, Record, Register, Result, Runtime, Signer};
 
 #[cfg(feature = "module")]
 stepwise_sdk::export_runtime!(MarrowV4, converts, reverts);
@@ -43,6 +45,23 @@ pub enum Query {
     Holds(HoldsQuery),
     Currency(CurrencyQuery),
     HoldCounts(HoldCountsQuery),
+    Accounts(AccountsQuery),
+    Position(PositionQuery),
+}
+
+impl Query {
+    /// The answer, as JSON. `counts` takes those of holds out of a header.
+    pub fn answer<B: Clearing>(self, ledger: &Ledger<B>, counts: fn(B::Header) -> Counts) -> Result<String> {
+        match self {
+            Self::Account(query) => query.answer(ledger),
+            Self::Hold(query) => query.answer(ledger),
+            Self::Holds(query) => query.answer(ledger),
+            Self::Currency(query) => query.answer(ledger),
+            Self::HoldCounts(query) => query.answer(ledger, counts),
+            Self::Accounts(query) => query.answer(ledger),
+            Self::Position(query) => query.answer(ledger),
+        }
+    }
 }
 
 /// The rules of v4.
@@ -63,14 +82,12 @@ impl Runtime for MarrowV4 {
         call.execute(ledger, signer).map(drop)
     }
 
+    fn due(ledger: &mut Ledger<LayoutV4>, _: Register, record: Record<LayoutV4>) -> Result<()> {
+        registers::expire(ledger, record)
+    }
+
     fn query(ledger: &Ledger<LayoutV4>, query: Query) -> Result<String> {
-        match query {
-            Query::Account(query) => query.answer(ledger),
-            Query::Hold(query) => query.answer(ledger),
-            Query::Holds(query) => query.answer(ledger),
-            Query::Currency(query) => query.answer(ledger),
-            Query::HoldCounts(query) => query.answer(ledger, |account| account.hold_counts),
-        }
+        query.answer(ledger, |account| account.hold_counts)
     }
 
     fn import(header: Option<Account>, row: Row) -> Result<Imported<LayoutV4>> {

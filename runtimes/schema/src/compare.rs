@@ -22,7 +22,9 @@ impl Upgrade {
         let header =
             header.and_then(|header| self.old.decode(account, header).ok()).map(|it| ("old_header", it));
         let entries = ("old_entries", Value::Entries(&self.old.schema.entry, entries));
-        let whole = Vec::from_iter(header.into_iter().chain([entries]));
+        let whole = Vec::from_iter(
+            header.into_iter().chain([entries, ("id", Value::Bytes(account.as_bytes().into()))]),
+        );
         let (scope, mut is_paired) = (Scope::new(&whole), vec![false; new.len()]);
         old.for_each(|was| {
             let Some(root) = Root::of(account, was.key) else { return };

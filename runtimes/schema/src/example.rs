@@ -111,6 +111,7 @@ impl Step {
         let signer = match self.signer.as_deref() {
             None => return module.query(records, block, &request).and_then(|answer| parse(&answer)),
             Some("operators") => Signer::Operators,
+            Some("schedule") => Signer::Schedule,
             Some(name) => Signer::Member(member_key(name.as_bytes())),
         };
         module.call(records, block, signer, &request).map(|()| Json::Null)

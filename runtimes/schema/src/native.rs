@@ -47,12 +47,13 @@ impl<Old: Runtime, R: Runtime> Module for Native<Old, R> {
     }
 
     fn call(&self, records: &mut Records, block: Block, signer: abi::Signer, call: &str) -> Outcome<()> {
-        let signer = match signer {
-            abi::Signer::Member(key) => Signer::Member(PublicKey(key)),
-            abi::Signer::Operators => Signer::Operators,
-        };
         let mut ledger = ledger::<R>(records, block);
-        caught(|| ledger.call(signer, call)).map(|()| *records = ledger.into_bodies())
+        let ran = caught(|| match signer {
+            abi::Signer::Member(key) => ledger.call(Signer::Member(PublicKey(key)), call),
+            abi::Signer::Operators => ledger.call(Signer::Operators, call),
+            abi::Signer::Schedule => ledger.call_due(call),
+        });
+        ran.map(|()| *records = ledger.into_bodies())
     }
 
     fn query(&self, records: &Records, block: Block, query: &str) -> Outcome<String> {

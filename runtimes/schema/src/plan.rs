@@ -166,7 +166,8 @@ impl<'a> Planner<'a> {
     fn declared_value(&mut self, root: Root, path: &str) -> Option<Expression> {
         let (path, text) = self.declared.values.get_key_value(path)?;
         self.used.insert(path);
-        let names: [&[_]; 3] = [&["old", "old_entries"], &["old", "key", "old_header"], &["old", "key"]];
+        let names: [&[_]; 3] =
+            [&["old", "id", "old_entries"], &["old", "key", "old_header"], &["old", "key"]];
         let element: &[_] = if path.contains("[]") { &["element"] } else { &[] };
         let value = self.parse(text, &[names[root as usize], element].concat())?;
         self.moved.extend(value.path_in("old").map(|from| format!("{}{from}", root.name())));

@@ -14,8 +14,10 @@ pub fn is_trap(error: &str) -> bool {
     error.starts_with(TRAPPED) || error.starts_with(OUT_OF_GAS)
 }
 
-/// An error's text is all that tells a client the cause. A trap's has line numbers, which every build may move.
+/// An error's text is all that tells a client the cause. A trap's has line numbers, which every build may move, and that
+/// for an unknown name lists the known ones, which every version may add to.
 pub fn is_same_error(was: &str, is: &str) -> bool {
+    let [was, is] = [was, is].map(|text| text.split_once(", expected one of: ").map_or(text, |it| it.0));
     was == is || is_trap(was) && is_trap(is)
 }
 

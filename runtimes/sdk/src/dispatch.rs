@@ -54,7 +54,11 @@ pub(crate) fn export<R: Runtime>(account: &str, item: Item, body: &[u8]) -> Resu
 
 /// Whether the host tells the conversion a header's id, and accepts its gifts.
 pub(crate) const fn is_located<U: Upgrade>() -> bool {
-    U::READS_ID || !U::Layout::REGISTERS.is_empty()
+    U::READS_ID || needs_protocol_4::<U::Layout>()
+}
+
+pub(crate) const fn needs_protocol_4<L: Layout>() -> bool {
+    !L::REGISTERS.is_empty() || L::RATE.is_some()
 }
 
 #[inline(always)]

@@ -119,7 +119,7 @@ pub mod guest {
             converts_from,
             audits_previous,
             folds: true,
-            is_located: !F::Layout::REGISTERS.is_empty(),
+            is_located: crate::dispatch::needs_protocol_4::<F::Layout>(),
         }
         .encode()
     }

@@ -49,7 +49,7 @@ mod host {
 pub type ManifestBytes = [u8; Manifest::BYTES];
 
 pub const fn manifest<R: Runtime>() -> ManifestBytes {
-    item_manifest::<R>(None, false, !R::Layout::REGISTERS.is_empty())
+    item_manifest::<R>(None, false, dispatch::needs_protocol_4::<R::Layout>())
 }
 
 pub const fn upgrade_manifest<U: Upgrade>() -> ManifestBytes {
@@ -86,6 +86,7 @@ pub fn execute<R: Runtime>(mut input: &[u8]) -> Result<Vec<u8>> {
     let signer = match abi::Signer::read(&mut input).ok_or(MALFORMED)? {
         abi::Signer::Member(key) => Signer::Member(PublicKey(key)),
         abi::Signer::Operators => Signer::Operators,
+        abi::Signer::Schedule => return crate::due::execute::<R>(&mut Host, text(input)?),
     };
     dispatch::execute::<R>(&mut Host, signer, text(input)?)
 }

@@ -112,6 +112,20 @@ impl<'a, L: Layout> Ledger<'a, L> {
         self.write(entry_at(SETTINGS_ACCOUNT, key)?, setting)
     }
 
+    /// The first setting whose key is greater than `after`. An empty `after` starts a listing.
+    pub fn next_setting(&self, after: &[u8]) -> Result<Option<(Vec<u8>, L::Setting)>> {
+        self.storage.next(SETTINGS_ACCOUNT, after).map(|(key, body)| Ok((key, decode(&body)?))).transpose()
+    }
+
+    /// Deletes a setting, if it exists.
+    pub fn remove_setting(&mut self, key: &[u8]) -> Result<()> {
+        let place = entry_at(SETTINGS_ACCOUNT, key)?;
+        if self.storage.get(place).is_some() {
+            self.storage.put(place, None);
+        }
+        Ok(())
+    }
+
     fn read<T: BorshDeserialize>(&self, place: Place) -> Result<Option<T>> {
         self.storage.get(place).map(|body| decode(&body)).transpose()
     }

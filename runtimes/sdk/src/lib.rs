@@ -13,6 +13,7 @@ mod correction;
 #[doc(hidden)]
 pub mod describe;
 mod dispatch;
+mod due;
 mod error;
 mod fold;
 #[doc(hidden)]
@@ -32,8 +33,8 @@ pub use error::{Error, Result, require};
 pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
 pub use registers::{Cells, Context, Listed};
-pub use revert::{Revert, lossless};
-pub use stepwise_abi::{Bucket, Register};
+pub use revert::Revert;
+pub use stepwise_abi::{Bucket, Rate, Register};
 pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};
 
@@ -59,6 +60,10 @@ pub trait Layout {
     /// The indexes, sums and pots. An upgrade builds those that are new, carries on those that the previous layout
     /// declares alike, and deletes the rest.
     const REGISTERS: &[Register] = &[];
+
+    /// The rate at which calls may turn one asset into another. The host fails a call that changes their joint value, or
+    /// that books a whole new unit or more as [rounding](Holdings::add_rounding) for each amount that it converts.
+    const RATE: Option<Rate> = None;
 
     /// Reports the money in a header. The host refuses a conversion that changes it, and a call that
     /// changes an asset's total without [`Ledger::may_change_total`].
@@ -97,6 +102,16 @@ pub trait Runtime {
 
     /// Runs a call. If it fails, none of its writes happen.
     fn execute(ledger: &mut Ledger<Self::Layout>, signer: Signer, call: Self::Call) -> Result<()>;
+
+    /// Runs the call for a record that a [schedule](Register::due) lists under a time which has come. The host calls again
+    /// for as long as the record stays due, so either finish with it or leave it a step nearer to that.
+    fn due(
+        _ledger: &mut Ledger<Self::Layout>,
+        _schedule: Register,
+        _record: Record<Self::Layout>,
+    ) -> Result<()> {
+        Err("the layout has a schedule, and the rules have no `due`".into())
+    }
 
     /// Answers a query with JSON text, from [`json::to_string`].
     fn query(ledger: &Ledger<Self::Layout>, query: Self::Query) -> Result<String>;
@@ -188,6 +203,17 @@ impl Holdings {
                 .write_with(&mut self.0, codec::append);
         }
     }
+
+    /// Adds the rounding that is left once `old` units have become `new` ones at `rate`.
+    ///
+    /// # Panics
+    /// If [`Rate::rounding`] gives nothing.
+    pub fn add_rounding(&mut self, rate: &Rate, old: u128, new: u128) {
+        let rounding = rate.rounding(old, new).expect("the converted amounts are too large");
+        if rounding.amount != 0 {
+            rounding.write(&mut self.0);
+        }
+    }
 }
 
 /// The items that a call will read, so that the node can fetch them early and run it beside other calls.
@@ -265,6 +291,10 @@ macro_rules! export_runtime {
                 <<$runtime as $crate::Runtime>::Layout as $crate::Layout>::REGISTERS,
                 <$runtime as $crate::Runtime>::NEEDS,
             );
+            #[used]
+            #[unsafe(link_section = "stepwise-rate")]
+            static RATE: [u8; $crate::Rate::SECTION_BYTES] =
+                $crate::Rate::encode(<<$runtime as $crate::Runtime>::Layout as $crate::Layout>::RATE);
 
             $crate::export_runtime!(@entries $runtime: prepare = prepare, kinds = kinds, execute = execute, query = query,
                 import = import, export = export, cells = cells, holdings = $holdings $(, $convert = $convert)*);

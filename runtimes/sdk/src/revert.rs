@@ -1,16 +1,14 @@
 //! The way back from an upgrade.
 
-use crate::codec::{REVERT, decode, decode_at, encode, encode_at};
-use crate::{Entry, Header, Layout, Result, Setting, Upgrade, require};
+use crate::codec::{REVERT, decode_at, encode_at};
+use crate::{Entry, Header, Layout, Result, Setting, Upgrade};
 use alloc::vec::Vec;
-use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_abi::Item;
 
 /// The inverse of an [`Upgrade`], with which operators can propose it as provisional and return from it.
 ///
 /// Until they confirm it, the host parks a record whose conversion does not revert to the same bytes, and fails a call
-/// that writes a record which does not revert with the same holdings. So refuse whatever must not be lost, and drop
-/// whatever may be.
+/// that writes a record which does not revert with the same holdings, or which converting again would not restore.
 pub trait Revert: Upgrade {
     /// Takes a header back.
     fn revert_header(new: Header<Self>) -> Result<<Self::Previous as Layout>::Header>;
@@ -30,17 +28,4 @@ pub(crate) fn revert<R: Revert>(item: Item, new: &[u8]) -> Result<Vec<u8>> {
         (true, None) => Ok(Vec::new()),
         (true, Some(key)) => encode_at::<REVERT>(&R::revert_setting(key, decode_at::<REVERT, _>(new)?)?),
     }
-}
-
-/// Takes a record back by `revert`, and refuses it unless `convert` would restore it exactly. So a field that the old
-/// layout lacks can have only the value that the conversion gives it.
-pub fn lossless<New: BorshSerialize, Old: BorshSerialize + BorshDeserialize>(
-    new: New,
-    revert: impl FnOnce(New) -> Result<Old>,
-    convert: impl FnOnce(Old) -> Result<New>,
-) -> Result<Old> {
-    let (stored, old) = (encode(&new)?, revert(new)?);
-    let restored = convert(decode(&encode(&old)?)?)?;
-    require(encode(&restored)? == stored, "the old layout cannot hold this record")?;
-    Ok(old)
 }

@@ -1,16 +1,14 @@
 //! Runs a runtime natively, on a ledger in memory. It has no gas, and a panic is a panic.
 
-mod registers;
-
 use crate::ledger::Storage;
 use crate::{
     Context, Fold, Layout, Result, Revert, Runtime, Signer, Upgrade, dispatch, fold, require, revert,
 };
-use registers::{Counted, Session};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Bound;
+use stepwise_abi::model::{self, Counted, Session};
 use stepwise_abi::{self as abi, Item, Place, Register};
 
 /// A ledger under the rules of `R`.
@@ -73,11 +71,33 @@ impl<R: Runtime> TestLedger<R> {
     /// Admits and runs a call, and checks the totals as the host does. If it fails, nothing changes.
     pub fn call(&mut self, signer: Signer, call: &str) -> Result<()> {
         dispatch::prepare::<R>(call)?;
+        self.checked(|items| dispatch::execute::<R>(items, signer, call))
+    }
+
+    /// Runs one scheduled call for each record that is due, as a block does, and gives their number.
+    pub fn run_due(&mut self) -> Result<usize> {
+        let call = |(schedule, place): (&Register, Place)| crate::due::Call::Due {
+            schedule: schedule.name().into(),
+            account: place.account.into(),
+            entry: place.entry.map(|key| key.iter().map(|byte| format!("{byte:02x}")).collect()),
+        };
+        let calls = Vec::from_iter(self.counted()?.due(R::Layout::REGISTERS, self.items.1.time_ms).map(call));
+        calls.iter().try_for_each(|call| self.call_due(&crate::json::to_string(call)?)).map(|()| calls.len())
+    }
+
+    /// Runs the scheduled call with this text, as the feed shows it.
+    pub fn call_due(&mut self, call: &str) -> Result<()> {
+        self.checked(|items| crate::due::execute::<R>(items, call))
+    }
+
+    fn checked(&mut self, execute: impl FnOnce(&mut Items) -> Result<Vec<u8>>) -> Result<()> {
         let mut next = Self { items: self.session()?, runtime: PhantomData };
-        let declared = dispatch::execute::<R>(&mut next.items, signer, call)?;
+        let declared = execute(&mut next.items)?;
         let (mut before, after) = (self.holdings_unlike(&next)?, next.holdings_unlike(self)?);
         before.append(&mut next.items.2.get_mut().taken);
-        if let Some(imbalance) = abi::imbalance(R::Layout::BUCKETS, [&before, &after], &declared) {
+        if let Some(imbalance) =
+            abi::imbalance(R::Layout::BUCKETS, R::Layout::RATE.as_ref(), [&before, &after], &declared)
+        {
             return Err(imbalance.to_string().into());
         }
         next.items.2.borrow().judge(&next.counted()?)?;
@@ -118,7 +138,9 @@ impl<R: Runtime> TestLedger<R> {
     where
         R: Revert,
     {
-        self.rewritten(|item, new, _| revert::revert::<R>(item, new))
+        let old = self.rewritten::<Old>(|item, new, _| revert::revert::<R>(item, new))?;
+        require(old.upgrade::<R>()?.items.0 == self.items.0, "the old layout cannot hold a record")
+            .map(|()| old)
     }
 
     fn rewritten<U: Runtime>(
@@ -132,7 +154,7 @@ impl<R: Runtime> TestLedger<R> {
             let mut context =
                 Context { id: if item.entry.is_none() { account } else { "" }, gifts: Vec::new() };
             let new = convert(item, old, &mut context)?;
-            let given = registers::give(&mut upgraded.items.2.get_mut().pots, &added, &context.gifts)?;
+            let given = model::give(&mut upgraded.items.2.get_mut().pots, &added, &context.gifts)?;
             compare::<R::Layout, U::Layout>(account, &[(item, old)], &[(item, &new)], &given)?;
             upgraded.items.put(Place { account, entry: item.entry }, Some(&new));
         }
@@ -305,4 +327,26 @@ impl Storage for Items {
             None => self.0.remove(&key_of(place)),
         };
     }
+}
+
+#[test]
+fn settings_are_listed_and_deleted() {
+    struct Numbers;
+    impl Layout for Numbers {
+        const VERSION: u16 = 1;
+        type Header = ();
+        type Entry = ();
+        type Setting = u8;
+
+        fn header_holdings((): &(), _: &mut crate::Holdings) {}
+
+        fn entry_holdings(_: &[u8], (): &(), _: &mut crate::Holdings) {}
+    }
+    let mut items = Items::default();
+    let mut ledger = crate::Ledger::<Numbers>::new(&mut items);
+    ledger.remove_setting(b"a").unwrap();
+    b"abc".iter().for_each(|key| ledger.set_setting(&[*key], key).unwrap());
+    ledger.remove_setting(b"b").unwrap();
+    let listed = [&b""[..], b"a", b"c"].map(|after| ledger.next_setting(after).unwrap());
+    assert_eq!(listed, [Some((b"a".into(), b'a')), Some((b"c".into(), b'c')), None]);
 }

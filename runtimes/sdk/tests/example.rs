@@ -168,9 +168,3 @@ fn a_fold_must_keep_holdings_and_give_each_key_once() {
     assert!(ledger.fold::<Cards<9>>().err().unwrap().as_str().contains("changes holdings"));
     assert!(ledger.fold::<Cards<20>>().err().unwrap().as_str().contains("two new entries"));
 }
-
-#[test]
-fn a_lossless_inverse_refuses_what_the_conversion_would_not_restore() {
-    let back = |new: (u8, bool)| stepwise_sdk::lossless(new, |(old, _)| Ok(old), |old| Ok((old, false)));
-    assert_eq!((back((7, false)), back((7, true)).is_err()), (Ok(7), true));
-}

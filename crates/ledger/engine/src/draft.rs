@@ -3,6 +3,7 @@
 use crate::{
     ApplyError, Conversion, Fault, Stager, State, Worked, all_signed,
     calls::{Deferred, Traced},
+    due::{DueShare, Schedules},
     execution::{Execution, Fate, LeftOut},
     ledger::Stored,
     records,
@@ -39,12 +40,21 @@ pub struct Applied {
     pub receipts: Receipts,
     /// The sweep's part of the header's weight.
     pub sweep_weight: u64,
+    /// The part of the scheduled calls.
+    pub due_weight: u64,
     /// About how many bytes its calls add to the roots and the commit. For pacing only.
     pub written_bytes: u64,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).
     pub trace: Vec<Traced>,
     /// The staged files that the state uses. It must not be committed once one has changed.
     pub staged: Seal,
+}
+
+impl Applied {
+    /// Its transactions, and as many more as its scheduled calls weigh. For pacing only.
+    pub fn calls(&self) -> u64 {
+        self.receipts.len() as u64 + self.due_weight / weight::of_typical_transaction(self.state.rules())
+    }
 }
 
 /// A leader's block.
@@ -204,7 +214,7 @@ impl Draft {
     }
 
     /// Builds a block with at most `steps` of the computed steps, and as many candidates as fit, in
-    /// order, while `in_time` holds. The candidates' signatures must have been checked.
+    /// order, while `in_time` holds. The candidates' signatures must have been checked. It runs no scheduled call.
     pub fn propose(
         &self,
         steps: u32,
@@ -219,12 +229,12 @@ impl Draft {
             governance,
             candidates,
             iter::empty(),
-            (in_time, WriteLimit::NONE),
+            (in_time, WriteLimit::NONE, None),
         )
     }
 
     /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is
-    /// room and time. It also stops at a limit on writes.
+    /// room and time. It also stops at a limit on writes, and first runs scheduled calls if they have a share.
     pub fn propose_with_late(
         &self,
         steps: u32,
@@ -232,7 +242,7 @@ impl Draft {
         mut governance: Vec<Message>,
         candidates: Vec<Transaction>,
         late: impl Iterator<Item = Vec<Transaction>>,
-        (in_time, write_limit): (&(dyn Fn() -> bool + Sync), WriteLimit),
+        (in_time, write_limit, due): (&(dyn Fn() -> bool + Sync), WriteLimit, Option<DueShare<'_>>),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
         let wanted =
@@ -242,7 +252,8 @@ impl Draft {
         let mut execution = self.execution(steps, time_ms, census.as_deref())?.limited(write_limit);
         let (mut body, mut set_aside) = (Body::default(), Vec::new());
         self.stages[steps as usize].system.ration_demands(&mut governance);
-        body.governance = execution.accepted(governance)?;
+        body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;
+        body.governance.extend(execution.accepted(governance)?);
 
         // One very heavy call must not close the block to those behind it.
         let has_room = |fate: &Fate| match fate {
@@ -360,7 +371,8 @@ impl Draft {
             step_weight: self.parent.params().step_weight,
             census,
         };
-        Ok(Execution::new(&self.parent, stage, &self.runtime, stored, time_ms)?.tracing(self.is_tracing))
+        let schedules = Schedules::new(&self.stages[0].system, time_ms);
+        Ok(Execution::new(&self.parent, stage, &self.runtime, stored, schedules)?.tracing(self.is_tracing))
     }
 
     fn sweep(&self) -> Option<Sweep<'_>> {

@@ -5,6 +5,7 @@ use crate::{
     Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
     calls::{Batch, Calls, Deferred, Logic, Preparer, held},
     caution::caution,
+    due::{DueShare, Schedules},
     governance::Governance,
     ledger::{Replaced, Stored},
     migration::Count,
@@ -52,7 +53,9 @@ pub(crate) struct Execution<'a> {
     runtime: &'a Runtime,
     stored: Stored<'a>,
     calls: Calls<'a>,
+    schedules: Schedules,
     sweep_weight: u64,
+    due_weight: u64,
     messages: usize,
     message_bytes: usize,
     transaction_bytes: usize,
@@ -109,10 +112,10 @@ impl<'a> Execution<'a> {
         stage: &'a Stage,
         runtime: &'a Runtime,
         stored: Stored<'a>,
-        time_ms: u64,
+        schedules: Schedules,
     ) -> Result<Self, Fault> {
-        let block = Block { height: parent.height() + 1, time_ms };
         let definers = stage.system.v4.catalog.current.compiled(|hash| parent.compiled(hash))?;
+        let block = Block { height: parent.height() + 1, time_ms: schedules.time_ms };
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
         Ok(Self {
             parent,
@@ -127,7 +130,9 @@ impl<'a> Execution<'a> {
                 block,
                 stage.call_weight(stored.conversion),
             )?,
+            schedules,
             sweep_weight: stage.weight,
+            due_weight: 0,
             staged: &stage.adopted.seal,
             messages: 0,
             message_bytes: 0,
@@ -155,6 +160,12 @@ impl<'a> Execution<'a> {
 
     /// Adds a governance message, or says why it is left out.
     pub fn message(&mut self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
+        if let Message::Due(due) = message {
+            let before = self.calls.weight;
+            let followed = self.schedules.follow(due, &mut self.system, &mut self.calls)?;
+            self.due_weight += self.calls.weight - before;
+            return Ok(followed.map_err(MessageError::Invalid));
+        }
         let bytes = self.message_bytes + encode(message).len();
         if self.messages == MAX_GOVERNANCE_MESSAGES || bytes > MAX_GOVERNANCE_BYTES {
             return Ok(Err(MessageError::Early("the block's share for governance is full".into())));
@@ -175,6 +186,14 @@ impl<'a> Execution<'a> {
         self.messages += 1;
         self.message_bytes = bytes;
         Ok(Ok(()))
+    }
+
+    /// Starts a leader's block with its scheduled calls, and gives their messages. They leave half the weight.
+    pub fn due(&mut self, share: DueShare<'_>) -> Result<Vec<Message>, Fault> {
+        let share = DueShare { weight: share.weight.min(self.calls.room / 2), ..share };
+        let dues = self.schedules.lead(share, &mut self.system, &mut self.calls)?;
+        (self.messages, self.due_weight) = (dues.len(), self.calls.weight);
+        Ok(dues.into_iter().map(Message::Due).collect())
     }
 
     /// Adds those messages that a leader's block can hold without harm, and gives them.
@@ -314,6 +333,7 @@ impl<'a> Execution<'a> {
             state,
             receipts,
             sweep_weight: self.sweep_weight,
+            due_weight: self.due_weight,
             written_bytes,
             trace: trace.unwrap_or_default(),
             staged: self.staged.clone(),

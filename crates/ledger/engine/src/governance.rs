@@ -69,6 +69,7 @@ impl Governance<'_> {
             Message::Demand(account) => {
                 system.check_demand(stored, account, false)?.map(|()| Checked::Demand(account))
             }
+            Message::Due(_) => Err(Invalid("only a block's leader runs scheduled calls".into())),
             Message::Urge(account) => {
                 system.check_demand(stored, account, true)?.map(|()| Checked::Urge(account))
             }
@@ -379,6 +380,9 @@ pub(crate) fn fits(
         return Err(
             "the module reads the block's height or time: run `stepwise upgrade protocol` first".into()
         );
+    }
+    if manifest.rate.is_some() && !system.rules().converts_at_rate {
+        return Err("the module declares a rate: run `stepwise upgrade protocol` first".into());
     }
     if manifest.buckets.is_none() && system.rules().requires_buckets {
         return Err(stepwise_vm::UNCHECKED.into());

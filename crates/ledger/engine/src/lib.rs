@@ -5,7 +5,7 @@
 //!
 //! 1. If it is the authorized height, the new code takes over.
 //! 2. The sweep converts stored items, for as many steps as the header states.
-//! 3. Governance messages take effect.
+//! 3. Scheduled calls run, and governance messages take effect.
 //! 4. Transactions run. An item of the old layout is converted before their logic sees it.
 //!    A fold converts its whole account, or has the transaction wait if the account is large.
 //!
@@ -22,6 +22,7 @@ mod caution;
 mod conversion;
 mod correction;
 mod draft;
+mod due;
 mod error;
 mod execution;
 mod fold;
@@ -62,6 +63,7 @@ pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};
 pub use correction::authorized_corrections;
 pub use draft::{Applied, Draft, Proposal, WriteLimit};
+pub use due::DueShare;
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
 pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, PartialFold, Unfolded};
 pub use holds::Holds;

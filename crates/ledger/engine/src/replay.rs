@@ -3,6 +3,7 @@
 use crate::{
     ApplyError, Conversion, Fault, State, System,
     calls::{BATCH, Calls, Logic, Preparer},
+    due::Schedules,
     governance::Governance,
     ledger::Stored,
     records::Changes,
@@ -80,12 +81,17 @@ impl Replay {
         )?;
         let mut preparer = Preparer::new(runtime, stored);
 
+        let mut schedules = Schedules::new(&self.system, block.header.time_ms);
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
         for message in
             block.body.governance.iter().filter(|message| {
                 !matches!(message, Message::Demand(_) | Message::Urge(_) | Message::Keys(_))
             })
         {
+            if let Message::Due(due) = message {
+                schedules.follow(due, &mut self.system, &mut calls)?.map_err(|reason| differs(&reason))?;
+                continue;
+            }
             let checked =
                 governance.check(&self.system, &stored, message)?.map_err(|error| differs(&error))?;
             let mut failure = None;

@@ -77,6 +77,8 @@ pub struct SinceV4 {
     /// The registers. They end the record, unless they are the default.
     #[borsh(skip)]
     pub catalog: crate::registers::Catalog,
+    /// The record that each schedule's cursor passed last, by its number.
+    pub due: std::collections::BTreeMap<u8, Vec<u8>>,
 }
 
 /// The protocol in force, those before it, and its latest change. Every version encodes this alike.
@@ -273,6 +275,7 @@ impl System {
         self.lead_way_back(&upgrade, converts_from);
         let filing = self.lead_registers(&upgrade, converts_from);
         if layout != self.layout {
+            self.v4.due.clear();
             // Before F, a return finds these in its layout already.
             let Progress { remaining, parked, .. } = self.progress();
             let items = items.saturating_sub(remaining + parked);

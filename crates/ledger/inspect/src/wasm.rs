@@ -1,10 +1,13 @@
 //! Runs a module on an example's small ledger.
 
 use std::{borrow::Cow, ops::Bound};
-use stepwise_abi::{self as abi, SETTINGS_ACCOUNT};
+use stepwise_abi::{
+    self as abi, SETTINGS_ACCOUNT,
+    model::{Counted, Session},
+};
 use stepwise_schema::{Module, Records};
 use stepwise_types::PublicKey;
-use stepwise_vm::{Abort, Block, Instance, Ledger, Metered, NewEntries, PlaceRef, Runtime, Signer};
+use stepwise_vm::{Abort, Block, Instance, Ledger, Metered, NewEntries, PlaceRef, Record, Runtime, Signer};
 
 pub(crate) struct Wasm(Runtime);
 
@@ -15,6 +18,20 @@ impl Wasm {
 
     fn instance(&self) -> Result<Instance, String> {
         self.0.instance().map_err(|fault| fault.to_string())
+    }
+
+    fn counted(&self, records: &Records) -> Result<Counted, String> {
+        let (mut instance, declared, mut counted) =
+            (self.instance()?, &self.0.manifest().registers, Counted::default());
+        for ((account, key), body) in records.iter().filter(|_| !declared.is_empty()) {
+            let (record, mut cells) = (record(account, key, body), Vec::new());
+            output(instance.cells(record, |output| {
+                cells.extend(output);
+                Ok(())
+            }))?;
+            counted.add(declared, PlaceRef { account, entry: record.entry }, &cells, |_| true)?;
+        }
+        Ok(counted)
     }
 
     fn fold(&self, old: &Records) -> Result<Records, String> {
@@ -56,21 +73,32 @@ impl Module for Wasm {
         let signer = match signer {
             abi::Signer::Member(key) => Signer::Member(PublicKey(key)),
             abi::Signer::Operators => Signer::Operators,
+            abi::Signer::Schedule => Signer::Schedule,
         };
-        for (place, body) in
-            output(self.instance()?.execute_balanced(signer, call, &mut Stored(records, block)))?
-        {
-            let place = (place.account, place.entry.unwrap_or_default());
+        let (mut instance, mut guards) = (
+            self.instance()?,
+            Session::new(self.0.manifest().registers.clone(), <_>::default(), <_>::default()),
+        );
+        let writes =
+            output(instance.execute_in_place(signer, call, &mut Stored(records, block, self), true))?;
+        let mut after = records.clone();
+        for (place, body) in writes.iter() {
+            let place = (place.account.to_owned(), place.entry.unwrap_or_default().to_vec());
             match body {
-                Some(body) => records.insert(place, body),
-                None => records.remove(&place),
+                Some(body) => after.insert(place, body.to_vec()),
+                None => after.remove(&place),
             };
         }
+        if writes.requests().next().is_some() {
+            writes.requests().for_each(|request| drop(guards.answer(request)));
+            guards.judge(&self.counted(&after)?)?;
+        }
+        *records = after;
         Ok(())
     }
 
     fn query(&self, records: &Records, block: Block, query: &str) -> Result<String, String> {
-        output(self.instance()?.query(query, &mut Stored(records, block)))
+        output(self.instance()?.query(query, &mut Stored(records, block, self)))
     }
 
     fn convert(&self, old: &Records) -> Result<Records, String> {
@@ -79,19 +107,24 @@ impl Module for Wasm {
         }
         let mut instance = self.instance()?;
         let converted = old.iter().map(|(place @ (account, key), body)| {
-            let (key, mut new) = ((!key.is_empty()).then_some(&key[..]), Vec::new());
-            output(instance.convert(key, account == SETTINGS_ACCOUNT, body, &mut new))
+            let mut new = Vec::new();
+            output(instance.convert_giving(record(account, key, body), &mut new, &mut Vec::new()))
                 .map(|()| (place.clone(), new))
         });
         converted.collect()
     }
 }
 
+fn record<'a>(account: &'a str, key: &'a [u8], body: &'a [u8]) -> Record<'a> {
+    let (entry, id) = if key.is_empty() { (None, account.as_bytes()) } else { (Some(key), &[][..]) };
+    Record { entry, settings: account == SETTINGS_ACCOUNT, id, body }
+}
+
 fn output<T>(ran: Result<Metered<T>, impl ToString>) -> Result<T, String> {
     ran.map_err(|fault| fault.to_string())?.result.map_err(|failure| failure.to_string())
 }
 
-struct Stored<'a>(&'a Records, Block);
+struct Stored<'a>(&'a Records, Block, &'a Wasm);
 
 impl Ledger for Stored<'_> {
     fn get(&mut self, PlaceRef { account, entry }: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
@@ -102,6 +135,15 @@ impl Ledger for Stored<'_> {
         let start = Bound::Excluded((account.to_owned(), after.to_vec()));
         let next = self.0.range((start, Bound::Unbounded)).next().filter(|((owner, _), _)| owner == account);
         Ok(next.map(|((_, key), body)| (key.clone(), body.clone().into())))
+    }
+
+    fn register(
+        &mut self,
+        register: &abi::Register,
+        request: abi::Request<'_>,
+    ) -> Result<Option<Vec<u8>>, Abort> {
+        let counted = self.2.counted(self.0).map_err(|_| Abort)?;
+        Ok(Session::new(vec![*register], counted, <_>::default()).answer(request))
     }
 
     fn block(&self) -> Block {

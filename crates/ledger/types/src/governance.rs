@@ -31,6 +31,9 @@ pub enum Message {
     /// were only demanded. No node takes one from a client or a peer.
     #[serde(skip_deserializing)]
     Urge(String),
+    /// A leader's scheduled calls. No node takes one from a client or a peer either.
+    #[serde(skip_deserializing)]
+    Due(crate::due::Due),
     /// A member's own change of its keys. It is no transaction, so no hold, overload or module can delay it.
     Keys(KeyChange),
 }

@@ -50,6 +50,7 @@ impl BorshSerialize for Message {
             (Self::Urge(account), _) => (5u8, account).serialize(writer),
             (Self::Approval(approval), Some(signature)) => (6u8, approval, signature).serialize(writer),
             (Self::Readiness(report), Some(signature)) => (7u8, report, signature).serialize(writer),
+            (Self::Due(due), _) => (9u8, due).serialize(writer),
             (Self::Keys(change), _) => (8u8, change).serialize(writer),
         }
     }
@@ -73,6 +74,7 @@ impl BorshDeserialize for Message {
             7 => read(reader)
                 .map(|(vote, it)| Self::Readiness(Readiness { branch_signature: Some(it), ..vote })),
             8 => read(reader).map(Self::Keys),
+            9 => read(reader).map(Self::Due),
             tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("no message has the tag {tag}"))),
         }
     }

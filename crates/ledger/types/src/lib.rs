@@ -10,6 +10,7 @@ mod block;
 mod block_time;
 mod bytes;
 pub mod correction;
+pub mod due;
 mod epoch;
 mod genesis;
 pub mod governance;

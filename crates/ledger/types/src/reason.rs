@@ -112,6 +112,7 @@ reasons! {
     Creates = "the call would create {}, and does not declare it",
     Destroys = "the call would destroy {}, and does not declare it",
     Unlisted = "the call would change the details of {} by another amount than their sums",
+    OffRate = "the call would not keep to the rate of {}",
     UnreadableHoldings = "the holdings of a written item cannot be read: {}",
 }
 

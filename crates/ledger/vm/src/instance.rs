@@ -18,6 +18,8 @@ pub enum Signer {
     Member(PublicKey),
     /// The operators, by a motion.
     Operators,
+    /// Nobody: the record that the call names is due.
+    Schedule,
 }
 
 /// What one imported row does to its account.
@@ -106,6 +108,7 @@ impl Instance {
         match signer {
             Signer::Member(key) => abi::Signer::Member(key.0).write(&mut self.head),
             Signer::Operators => abi::Signer::Operators.write(&mut self.head),
+            Signer::Schedule => abi::Signer::Schedule.write(&mut self.head),
         }
         let mut made = self.made.take().unwrap_or_default();
         let Made { writes, declared, .. } = &mut *made;

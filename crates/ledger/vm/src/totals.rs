@@ -52,7 +52,8 @@ impl Instance {
             if only_moves([&before, &sides[1]]) == Some(true) {
                 return Ok(());
             }
-            let imbalance = abi::imbalance(buckets, [&before, &sides[1]], declared);
+            let rate = self.runtime().manifest().rate.as_ref();
+            let imbalance = abi::imbalance(buckets, rate, [&before, &sides[1]], declared);
             imbalance.map_or(Ok(()), |imbalance| Err(Failure::Unbalanced(coded(imbalance))))
         });
         Ok(Metered { gas, result })
@@ -116,6 +117,7 @@ fn coded(imbalance: Imbalance) -> String {
         Imbalance::Created(asset) => Reason::Creates.with(&[&asset]),
         Imbalance::Destroyed(asset) => Reason::Destroys.with(&[&asset]),
         Imbalance::Unlisted(asset) => Reason::Unlisted.with(&[&asset]),
+        Imbalance::OffRate(rate) => Reason::OffRate.with(&[&rate]),
     }
 }
 
@@ -141,7 +143,7 @@ mod tests {
                 side
             });
             if only_moves([&sides[0], &sides[1]]) == Some(true) {
-                assert_eq!(abi::imbalance(&buckets, [&sides[0], &sides[1]], &[]), None, "{sides:?}");
+                assert_eq!(abi::imbalance(&buckets, None, [&sides[0], &sides[1]], &[]), None, "{sides:?}");
                 moves += u32::from(sides[0] != sides[1]);
             }
         }

@@ -163,6 +163,14 @@ fn register_chain(registry: &mut Registry, status: &Status) {
         ("layout", status.layout.to_string()),
     ];
     registry.register("runtime", "The code in force", Info::new(labels));
+    let late = Vec::from_iter(
+        status.overdue.iter().map(|it| (it.schedule.replace(['"', '\\'], "_"), it.late_ms / 1000)),
+    );
+    registry.register(
+        "overdue_seconds",
+        "How long a schedule's oldest record has been due",
+        labelled("schedule", &late),
+    );
     let ratio = status.work.map(|work| work.total_ms / status.budget_ms as f64);
     let upgrade = status.upgrade.as_ref();
     let tried = |count: fn(TrialCoverage) -> u64| Some(count(upgrade?.trial.as_ref()?.coverage) as f64);

@@ -44,6 +44,8 @@ pub fn status(app: &App, state: &State) -> api::Status {
         roster_change: views::roster_change(app, state, &absent),
         correction: views::correction(state).filter(|it| !it.is_finished()),
         held_calls: views::held_calls(state),
+        // A damaged page is a fault of the next block, which reads it too.
+        overdue: state.due_by(state.header().time_ms).unwrap_or_default(),
         void: app.node.void_after(header),
         node,
     };

@@ -9,7 +9,9 @@ use crate::{
     staging::{Aim, Piece, stage},
 };
 use std::{sync::Arc, time::Duration};
-use stepwise_engine::{Applied, ApplyError, Draft, Fault, Signatures, Staged, Stager, State, weight};
+use stepwise_engine::{
+    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, weight,
+};
 use stepwise_types::{Block, Hash, Seal};
 
 /// A job that runs steps ahead ends after this long, so that a proposal does not wait for many.
@@ -81,6 +83,8 @@ pub(crate) struct Ahead {
     pub steps: Vec<Step>,
     /// Whether all the steps that are wanted have run.
     pub is_ready: bool,
+    /// Whether the parent has left records that were due.
+    pub has_overdue: bool,
     /// The time that starting the draft took, and checking its staged files.
     opening: Duration,
 }
@@ -140,7 +144,8 @@ impl Ahead {
     fn open(state: &State, stager: Stager, machine: &dyn Machine) -> Result<Self, Fault> {
         let (draft, opening) = timed(machine, || state.draft());
         let (parent, draft) = (state.header().hash(), draft?.adopting(&stager));
-        Ok(Self { parent, draft, stager, steps: Vec::new(), is_ready: false, opening })
+        let has_overdue = !state.due_by(state.header().time_ms)?.is_empty();
+        Ok(Self { parent, draft, stager, steps: Vec::new(), is_ready: false, has_overdue, opening })
     }
 
     fn prepare(mut self, pace: &Pace, unstaged: Unstaged, machine: &dyn Machine) -> Result<Outcome, Fault> {
@@ -223,15 +228,20 @@ impl Ahead {
         let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
         let start = machine.now();
         let in_time = || machine.now() < start + orders.deadline;
+        let due_ns = orders.due_time.as_nanos().max(1);
+        let due = DueShare {
+            weight: orders.due_calls * weight::of_typical_transaction(self.draft.parent().rules()),
+            time_used: &|| (machine.now().saturating_sub(start).as_nanos() * 1000 / due_ns) as u64,
+        };
         let proposal = self.draft.propose_with_late(
             steps,
             time_ms,
             governance,
             transactions,
             late,
-            (&in_time, orders.write_limit),
+            (&in_time, orders.write_limit, Some(due)),
         )?;
-        let calls = proposal.applied.receipts.len() as u64;
+        let calls = proposal.applied.calls();
         machine.charge(Effort::Calls(calls));
         machine.charge(Effort::Roots(calls));
 
@@ -329,7 +339,7 @@ impl Storing {
         if applied.staged.check().is_err() {
             return Outcome::Spoiled(block, seal);
         }
-        let calls = applied.receipts.len() as u64;
+        let calls = applied.calls();
         let (uncounted, time) = timed(machine, || {
             machine.charge(Effort::Commit { calls, sweep_bytes });
             machine.commit(Commit {
@@ -344,6 +354,7 @@ impl Storing {
         let work = Work { commit: time.saturating_sub(uncounted), ..work };
         let measured = Measured {
             transactions: calls,
+            due: calls - applied.receipts.len() as u64,
             signatures: (!work.led).then_some(work.signatures),
             execution: work.execution,
             running,

@@ -14,6 +14,7 @@ pub enum Call {
     Open { account: String },
     Transfer { from: String, to: String, amount: u64 },
     PlaceHold { account: String, hold: u64, amount: u64, memo: String },
+    PlaceExpiring { account: String, hold: u64, amount: u64, expires_ms: u64 },
     ReleaseHold { account: String, hold: u64 },
 }
 
@@ -36,6 +37,8 @@ pub struct Account {
     pub balance: u64,
     /// The amount and memo of each hold.
     pub holds: BTreeMap<u64, (u64, Arc<str>)>,
+    /// The expiry of each hold that has one.
+    pub expiries: BTreeMap<u64, u64>,
 }
 
 impl Call {
@@ -47,6 +50,9 @@ impl Call {
             }
             Self::PlaceHold { account, hold, amount, memo } => {
                 json!({"place_hold": {"account": account, "hold": hold, "amount": amount, "memo": memo}})
+            }
+            Self::PlaceExpiring { account, hold, amount, expires_ms } => {
+                json!({"place_hold": {"account": account, "hold": hold, "amount": amount, "expires_ms": expires_ms}})
             }
             Self::ReleaseHold { account, hold } => {
                 json!({"release_hold": {"account": account, "hold": hold}})
@@ -81,7 +87,18 @@ impl Account {
 
     pub fn hold_row(&self, id: &str, hold: u64) -> Option<Value> {
         let (amount, memo) = self.holds.get(&hold)?;
-        Some(json!({"account": id, "hold": hold.to_string(), "amount": amount.to_string(), "memo": **memo}))
+        let mut row =
+            json!({"account": id, "hold": hold.to_string(), "amount": amount.to_string(), "memo": **memo});
+        if let Some(time) = self.expiries.get(&hold) {
+            row["terms"] = json!({"expires_ms": time});
+        }
+        Some(row)
+    }
+
+    pub fn release(&mut self, hold: u64) -> Option<()> {
+        self.balance += self.holds.remove(&hold)?.0;
+        self.expiries.remove(&hold);
+        Some(())
     }
 
     fn page(&self, id: &str, after: u64) -> Value {
@@ -116,8 +133,10 @@ impl Books {
         match call {
             Call::Open { account } => {
                 (!self.0.contains_key(account)).then_some(())?;
-                self.0
-                    .insert(account.clone(), Account { owner: *signer, balance: 0, holds: BTreeMap::new() });
+                self.0.insert(
+                    account.clone(),
+                    Account { owner: *signer, balance: 0, holds: BTreeMap::new(), expiries: BTreeMap::new() },
+                );
             }
             Call::Transfer { from, to, amount } => {
                 self.0.get(to)?;
@@ -132,7 +151,14 @@ impl Books {
             }
             Call::ReleaseHold { account, hold } => {
                 let account = self.owned(account, signer)?;
-                account.balance += account.holds.remove(hold)?.0;
+                account.release(*hold)?;
+            }
+            &Call::PlaceExpiring { ref account, hold, amount, expires_ms } => {
+                self.run(
+                    signer,
+                    &Call::PlaceHold { account: account.clone(), hold, amount, memo: String::new() },
+                )?;
+                self.0.get_mut(account)?.expiries.insert(hold, expires_ms);
             }
         }
         Some(())

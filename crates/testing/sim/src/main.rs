@@ -44,6 +44,8 @@ enum Family {
     BlockTimes,
     /// A migration or disasters, while members' keys change
     Keys,
+    /// Scheduled calls across three upgrades, under ordinary faults
+    Schedules,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -77,6 +79,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::BlockTimes => Scenario::block_times(seed),
             Family::Keys => Scenario::keys(seed),
             Family::WayBack => Scenario::way_back(seed),
+            Family::Schedules => Scenario::schedules(seed),
         };
         Scenario {
             witnesses: witnesses.unwrap_or(drawn.witnesses),

@@ -53,6 +53,15 @@ pub const GARBLED: u64 = 999;
 /// A sound conversion to v2 without an inverse.
 pub const ONE_WAY: &[u8] = module!("../released/0.6.0/marrow-v2");
 
+/// Builds an index and a sum, and lets holds expire.
+pub const V4: &[u8] = module!("marrow-v4");
+
+/// Other rules on its layout.
+pub const V4_1: &[u8] = module!("marrow-v4.1");
+
+/// The next layout, which carries its schedule. No run lasts until its own jobs begin.
+pub const V5: &[u8] = module!("marrow-jobs");
+
 /// Other rules on the layout of v2.
 pub const V2_1: &[u8] = module!("marrow-v2.1");
 

@@ -7,7 +7,8 @@ use proc_macro2::{TokenStream, TokenTree};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The functions whose last argument becomes an error.
-const MAKERS: [&str; 5] = ["Err", "require", "ok_or", "ok_or_else", "map_err"];
+const MAKERS: [&str; 7] =
+    ["Err", "require", "require_at_least", "require_at_most", "ok_or", "ok_or_else", "map_err"];
 
 /// The errors in `sources` that `code` contains, with `{}` for each part that is formatted.
 pub(crate) fn find(sources: &[String], code: &[u8]) -> BTreeSet<String> {

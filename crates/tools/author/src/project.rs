@@ -16,7 +16,7 @@ const WORKSPACE: &str = include_str!("../../../../runtimes/Cargo.toml");
 const LOCK: &str = include_str!("../../../../runtimes/Cargo.lock");
 
 /// Each needs only those before it.
-static CRATES: [(&str, Dir); 9] = [
+static CRATES: [(&str, Dir); 11] = [
     ("abi", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/abi")),
     ("schema", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/schema")),
     ("derive", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/derive")),
@@ -26,6 +26,8 @@ static CRATES: [(&str, Dir); 9] = [
     ("marrow-v2", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v2")),
     ("marrow-v2-1", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v2-1")),
     ("marrow-v3", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v3")),
+    ("marrow-v4", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v4")),
+    ("marrow-v4-1", include_dir!("$CARGO_MANIFEST_DIR/../../../runtimes/marrow-v4-1")),
 ];
 
 /// What to make.
@@ -53,6 +55,9 @@ pub enum Running {
     #[value(name = "marrow-v2.1")]
     MarrowV2_1,
     MarrowV3,
+    MarrowV4,
+    #[value(name = "marrow-v4.1")]
+    MarrowV4_1,
 }
 
 /// How a project converts stored data.
@@ -98,9 +103,13 @@ impl Project {
             Running::MarrowV2 => (6, "MarrowV2", 2),
             Running::MarrowV2_1 => (7, "MarrowV2_1", 2),
             Running::MarrowV3 => (8, "MarrowV3", 3),
+            Running::MarrowV4 => (9, "MarrowV4", 4),
+            Running::MarrowV4_1 => (10, "MarrowV4_1", 4),
         };
         let (from, convert) = (value_name(self.from), value_name(self.convert));
+        let has_limit = matches!(self.from, Running::MarrowV4_1);
         let words = [
+            ("{paid}", if has_limit { "|payer| respect_limit(ledger, payer)" } else { "drop" }.to_owned()),
             ("{name}", name.to_owned()),
             ("{crate}", name.replace('-', "_")),
             ("{from}", from.clone()),
@@ -123,6 +132,10 @@ impl Project {
             (".gitignore".to_owned(), "/target/\n".to_owned()),
             ("rustfmt.toml".to_owned(), include_str!("../../../../rustfmt.toml").to_owned()),
             ("GUIDE.md".to_owned(), include_str!("../../../../docs/upgrade/authoring.md").to_owned()),
+            (
+                "across-accounts.md".to_owned(),
+                include_str!("../../../../docs/upgrade/across-accounts.md").to_owned(),
+            ),
             (Expectations::FILE.to_owned(), fill("upgrade.toml.in")),
             ("src/lib.rs".to_owned(), fill("lib.rs.in")),
             ("src/layout.rs".to_owned(), self.layout(old_layout)),

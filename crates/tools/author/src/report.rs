@@ -32,6 +32,8 @@ pub struct Report {
     reverts: bool,
     /// Whether the host fails its calls if they change a total, from protocol 2 on.
     totals_checked: bool,
+    /// The rate at which its calls may turn one asset into another.
+    rate: Option<String>,
     has_schema: bool,
     /// What enacting it would do to the given chain.
     effect: Option<String>,
@@ -66,6 +68,7 @@ impl Report {
             folds: manifest.folds,
             reverts: manifest.reverts,
             totals_checked: manifest.buckets.is_some(),
+            rate: manifest.rate.map(|rate| rate.to_string()),
             has_schema: describe(&code).map_err(Refused)?.is_some(),
             effect: None,
             replaces: None,
@@ -188,6 +191,7 @@ impl fmt::Display for Report {
             true => "\nmoney   from protocol 2 on, a call fails if it changes a total without declaring that",
             false => "\nmoney   NOT CHECKED: a call can create money. Build it with this release's SDK",
         })?;
+        self.rate.iter().try_for_each(|rate| write!(f, "\nrate    calls may convert at {rate}"))?;
         self.effect.iter().try_for_each(|effect| write!(f, "\neffect  {effect}"))?;
         if !self.has_schema {
             return f.write_str("\nschema  NONE: its stored fields, calls and queries cannot be compared with another module's");

@@ -5,7 +5,7 @@ mod stored;
 
 pub use stored::{Shape, Stored};
 
-use crate::{Entry, Header, Layout, Result, Runtime, Setting, json};
+use crate::{Entry, Header, Layout, Result, Runtime, Setting, due, json};
 use alloc::{format, string::String};
 
 /// A runtime whose records are all [`Stored`].
@@ -16,15 +16,19 @@ pub trait Described: Runtime {
 
 impl<R: Runtime<Layout: Layout<Header: Stored, Entry: Stored, Setting: Stored>>> Described for R {
     fn schema() -> Result<String> {
+        let mut calls = requests::describe::<R::Call>()?;
+        if due::has_schedule::<R::Layout>() {
+            calls.extend(requests::describe::<due::Call>()?);
+        }
         Ok(format!(
-            r#"{{"name":{},"layout":{},"header":{},"entry":{},"setting":{},"calls":{},"queries":{}}}"#,
+            r#"{{"name":{},"layout":{},"header":{},"entry":{},"setting":{},"calls":{{{}}},"queries":{{{}}}}}"#,
             json::to_string(&R::NAME)?,
             R::Layout::VERSION,
             Header::<R>::shape().0,
             Entry::<R>::shape().0,
             Setting::<R>::shape().0,
-            requests::describe::<R::Call>()?,
-            requests::describe::<R::Query>()?,
+            calls.join(","),
+            requests::describe::<R::Query>()?.join(","),
         ))
     }
 }

@@ -15,8 +15,8 @@ const ELEMENT: &str = "[]";
 
 type Names = &'static [&'static str];
 
-/// A JSON object with the type at each path.
-pub(super) fn describe<T: DeserializeOwned>() -> Result<String> {
+/// The members of a JSON object with the type at each path.
+pub(super) fn describe<T: DeserializeOwned>() -> Result<Vec<String>> {
     let (mut members, mut pending) = (Vec::new(), vec![Vec::new()]);
     while let Some(path) = pending.pop() {
         let mut found = Found::default();
@@ -31,7 +31,7 @@ pub(super) fn describe<T: DeserializeOwned>() -> Result<String> {
             pending.extend(found.inner.iter().map(|name| [&path[..], &[*name]].concat()));
         }
     }
-    Ok(format!("{{{}}}", members.join(",")))
+    Ok(members)
 }
 
 /// What a probe met at the end of its path.

@@ -47,5 +47,6 @@ fn origin(signer: Signer) -> Origin {
     match signer {
         Signer::Member(_) => Origin::Member,
         Signer::Operators => Origin::Operators,
+        Signer::Schedule => Origin::Schedule,
     }
 }

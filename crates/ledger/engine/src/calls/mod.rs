@@ -34,12 +34,12 @@ const ENTRIES_AT_ONCE: usize = 1024;
 /// The calls of one block, on top of its stored accounts.
 pub(crate) struct Calls<'a> {
     logic: Logic<'a>,
-    ledger: Ledger<'a>,
+    pub ledger: Ledger<'a>,
     last_uses: LastUses,
     /// The weight of the calls so far.
     pub weight: u64,
     /// The most that they may weigh.
-    room: u64,
+    pub room: u64,
     /// The large accounts for which calls were left out.
     pub awaited: BTreeSet<String>,
     /// The calls that have succeeded, for a tool that asks.
@@ -291,7 +291,10 @@ impl State {
         })
     }
 
-    fn trying<T>(&self, work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>) -> Result<T, Fault> {
+    pub(crate) fn trying<T>(
+        &self,
+        work: impl FnOnce(&mut Calls<'_>) -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
         let (conversion, runtime) = (self.conversion()?, self.runtime()?);
         let block = Block { height: self.height(), time_ms: self.header().time_ms };
         let logic = Logic {

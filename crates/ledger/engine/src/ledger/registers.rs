@@ -4,7 +4,7 @@ use super::{Halted, Ledger};
 use crate::{Fault, registers::Effects};
 use stepwise_vm::{
     Failure,
-    abi::{Register, Request},
+    abi::{Ask, Listed, Register, Request},
 };
 
 impl Ledger<'_> {
@@ -21,6 +21,16 @@ impl Ledger<'_> {
             self.books.answer(self.stored.tree, register, request).map_err(Halted::Fault)?;
         self.weight += weight;
         Ok(answer)
+    }
+
+    /// The next record of a complete index, for the host. No call is charged.
+    pub fn next_listed(
+        &mut self,
+        index: &Register,
+        after: Option<Listed<'_>>,
+    ) -> Result<Option<Vec<u8>>, Fault> {
+        let request = Request { register: index.number, key: &[], ask: Ask::Next(after) };
+        Ok(self.books.answer(self.stored.tree, index, request)?.1)
     }
 
     /// Whether no call of this block can read the register. That holds to the end of the block that completes it.

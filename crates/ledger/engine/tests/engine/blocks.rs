@@ -224,7 +224,7 @@ fn a_leader_stops_once_its_calls_have_written_as_much_as_it_allows() {
         let limit = WriteLimit { bytes: 1000 * TYPICAL_WRITTEN_BYTES, least_calls };
         let late = [calls[500..].to_vec()].into_iter();
         let led = draft
-            .propose_with_late(0, 0, Vec::new(), calls[..500].to_vec(), late, (&|| true, limit))
+            .propose_with_late(0, 0, Vec::new(), calls[..500].to_vec(), late, (&|| true, limit, None))
             .unwrap();
         assert_eq!(draft.apply(&led.block).unwrap().written_bytes, led.applied.written_bytes);
         assert!(calls.starts_with(&led.block.body.transactions) && led.set_aside.is_empty());
@@ -246,7 +246,14 @@ fn late_calls_join_a_block_as_if_they_had_been_offered_at_once() {
         // The batches overlap, and so repeat some calls.
         let late = [&calls[190..600], &calls[590..]].map(<[_]>::to_vec).into_iter();
         draft
-            .propose_with_late(0, 0, Vec::new(), calls[..200].to_vec(), late, (in_time, WriteLimit::NONE))
+            .propose_with_late(
+                0,
+                0,
+                Vec::new(),
+                calls[..200].to_vec(),
+                late,
+                (in_time, WriteLimit::NONE, None),
+            )
             .unwrap()
             .block
     };

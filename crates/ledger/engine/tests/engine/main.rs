@@ -4,6 +4,7 @@ mod block_times;
 mod blocks;
 mod brakes;
 mod containment;
+mod due;
 mod fold;
 mod golden;
 mod keys;

@@ -333,7 +333,12 @@ fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
     let enacted_at = go_forward(&mut chain, "marrow-v2").to_le_bytes();
     let [old, new] = ["marrow-v1", "marrow-v2"].map(|name| Hash::of(&code(name)).0);
     let record = chain.state.tree().get(stepwise_state::Range::System, b"system-v1").unwrap().unwrap();
-    assert!(record.ends_with(&[&[1], &enacted_at[..], &old, &[1, 0], &[1, 0, 0, 0], &new, &[1, 0]].concat()));
+    // The later fields of protocol 4 follow, and are empty.
+    let later = &stepwise_types::encode(&stepwise_engine::SinceV4::default())[2..];
+    assert!(
+        record
+            .ends_with(&[&[1], &enacted_at[..], &old, &[1, 0], &[1, 0, 0, 0], &new, &[1, 0], later].concat())
+    );
 }
 
 #[test]

@@ -58,6 +58,9 @@ pub struct Status {
     /// The calls that the operators keep out of blocks.
     #[serde(default)]
     pub held_calls: Option<HeldCalls>,
+    /// For each schedule with records that are due, the one that has waited longest.
+    #[serde(default)]
+    pub overdue: Vec<crate::due::Overdue>,
     /// The transactions that cannot run, since an accepted loss may have given up their outcomes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub void: Option<Void>,

@@ -58,6 +58,8 @@ pub struct Manifest {
     pub reads_registers: bool,
     /// Its layout's registers.
     pub registers: Vec<abi::Register>,
+    /// The rate at which its calls may turn one asset into another.
+    pub rate: Option<abi::Rate>,
 }
 
 impl Manifest {
@@ -103,6 +105,7 @@ pub(crate) struct Outline<'a> {
     manifest: Option<&'a [u8]>,
     buckets: Option<&'a [u8]>,
     registers: Option<&'a [u8]>,
+    rate: &'a [u8],
     reads_registers: bool,
     reads_block: bool,
 }
@@ -179,6 +182,10 @@ impl<'a> Outline<'a> {
             }
             Payload::CustomSection(section) if section.name() == abi::REGISTERS_SECTION => {
                 self.registers = Some(section.data());
+                Ok(())
+            }
+            Payload::CustomSection(section) if section.name() == abi::RATE_SECTION => {
+                self.rate = section.data();
                 Ok(())
             }
             _ => Ok(()),
@@ -328,6 +335,9 @@ impl<'a> Outline<'a> {
         }
         let buckets = self.buckets.and_then(abi::Bucket::decode);
         require(buckets.is_some() || registers.is_empty(), UNCHECKED)?;
+        let rate = abi::Rate::decode(if is_located { self.rate } else { &[] }).or_else(refuse)?;
+        let has_whole_units = buckets.as_ref().is_some_and(|it| !it.iter().any(abi::Bucket::is_finer));
+        require(rate.is_none() || has_whole_units, "a module with a rate may have no finer bucket")?;
         Ok(Manifest {
             name: name.to_owned(),
             layout,
@@ -343,6 +353,7 @@ impl<'a> Outline<'a> {
             is_located,
             reads_registers: self.reads_registers,
             registers,
+            rate,
         })
     }
 }

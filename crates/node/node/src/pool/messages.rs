@@ -104,7 +104,11 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
         Message::Approval(approval) => Some(approval.operator),
         Message::Readiness(readiness) => Some(readiness.validator),
         Message::Keys(change) => Some(change.to.member),
-        Message::Upload(_) | Message::Demand(_) | Message::Urge(_) | Message::Correction(_) => None,
+        Message::Upload(_)
+        | Message::Demand(_)
+        | Message::Urge(_)
+        | Message::Due(_)
+        | Message::Correction(_) => None,
     };
     (discriminant(message), signer)
 }

@@ -39,6 +39,7 @@ pub fn public_status(status: Status) -> Status {
         budget_ms: status.budget_ms,
         provisional: status.provisional,
         held_calls: status.held_calls,
+        overdue: status.overdue,
         void: status.void,
         upgrade: status.upgrade.map(public_upgrade),
         migration: Migration {

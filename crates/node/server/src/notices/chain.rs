@@ -9,6 +9,9 @@ use stepwise_types::{
 /// The blocks that show whether the sweep advances and the budget is kept.
 const JUDGED_BLOCKS: usize = 10;
 
+/// How long a record may wait for its scheduled call without a notice.
+const OVERDUE_MS: u64 = 600_000;
+
 const REPAIR: &str = "Give the output of `stepwise upgrade parked` to the module's author, \
     and enact the corrected module as a repair (docs/upgrade/drill.md).";
 
@@ -21,7 +24,7 @@ pub struct Chain<'a> {
 
 impl Chain<'_> {
     pub fn findings(&self) -> impl Iterator<Item = Finding> + use<> {
-        let payments = [self.correction(), self.held(), self.failing(), self.slowed()];
+        let payments = [self.correction(), self.held(), self.failing(), self.overdue(), self.slowed()];
         payments
             .into_iter()
             .chain([self.migration(), self.parked(), self.late(), self.over_budget()])
@@ -97,6 +100,17 @@ impl Chain<'_> {
                 .because(format!("{now:.0}% of calls fail, and {before:.0}% did before the upgrade."))
                 .then("Read their errors with `stepwise feed`. If the new code is at fault, hold them and repair it (docs/upgrade/runbook.md).")
         })
+    }
+
+    fn overdue(&self) -> Option<Finding> {
+        let oldest =
+            self.status.overdue.iter().max_by_key(|it| it.late_ms).filter(|it| it.late_ms > OVERDUE_MS)?;
+        let (schedule, late) = (&oldest.schedule, words::time(oldest.late_ms));
+        Some(
+            Kind::CallsOverdue
+                .because(format!("In the schedule `{schedule}`, a record has been due for {late}."))
+                .then("`stepwise feed` shows whether its calls fail, or the schedule is still working through a backlog."),
+        )
     }
 
     fn slowed(&self) -> Option<Finding> {

@@ -44,6 +44,7 @@ kinds! {
     Syncing, "syncing", Warning, "Syncing";
     BlocksLate, "blocks-late", Warning, "Blocks late";
     CallsFail, "calls-fail", Warning, "Calls fail";
+    CallsOverdue, "calls-overdue", Warning, "Scheduled calls overdue";
     UpgradeFailing, "upgrade-failing", Warning, "Upgrade failing";
     TrialFailed, "trial-failed", Warning, "Trial failed";
     ProtocolFailing, "protocol-failing", Warning, "Protocol change failing";

@@ -60,6 +60,9 @@ const STEP_CALLS: u64 = 128;
 const GROWTH: u64 = 4;
 const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 
+/// Scheduled calls get one of this many parts of a block, however many payments wait.
+pub const DUE_PARTS: u32 = 10;
+
 /// A stager rests once it is so many slots of its own work ahead of the cursor.
 pub const LOOKAHEAD_SLOTS: u32 = 2;
 
@@ -108,6 +111,10 @@ pub struct Orders {
     pub deadline: Duration,
     /// How much those may write, since the roots and the commit come after the deadline.
     pub write_limit: WriteLimit,
+    /// Its scheduled calls may weigh as much as this many transfers.
+    pub due_calls: u64,
+    /// They may take this much of the deadline.
+    pub due_time: Duration,
 }
 
 impl Pace {
@@ -163,7 +170,7 @@ impl Pace {
         // count is capped: they can at most halve what a call seems to cost.
         let adopted = block.adopted_steps.min(calls / STEP_CALLS);
         let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
-        (self.calls, self.sweep_bytes) = ([calls, self.calls[0]], block.sweep_bytes);
+        (self.calls, self.sweep_bytes) = ([calls - block.due, self.calls[0]], block.sweep_bytes);
         self.bare_commit = if units < least { block.commit } else { Duration::ZERO };
         if block.is_enactment {
             // The disk is the same under new code.
@@ -257,8 +264,12 @@ impl Pace {
         let spare =
             u64::from(plan.full) * u64::from(CUTOFF_PERCENT - TARGET_PERCENT) / u64::from(TARGET_PERCENT);
         let calls = u64::from(plan.room) + if begins_fold { 0 } else { spare };
+        // Scheduled calls also get half of the room that payments and the sweep leave.
+        let due_calls = u64::from(plan.full / DUE_PARTS + plan.room.saturating_sub(plan.transactions) / 2);
         Orders {
             plan,
+            due_calls,
+            due_time: Duration::from_nanos(self.running.expected().saturating_mul(due_calls)),
             weight: (self.call_weight + self.call_weight / 8).saturating_mul(plan.transactions.into()),
             deadline: Duration::from_nanos(self.running.expected().saturating_mul(calls)),
             write_limit: WriteLimit {

@@ -20,8 +20,10 @@ pub struct Step {
 /// What one block cost this node, apart from its sweep's time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Measured {
-    /// The transactions in it.
+    /// The transactions in it, and as many more as its scheduled calls weigh.
     pub transactions: u64,
+    /// The latter.
+    pub due: u64,
     /// Checking the signatures that were left after the roots. A leader has checked them at admission instead.
     pub signatures: Option<Duration>,
     /// Running them, and the roots.

@@ -144,7 +144,11 @@ impl Producer {
         self.standing.committed(state.height(), &work, is_live, &self.params);
         self.waits.forget_through(state.height());
         self.try_held();
-        self.outputs.push(Output::Committed { state, transactions: measured.transactions as usize, work });
+        self.outputs.push(Output::Committed {
+            state,
+            transactions: (measured.transactions - measured.due) as usize,
+            work,
+        });
     }
 
     /// Says what this node can take in the block that it has prepared, and keeps that to compare others with.

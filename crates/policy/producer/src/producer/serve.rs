@@ -108,7 +108,8 @@ impl Producer {
         let failed = self.count_proposal(parent.height() + 1);
         let limits = self.peers.limits_to_lead();
         let lag = parent.height() - self.committed().map_or(0, State::height);
-        let waiting = offer.transactions.len() as u32;
+        let reserved = if ahead.has_overdue { limits.most_calls() / crate::pace::DUE_PARTS } else { 0 };
+        let waiting = offer.transactions.len() as u32 + reserved;
         // Calls that may yet come take room from the sweep, but never make the block count as full.
         let expected = offer.late.as_ref().map_or(0, |late| late.expected);
         let plan =
@@ -116,7 +117,8 @@ impl Producer {
         if waiting <= plan.transactions {
             self.peers.carry(waiting);
         }
-        let orders = self.pace.orders(plan, ahead.draft.begins_fold());
+        let mut orders = self.pace.orders(plan, ahead.draft.begins_fold());
+        orders.plan.transactions = plan.transactions.saturating_sub(reserved);
         self.start(Running::Building(ticket), Task::Build(ahead, offer, orders));
     }
 

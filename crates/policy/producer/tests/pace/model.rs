@@ -248,6 +248,7 @@ impl Machine {
         let adopted_steps = steps.iter().filter(|step| step.is_adopted).count() as u64;
         let commit = commit + self.time(self.link_us) * adopted_steps as u32;
         self.pace.observe(Measured {
+            due: 0,
             transactions,
             execution,
             running: Some(execution * 6 / 10),

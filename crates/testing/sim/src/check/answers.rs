@@ -1,15 +1,16 @@
 //! Every outcome and every read is right by independent books. Only a marked item may be refused, and
 //! in a fold an unconverted account with many holds.
 
+use super::schedules;
 use crate::{
-    Answer, Books, Question, Record, Said,
+    Answer, Books, Call, Question, Record, Said,
     books::{Account, PAGE},
     modules::MARK,
     run::{GIANT, MARKED_HOLD, account_id},
 };
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
-use stepwise_types::Height;
+use stepwise_types::{Height, Outcome};
 
 /// Generous bounds on what folding a hold weighs: its bytes besides the memo count as so many, each at
 /// this weight.
@@ -24,11 +25,19 @@ pub fn check(record: &Record) -> Result<()> {
     let mut by_height = vec![record.books.clone()];
     for (height, entry) in (1..).zip(&record.chain) {
         let mut books = by_height[height - 1].clone();
+        schedules::expire(&mut books, entry)
+            .with_context(|| format!("in block {height}, a scheduled call is wrong"))?;
         for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
             let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;
-            let is_right = books.confirms(&transaction.signer, call, &receipt.outcome);
+            let is_right = match call {
+                Call::PlaceExpiring { expires_ms, .. } if *expires_ms <= entry.block.header.time_ms => {
+                    receipt.outcome != Outcome::Succeeded
+                }
+                _ => books.confirms(&transaction.signer, call, &receipt.outcome),
+            };
             ensure!(is_right, "in block {height}, {call:?} ended as {:?}", receipt.outcome);
         }
+        schedules::check(&books, &record.chain[..height])?;
         by_height.push(books);
     }
     record.answers.iter().try_for_each(|answer| {
@@ -50,6 +59,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
     match &answer.said {
         Said::Read(question, result) => {
             let given = result.as_ref().ok().and_then(|text| serde_json::from_str::<Value>(text).ok());
+            let given = given.map(schedules::without_added_fields);
             let right = books[answer.height as usize].answer(question);
             ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
         }
@@ -71,6 +81,11 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
                 record.state(*asked_at).is_some_and(|it| bytes as u64 * BYTE_WEIGHT > it.params().step_weight)
             };
             let may_refuse = record.scenario.folds() && unfolded(question, *asked_at).is_some_and(is_large);
+            let may_refuse = may_refuse
+                || record.scenario.has_schedules()
+                    && record.chain[(*asked_at).max(1) as usize - 1..answer.height as usize]
+                        .iter()
+                        .any(|it| it.layout == 3 && it.old_accounts.contains(question.account()));
             ensure!(may_refuse, "a read was kept waiting without cause: {answer:?}");
         }
         Said::Status(..) | Said::Rejected(..) => {}

@@ -16,6 +16,7 @@ mod progress;
 mod recoveries;
 mod returns;
 mod roots;
+mod schedules;
 mod votes;
 
 use crate::Record;

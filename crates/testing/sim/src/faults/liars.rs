@@ -11,7 +11,7 @@ use stepwise_consensus::{
 };
 
 use stepwise_producer::pace::{Capacity, MAX_STEPS, Report, Staged, Update};
-use stepwise_types::{Block, Hash, Seal, encode};
+use stepwise_types::{Block, Hash, Seal, due::Due, encode, governance::Message};
 
 /// How the node's sync link marks an answer.
 const ANSWER: u8 = 1;
@@ -91,6 +91,10 @@ fn forge(world: &World, mut block: Block) -> Block {
         (7, _, Some(transaction)) => {
             body.transactions.push(transaction);
             "replayed transactions"
+        }
+        (8 | 9, ..) if header.code_hash == Hash::of(crate::modules::V4) => {
+            body.governance.insert(0, Message::Due(Due { schedule: 3, passed: 40, skipped: Vec::new() }));
+            "invented scheduled calls"
         }
         _ => return block,
     };

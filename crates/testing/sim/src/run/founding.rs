@@ -86,7 +86,15 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
         };
         let holds = (0..count).map(hold).collect();
         let balance = if index == MARKED { MARK } else { random.random_range(0..3000) };
-        (account_id(index), Account { owner: members[index % members.len()].public(), balance, holds })
+        (
+            account_id(index),
+            Account {
+                owner: members[index % members.len()].public(),
+                balance,
+                holds,
+                expiries: Default::default(),
+            },
+        )
     };
     Books((0..scenario.accounts).map(account).collect())
 }

@@ -235,6 +235,12 @@ impl World {
                 {
                     *record.counts.entry("demands").or_default() += 1;
                 }
+                if let calls @ 1.. = block.body.due_calls() {
+                    let is_migrating = block.header.migration.phase.is_open();
+                    let event =
+                        if is_migrating { "scheduled calls in migrations" } else { "scheduled calls" };
+                    *record.counts.entry(event).or_default() += calls;
+                }
                 *self.last_block.lock() = self.now();
                 self.latest.send_replace(applied.state);
             }

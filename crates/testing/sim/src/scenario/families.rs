@@ -91,6 +91,20 @@ impl Scenario {
         scenario
     }
 
+    /// Holds that expire across three upgrades, with a change of roster, under the faults of [`Self::migration`].
+    pub fn schedules(seed: u64) -> Self {
+        let (random, usual) = (&mut generator(seed, 42), Self::way_back(seed));
+        Self {
+            workloads: vec![
+                Workload::Schedules(Ceiling { steps: None, items: Some(random.random_range(8..30)) }),
+                Workload::Roster { changes: pick(random, &[0, 1]) },
+                Workload::Payments { clients: 4 },
+                Workload::ExpiringHolds,
+            ],
+            ..usual
+        }
+    }
+
     /// A long migration that only staging limits, while up to f validators restart, stall, flap, come back empty or lie.
     pub fn churn(seed: u64) -> Self {
         let (random, usual) = (&mut generator(seed, 10), Self::migration(seed));

@@ -104,6 +104,10 @@ impl Scenario {
         self.upgrade().is_some_and(|upgrade| upgrade.folds)
     }
 
+    pub(crate) fn has_schedules(&self) -> bool {
+        self.workloads.iter().any(|workload| matches!(workload, Workload::Schedules(_)))
+    }
+
     pub(crate) fn returns(&self) -> bool {
         self.workloads.iter().any(|workload| matches!(workload, Workload::Returns { .. }))
     }

@@ -8,6 +8,7 @@ mod overload;
 mod payments;
 mod returns;
 mod roster;
+mod schedules;
 mod seals;
 mod upgrade;
 
@@ -39,6 +40,10 @@ pub enum Workload {
     },
     /// A client that writes the amounts on which the lossy module's inverse misbehaves.
     OddAmounts,
+    /// Upgrades to v4, v4.1 and a layout after those. It excludes [`Self::Upgrade`].
+    Schedules(Ceiling),
+    /// A client that places holds which soon expire, from v4 on.
+    ExpiringHolds,
     /// Motions that add and remove validators. Each may seat two of the cast's spare ones.
     Roster {
         /// How many changes must take effect.
@@ -65,10 +70,13 @@ impl Workload {
     /// What the cluster must do for it to end.
     pub(crate) fn goal(self) -> &'static str {
         match self {
-            Self::Payments { .. } | Self::Seals | Self::Keys | Self::OddAmounts | Self::LongLives => {
-                "settle every transaction"
-            }
-            Self::Upgrade(_) | Self::Returns { .. } => "finish the migration",
+            Self::Payments { .. }
+            | Self::Seals
+            | Self::Keys
+            | Self::OddAmounts
+            | Self::LongLives
+            | Self::ExpiringHolds => "settle every transaction",
+            Self::Upgrade(_) | Self::Schedules(_) | Self::Returns { .. } => "finish the migration",
             Self::Roster { .. } => "change the roster",
             Self::BlockTimes { .. } => "change the block time",
             Self::BrokenUpgrade => "let the broken upgrade lapse",
@@ -79,7 +87,15 @@ impl Workload {
 
     /// Whether it goes on until it is told to stop.
     pub(crate) fn is_background(self) -> bool {
-        matches!(self, Self::Payments { .. } | Self::Seals | Self::Keys | Self::OddAmounts | Self::LongLives)
+        matches!(
+            self,
+            Self::Payments { .. }
+                | Self::Seals
+                | Self::Keys
+                | Self::OddAmounts
+                | Self::LongLives
+                | Self::ExpiringHolds
+        )
     }
 
     /// Runs it. Unless it is in the background, it starts over whenever operators have given up blocks,
@@ -95,6 +111,8 @@ impl Workload {
             Self::Upgrade(migration) => upgrade::run(&world, migration).await,
             Self::Roster { changes } => roster::run(&world, changes).await,
             Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
+            Self::Schedules(ceiling) => schedules::upgrade(&world, ceiling).await,
+            Self::ExpiringHolds => schedules::place_holds(&world).await,
             Self::OddAmounts => returns::write_odd_amounts(&world).await,
             Self::BlockTimes { changes } => block_times::run(&world, changes).await,
             Self::LongLives => payments::replay_long_lived(&world).await,

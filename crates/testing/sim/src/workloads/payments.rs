@@ -96,13 +96,13 @@ pub(super) async fn follow(world: &World, transaction: &Transaction) {
 }
 
 /// An account, with the first ones far more likely.
-fn draw_account(world: &World) -> usize {
+pub(super) fn draw_account(world: &World) -> usize {
     let limit = world.pick(&[1, 8, world.scenario.accounts + UNOPENED]);
     world.below(limit)
 }
 
 /// A hold that exists about half of the time. The marked one is among them.
-fn draw_hold(world: &World, account: usize) -> u64 {
+pub(super) fn draw_hold(world: &World, account: usize) -> u64 {
     match account {
         GIANT if world.one_in(30) => MARKED_HOLD,
         GIANT => world.below(world.scenario.giant_holds as usize * 3 / 2) as u64,

@@ -87,7 +87,13 @@ pub(super) async fn change_epoch(world: &World) {
     }
 }
 
-async fn enact(world: &World, code: &'static [u8], layout: Layout, ceiling: Ceiling, skip_trial: bool) {
+pub(super) async fn enact(
+    world: &World,
+    code: &'static [u8],
+    layout: Layout,
+    ceiling: Ceiling,
+    skip_trial: bool,
+) {
     let code_hash = Hash::of(code);
     while world.latest().header().code_hash != code_hash {
         let later = world.below(3) as u64;

@@ -7,6 +7,7 @@ mod disasters;
 mod everything;
 mod keys;
 mod migrations;
+mod schedules;
 mod way_back;
 
 use std::{ops::Range, thread};

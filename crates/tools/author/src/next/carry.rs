@@ -156,9 +156,7 @@ impl Writer<'_> {
             }
         };
         let mut name = path.rsplit("::").next().unwrap_or(path).to_snake_case();
-        if syn::parse_str::<syn::Ident>(&name).is_err()
-            || ["old", "key", "new", "lossless"].contains(&name.as_str())
-        {
+        if syn::parse_str::<syn::Ident>(&name).is_err() || ["old", "key", "new"].contains(&name.as_str()) {
             name.insert_str(0, "carry_");
         }
         self.functions

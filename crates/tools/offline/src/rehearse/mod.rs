@@ -6,6 +6,7 @@ mod machine;
 mod outlook;
 mod pool;
 mod report;
+mod scheduled;
 #[cfg(test)]
 mod tests;
 mod validator;
@@ -14,6 +15,7 @@ mod way_back;
 
 pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
+pub use scheduled::Scheduled;
 pub use waits::Wait;
 pub use way_back::Returned;
 
@@ -166,8 +168,14 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             accepted;
         !accepted
     });
-    let Offline { conversion, at_finish, disagreement } =
-        run_offline(&enacting(old)?, rules, &last, &history, &scratch, &mut comparison)?;
+    let Offline { conversion, at_finish, disagreement } = run_offline(
+        &enacting(old)?,
+        rules,
+        (&last, pool.scheduled.blocks),
+        &history,
+        &scratch,
+        &mut comparison,
+    )?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -200,6 +208,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             .collect(),
         not_covered: (review.not_covered.iter().cloned().chain(comparison.not_covered(&terms)))
             .chain((logic.current.manifest().reverts && !options.provisional).then(|| NO_RETURN.to_owned()))
+            .chain(pool.scheduled.not_covered())
             .chain([INTENT, UNTRIED].map(str::to_owned))
             .collect(),
         code_hash: logic.current.hash(),
@@ -222,6 +231,7 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
         ceiling_to_propose: ceiling(&costs, budget_ms),
         longest_wait: pool.waits.longest,
         writes: pool.writes,
+        scheduled: pool.scheduled,
         reads: Reads {
             checked: comparison.checked,
             wrong: comparison.answers.count,
@@ -364,6 +374,7 @@ fn run_live(
         let is_over = last.migration != earlier || costs.len() >= LOGIC_ONLY_BLOCKS;
         if last.migration.phase != Phase::Migrating && is_over {
             let supplies = Supplies::of(&validator.state)?;
+            scheduled::run(&mut validator, &mut calls, &cores, options.real_time)?;
             let (pool, peaks, slots) =
                 (take(&mut validator.pool), take(&mut validator.peaks), take(&mut validator.slots));
             let go_back = || way_back::rehearse(validator, &mut calls, &cores, options, scratch);
@@ -408,11 +419,11 @@ struct Offline {
     disagreement: Option<String>,
 }
 
-/// Converts in one shot and replays the rehearsal's calls, up to `last`. The result must keep the invariants.
+/// Converts in one shot and replays the rehearsal's calls, up to `last` and for `more` blocks. The result must keep the invariants.
 fn run_offline(
     before: &State,
     Rules { logic, terms, .. }: Rules,
-    last: &Header,
+    (last, more): (&Header, u64),
     history: &History,
     scratch: &Folder,
     comparison: &mut Comparison,
@@ -421,22 +432,25 @@ fn run_offline(
     if last.migration.phase.is_open() {
         return Ok(Offline { conversion, at_finish: None, disagreement: None });
     }
-    let meter = Meter::replaying(last.height - before.height());
-    for height in before.height() + 1..=last.height {
+    let (meter, mut at_finish) = (Meter::replaying(last.height + more - before.height()), None);
+    for height in before.height() + 1..=last.height + more {
         let block =
             history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))?;
-        if let Err(reason) = reference.apply(&block, &logic.current)? {
-            return Ok(Offline { conversion, at_finish: None, disagreement: Some(reason) });
+        let mut disagreement = reference.apply(&block, &logic.current)?.err();
+        if disagreement.is_none() && [last.height, last.height + more].contains(&height) {
+            let ((root, money), live) = (reference.recount(logic)?, block.header.ledger_root);
+            disagreement = (root != live).then(|| format!("the offline root is {root}, not {live}"));
+            at_finish.get_or_insert(money);
+        }
+        if disagreement.is_some() {
+            return Ok(Offline { conversion, at_finish, disagreement });
         }
         meter.add(1);
     }
     drop(meter);
     let (tree, description) = (reference.tree(), terms.new.as_ref());
     comparison.every_invariant(Invariants { tree, logic, description, when: " after the traffic" })?;
-    let (root, money) = reference.recount(logic)?;
-    let disagreement =
-        (root != last.ledger_root).then(|| format!("the offline root is {root}, not {}", last.ledger_root));
-    Ok(Offline { conversion, at_finish: Some(money), disagreement })
+    Ok(Offline { conversion, at_finish, disagreement: None })
 }
 
 /// The most steps of any block that kept the budget, and fewer than those of any that did not.

@@ -1,6 +1,6 @@
 //! The calls that wait for a rehearsal's blocks, and what became of them.
 
-use super::{Writes, waits::Waits};
+use super::{Scheduled, Writes, waits::Waits};
 use crate::{
     Error, Finding, Findings,
     compare::{is_breakdown, shortened},
@@ -18,6 +18,7 @@ pub struct Pool {
     waiting: VecDeque<Vec<Transaction>>,
     pub writes: Writes,
     pub traps: Findings,
+    pub scheduled: Scheduled,
     pub waits: Waits,
 }
 
@@ -57,6 +58,9 @@ impl Pool {
                 let item = shortened(&transaction.call);
                 self.traps.push(Finding { account: account.unwrap_or_default(), item, reason });
             }
+        }
+        if applied.due_weight > 0 {
+            self.scheduled.count(&receipts.postings)?;
         }
         self.writes.finalized += receipts.len() as u64;
         let ran = BTreeSet::from_iter(receipts.iter().map(|receipt| receipt.id));

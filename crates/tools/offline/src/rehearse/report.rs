@@ -65,6 +65,8 @@ pub struct Rehearsal {
     pub longest_wait: Option<Wait>,
     /// What became of the calls.
     pub writes: Writes,
+    /// What became of the scheduled ones.
+    pub scheduled: super::Scheduled,
     /// How the old and the new logic's answers compare.
     pub reads: Reads,
     /// The calls that both were to run.
@@ -246,6 +248,7 @@ pub fn problems(report: &Rehearsal, disagreement: Option<String>) -> Vec<String>
         .problems()
         .into_iter()
         .chain(others.into_iter().flatten())
+        .chain(report.scheduled.problems())
         .chain(report.review.sentences())
         .chain(report.returned.iter().flat_map(|it| it.problems.clone()))
         .collect()
@@ -298,6 +301,7 @@ impl fmt::Display for Rehearsal {
             f,
             "  writes       {submitted} sent: {finalized} final ({failed} failed), {refused} refused, {pending} pending"
         )?;
+        self.scheduled.fmt(f)?;
         let [checked, wrong, refused] =
             [self.reads.checked, self.reads.wrong, self.reads.refused].map(HumanCount);
         writeln!(

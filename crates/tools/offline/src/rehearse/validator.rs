@@ -27,6 +27,8 @@ pub struct Validator {
     capacity: Capacity,
     /// What running and committing the last block took.
     busy: Duration,
+    /// The next block is stamped no earlier than this.
+    pub earliest_ms: u64,
     pub pool: Pool,
     pub peaks: Peaks,
     pub slots: Vec<Slot>,
@@ -64,6 +66,7 @@ impl Validator {
             capacity: Capacity::default(),
             busy: Duration::ZERO,
             state,
+            earliest_ms: 0,
             pool: Pool::default(),
             peaks: Peaks::default(),
             slots: Vec::new(),
@@ -161,7 +164,7 @@ impl Validator {
         self.ask(Request::Prepare { parent: hash })?;
         staging += self.stage_until(slot, is_real_time)?;
 
-        let time_ms = parent.header().time_ms + self.state.params().block_time_ms;
+        let time_ms = self.earliest_ms.max(parent.header().time_ms + self.state.params().block_time_ms);
         let offer = Offer { parent: hash, time_ms, governance: demands(parent), transactions, late: None };
         let Answer::Built(built) = self.ask(Request::Build(offer))?.0 else { return Err(unserved()) };
         let Built { block, set_aside, .. } = *built;

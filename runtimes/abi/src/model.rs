@@ -1,18 +1,24 @@
-//! The registers of a test's ledger. Indexes and sums are counted afresh from the records.
+//! The registers of a small ledger in memory, for tests and examples. Indexes and sums are counted afresh from the records.
 
-use crate::{Result, require};
-use std::collections::{BTreeMap, BTreeSet};
-use stepwise_abi::{self as abi, Ask, Gift, Holding, Place, Register, RegisterKind, Request, Term};
+use crate::{self as abi, Ask, Gift, Holding, Place, Register, RegisterKind, Request, Term};
+use alloc::collections::{BTreeMap, BTreeSet};
+use alloc::{string::String, vec::Vec};
+
+type Result<T> = core::result::Result<T, String>;
+
+fn require(condition: bool, otherwise: &str) -> Result<()> {
+    condition.then_some(()).ok_or_else(|| otherwise.into())
+}
 
 /// The money in pots, by number, key, asset and bucket.
-pub(super) type Pots = BTreeMap<(u8, [Vec<u8>; 3]), u128>;
+pub type Pots = BTreeMap<(u8, [Vec<u8>; 3]), u128>;
 
 /// An index's number, a key, an account and a sub-key.
 type Listing = (u8, Vec<u8>, String, Option<Vec<u8>>);
 
 /// What some records add up to.
 #[derive(Clone, Default, PartialEq)]
-pub(super) struct Counted {
+pub struct Counted {
     listed: BTreeSet<Listing>,
     /// Each sum's low and high half.
     sums: BTreeMap<(u8, Vec<u8>), (u128, i128)>,
@@ -20,9 +26,10 @@ pub(super) struct Counted {
 
 /// The registers as one call or query finds them, and what it does with them.
 #[derive(Clone, Default)]
-pub(super) struct Session {
-    pub declared: Vec<Register>,
-    pub counted: Counted,
+pub struct Session {
+    declared: Vec<Register>,
+    counted: Counted,
+    /// What is left in the pots.
     pub pots: Pots,
     /// The holdings that left pots.
     pub taken: Vec<u8>,
@@ -38,7 +45,7 @@ impl Counted {
         mut output: &[u8],
         wanted: impl Fn(&Register) -> bool,
     ) -> Result<()> {
-        let cells = Vec::from_iter(std::iter::from_fn(|| abi::Cell::read(&mut output)));
+        let cells = Vec::from_iter(core::iter::from_fn(|| abi::Cell::read(&mut output)));
         require(cells.len() <= abi::MAX_CELLS, "a record has at most 8 cells")?;
         for cell in cells {
             let register = declared.iter().find(|it| cell.fits(it, place.entry.is_some()));
@@ -63,6 +70,19 @@ impl Counted {
         Ok(())
     }
 
+    /// The records that are due, each with its schedule.
+    pub fn due<'a>(
+        &'a self,
+        declared: &'a [Register],
+        time_ms: u64,
+    ) -> impl Iterator<Item = (&'a Register, Place<'a>)> {
+        self.listed.iter().filter_map(move |(number, key, account, entry)| {
+            let schedule = declared.iter().find(|it| it.number == *number && it.is_due())?;
+            (key.first_chunk() <= Some(&time_ms.to_be_bytes()))
+                .then_some((schedule, Place { account, entry: entry.as_deref() }))
+        })
+    }
+
     fn listed(&self, request: Request) -> impl Iterator<Item = abi::Listed<'_>> {
         let all =
             self.listed.iter().filter(move |it| it.0 == request.register && it.1.starts_with(request.key));
@@ -79,6 +99,7 @@ impl Counted {
 }
 
 impl Session {
+    /// Starts a call or a query.
     pub fn new(declared: Vec<Register>, counted: Counted, pots: Pots) -> Self {
         Self { declared, counted, pots, ..Self::default() }
     }
@@ -124,14 +145,14 @@ impl Session {
                 Ask::AtMost(bound, reason) if order(bound).is_gt() => reason,
                 _ => continue,
             };
-            return Err(String::from_utf8_lossy(reason).into_owned().into());
+            return Err(String::from_utf8_lossy(reason).into_owned());
         }
         Ok(())
     }
 }
 
 /// Puts a conversion's `gifts` in pots, which must be among the `new` registers, and gives them as holdings.
-pub(super) fn give(pots: &mut Pots, new: &[Register], mut gifts: &[u8]) -> Result<Vec<u8>> {
+pub fn give(pots: &mut Pots, new: &[Register], mut gifts: &[u8]) -> Result<Vec<u8>> {
     let mut given = Vec::new();
     while let Some(Gift { pot, key, money }) = Gift::read(&mut gifts) {
         let fits =

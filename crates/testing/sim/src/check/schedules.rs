@@ -1,0 +1,65 @@
+//! The part of the books that concerns registers: holds expire once, never early and soon, and every index and sum is right.
+
+use crate::{Books, Final};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use std::collections::BTreeSet;
+use stepwise_types::{Outcome, postings::Origin};
+
+/// The blocks for which a hold may outlive its expiry.
+const PATIENCE_BLOCKS: usize = 15;
+
+/// Applies a block's scheduled calls.
+pub fn expire(books: &mut Books, entry: &Final) -> Result<()> {
+    for posted in entry.receipts.postings.calls()?.into_iter().filter(|it| it.origin == Origin::Schedule) {
+        let (text, outcome) = posted.unsigned.context("it has no text")?;
+        let due = &serde_json::from_str::<Value>(&text)?["due"];
+        let account =
+            due["account"].as_str().and_then(|id| books.0.get_mut(id)).context("no such account")?;
+        let hold =
+            u64::from_str_radix(due["entry"].as_str().and_then(|key| key.get(8..)).unwrap_or_default(), 16)?;
+        let is_due = account.expiries.get(&hold).is_some_and(|time| *time <= entry.block.header.time_ms);
+        ensure!(is_due && outcome == Outcome::Succeeded, "{text} ended as {outcome:?}, and is due: {is_due}");
+        account.release(hold);
+    }
+    Ok(())
+}
+
+/// Compares the registers after the last block of `chain` with the books.
+pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
+    let Some(Final { state, .. }) = chain.last().filter(|entry| entry.layout >= 4) else { return Ok(()) };
+    let (height, earlier) = (state.height(), &chain[chain.len().saturating_sub(PATIENCE_BLOCKS)..]);
+    let first = books.0.values().flat_map(|account| account.expiries.values().copied()).min();
+    let listed = state.due_by(u64::MAX)?.into_iter().find(|it| it.schedule == "expiry");
+    ensure!(
+        listed.map(|it| u64::MAX - it.late_ms) == first,
+        "block {height} lists another first expiry than {first:?}"
+    );
+    let is_late = first.is_some_and(|first| earlier.iter().all(|it| first <= it.block.header.time_ms));
+    ensure!(!is_late, "block {height} still has a hold that expired {PATIENCE_BLOCKS} blocks before");
+    if state.system().open_migration().is_some_and(|migration| migration.to == 4) {
+        return Ok(());
+    }
+    for owner in BTreeSet::from_iter(books.0.values().map(|account| account.owner)) {
+        let ask = |name: &str| {
+            Ok::<Value, anyhow::Error>(state.query(&json!({name: {"owner": owner}}).to_string())?.parse()?)
+        };
+        let owned = || books.0.iter().filter(|(_, account)| account.owner == owner);
+        let available: u64 = owned().map(|(_, account)| account.balance).sum();
+        let held: u64 = owned().flat_map(|(_, account)| account.holds.values()).map(|hold| hold.0).sum();
+        let [accounts, available, held] = [owned().count() as u64, available, held].map(|it| it.to_string());
+        let right = json!({"accounts": accounts, "available": available, "held": held});
+        ensure!(ask("position")? == right, "in block {height}, the position of {owner} is not {right}");
+        let listed: BTreeSet<String> = serde_json::from_value(ask("accounts")?["accounts"].take())?;
+        ensure!(listed.iter().eq(owned().map(|it| it.0)), "block {height} lists {listed:?} for {owner}");
+    }
+    Ok(())
+}
+
+/// An answer without the fields that the layout after v4 adds to an account.
+pub fn without_added_fields(mut answer: Value) -> Value {
+    if let Some(row) = answer.as_object_mut().filter(|row| row.contains_key("owed")) {
+        row.retain(|field, _| ["account", "owner", "balance"].contains(&field.as_str()));
+    }
+    answer
+}

@@ -1,0 +1,39 @@
+//! Holds that expire, while the layout and the rules change under them.
+
+use super::{
+    payments::{draw_account, draw_hold, follow},
+    upgrade::enact,
+};
+use crate::{
+    Call,
+    modules::{V2, V3, V4, V4_1, V5},
+    run::{World, account_id},
+};
+use futures::future::join_all;
+use stepwise_types::governance::Ceiling;
+
+/// Returns once the last migration has finished. Only those that build registers get the `ceiling`.
+pub async fn upgrade(world: &World, ceiling: Ceiling) {
+    for (code, layout) in [(V2.sound, 2), (V3.sound, 3), (V4, 4), (V4_1, 4), (V5, 5)] {
+        if world.latest().system().layout <= layout {
+            enact(world, code, layout, if layout < 4 { Ceiling::default() } else { ceiling }, false).await;
+            world.wait(|state| state.system().open_migration().is_none()).await;
+        }
+    }
+}
+
+/// Places several holds with one expiry at a time. Other clients release some of them first, and use their ids again.
+pub async fn place_holds(world: &World) {
+    while !world.is_settling() {
+        world.host.sleep(world.block_time()).await;
+        let latest = world.latest();
+        let expires_ms = latest.header().time_ms + world.up_to(12 * world.block_time()).as_millis() as u64;
+        let holds = (0..if latest.system().layout < 4 { 0 } else { world.pick(&[1, 3, 12]) }).map(|_| {
+            let index = draw_account(world);
+            let (account, hold, amount) =
+                (account_id(index), draw_hold(world, index), world.below(90) as u64);
+            world.sign(index, Call::PlaceExpiring { account, hold, amount, expires_ms }, 10)
+        });
+        join_all(Vec::from_iter(holds).iter().map(|hold| follow(world, hold))).await;
+    }
+}

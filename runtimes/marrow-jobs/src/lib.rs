@@ -1,0 +1,105 @@
+//! An upgrade of marrow-v4.1 with examples of work across accounts. `docs/upgrade/across-accounts.md` explains them.
+
+#![no_std]
+
+extern crate alloc;
+
+mod calls;
+mod changeover;
+mod charges;
+mod layout;
+mod merges;
+mod numbers;
+
+pub use layout::{Account, Records};
+
+use alloc::string::String;
+use marrow_common::rows::Row;
+use marrow_v2::Currency;
+use marrow_v3::rows;
+use marrow_v4::{Hold, LayoutV4, Query, registers};
+use stepwise_sdk::{Context, Imported, Ledger, Places, Record, Register, Result, Runtime, Signer, Upgrade};
+
+#[cfg(feature = "module")]
+stepwise_sdk::export_runtime!(Jobs, converts);
+
+/// The account that gets the fees, the dormant balances and the rounding. It must be opened before the upgrade.
+pub const TREASURY: &str = "treasury";
+
+/// The time of the changeover and of the first charges: the start of 2026.
+pub const CUT_OFF_MS: u64 = 1_767_225_600_000;
+
+/// The rules.
+pub struct Jobs;
+
+impl Runtime for Jobs {
+    const NAME: &str = "marrow-jobs";
+    const NEEDS: &[Register] = &[registers::POSITION];
+    type Layout = Records;
+    type Call = calls::Call;
+    type Query = Query;
+    type Row = Row;
+
+    fn prepare(call: &Self::Call, places: &mut Places) -> Result<()> {
+        call.prepare(places)
+    }
+
+    fn execute(ledger: &mut Ledger<Records>, signer: Signer, call: Self::Call) -> Result<()> {
+        call.execute(ledger, signer)
+    }
+
+    fn due(ledger: &mut Ledger<Records>, schedule: Register, record: Record<Records>) -> Result<()> {
+        let (Record::Header(id, _) | Record::Entry(id, ..)) = record else { return Ok(()) };
+        charges::assess(ledger, id, None)?;
+        match schedule {
+            charges::FEES | charges::DORMANCY => charges::collect(ledger, id),
+            changeover::SCHEDULE => changeover::convert_some(ledger, id),
+            merges::SCHEDULE => merges::move_some_holds(ledger, id),
+            _ => registers::expire(ledger, record),
+        }?;
+        merges::forward(ledger, id)
+    }
+
+    fn query(ledger: &Ledger<Records>, mut query: Query) -> Result<String> {
+        match &mut query {
+            Query::Account(query) => calls::resolve(ledger, &mut query.account, None)?,
+            Query::Hold(query) => calls::resolve(ledger, &mut query.account, Some(query.hold))?,
+            Query::Holds(query) => calls::resolve(ledger, &mut query.account, None)?,
+            Query::HoldCounts(query) => calls::resolve(ledger, &mut query.account, None)?,
+            Query::Currency(_) | Query::Accounts(_) | Query::Position(_) => {}
+        }
+        query.answer(ledger, |account| account.hold_counts)
+    }
+
+    fn import(header: Option<Account>, row: Row) -> Result<Imported<Records>> {
+        rows::import(header, row, |account: &mut Account| &mut account.hold_counts)
+    }
+
+    fn export(record: Record<Records>) -> Result<String> {
+        rows::export(record)
+    }
+}
+
+impl Upgrade for Jobs {
+    type Previous = LayoutV4;
+
+    fn convert_header_in(old: marrow_v4::Account, context: &mut Context) -> Result<Account> {
+        Ok(Account { number: Some(numbers::for_id(context.id())), ..old.into() })
+    }
+
+    fn convert_entry(_: &[u8], old: Hold) -> Result<Hold> {
+        Ok(old)
+    }
+
+    fn convert_setting(_: &[u8], old: Currency) -> Result<Currency> {
+        Ok(old)
+    }
+}
+
+fn account(ledger: &Ledger<Records>, id: &str) -> Result<Account> {
+    Ok(ledger.header(id)?.ok_or("the account does not exist")?)
+}
+
+fn treasury(ledger: &Ledger<Records>) -> Result<Account> {
+    Ok(ledger.header(TREASURY)?.ok_or("the account `treasury` does not exist")?)
+}
