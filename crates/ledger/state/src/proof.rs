@@ -36,7 +36,30 @@ enum Shown {
 pub struct Exhibits {
     shown: Mutex<BTreeMap<Hash, Shown>>,
     /// For a prover: the subtrees of its own tree that may be shown next.
-    at_hand: Mutex<BTreeMap<Hash, (Range, Link)>>,
+    at_hand: Mutex<BTreeMap<Hash, (Range, Subtree)>>,
+}
+
+/// A part of the prover's tree. A record holds several levels of the binary trie, which are hashed once when it is opened.
+enum Subtree {
+    Closed(Link),
+    Opened(Summary, Box<[Subtree; 2]>),
+}
+
+impl Subtree {
+    fn over(children: &[Link]) -> Self {
+        if let [only] = children {
+            return Self::Closed(only.clone());
+        }
+        let (left, right) = halves(children);
+        let sides = Box::new([Self::over(left), Self::over(right)]);
+        Self::Opened(Summary::parent(sides[0].summary(), sides[1].summary()), sides)
+    }
+
+    fn summary(&self) -> &Summary {
+        match self {
+            Self::Closed(Link { summary, .. }) | Self::Opened(summary, _) => summary,
+        }
+    }
 }
 
 impl Tree {
@@ -44,7 +67,8 @@ impl Tree {
     /// committed.
     pub fn prove<T>(&self, read: impl FnOnce(Tree) -> T) -> Result<(T, Proof)> {
         let tops = Range::ALL.into_iter().filter_map(|range| Some((range, self.top(range).clone()?)));
-        let at_hand = Mutex::new(tops.map(|top| (top.1.summary.hash, top)).collect());
+        let at_hand =
+            Mutex::new(tops.map(|(range, top)| (top.summary.hash, (range, Subtree::Closed(top)))).collect());
         let exhibits = Arc::new(Exhibits { at_hand, ..Exhibits::default() });
         let result = read(exhibits.tree(self.roots())?);
         let shown = exhibits.shown.lock().values().cloned().collect();
@@ -108,21 +132,25 @@ impl Exhibits {
     }
 
     fn show(&self, hash: &Hash) -> Result<Shown> {
-        if let Some(node) = self.shown.lock().get(hash) {
+        let mut shown = self.shown.lock();
+        if let Some(node) = shown.get(hash) {
             return Ok(node.clone());
         }
-        let (range, link) = self.at_hand.lock().get(hash).cloned().ok_or(Fault::Unproven)?;
-        let trie = Trie::cold(range);
-        let node = if trie.is_page(&link) {
-            Shown::Page(link.page(trie.heat)?.to_vec())
-        } else {
-            let children = link.children(trie.heat)?;
-            let (left, right) = halves(&children);
-            let sides = [trie.join(left)?, trie.join(right)?].map(|side| side.expect("no half is empty"));
-            self.at_hand.lock().extend(sides.iter().map(|side| (side.summary.hash, (range, side.clone()))));
-            Shown::Branch(Box::new(sides.map(|side| side.summary)))
+        let (range, mut subtree) = self.at_hand.lock().remove(hash).ok_or(Fault::Unproven)?;
+        if let Subtree::Closed(link) = &subtree
+            && !Trie::cold(range).is_page(link)
+        {
+            subtree = Subtree::over(&link.children(Heat::Hot)?);
+        }
+        let node = match subtree {
+            Subtree::Closed(link) => Shown::Page(link.page(Heat::Cold)?.to_vec()),
+            Subtree::Opened(_, sides) => {
+                let summaries = sides.each_ref().map(|side| side.summary().clone());
+                self.at_hand.lock().extend(sides.map(|side| (side.summary().hash, (range, side))));
+                Shown::Branch(Box::new(summaries))
+            }
         };
-        self.shown.lock().insert(*hash, node.clone());
+        shown.insert(*hash, node.clone());
         Ok(node)
     }
 }

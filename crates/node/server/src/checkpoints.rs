@@ -2,11 +2,10 @@
 
 use crate::{App, extract, refusal::Refusal};
 use axum::{
-    extract::{self as axum_extract, Request},
+    extract::Request,
     middleware::Next,
     response::{AppendHeaders, IntoResponse, Response},
 };
-use std::sync::Arc;
 use stepwise_chain::{self as chain, Error, History, Sealed};
 use stepwise_engine::State;
 use stepwise_trust::Relation;
@@ -16,22 +15,18 @@ use stepwise_types::{
 };
 
 /// Checks the request's checkpoint, if it has one, and gives it the next.
-pub async fn exchange(
-    axum_extract::State(app): axum_extract::State<Arc<App>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, Refusal> {
+pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Response, Refusal> {
     // A node that does not serve refuses by itself, or marks its answer as stale.
     let Some(text) = request.headers().get(SEEN_HEADER).filter(|_| app.node.serving().is_ok()) else {
         return Ok(next.run(request).await);
     };
     let seen: Checkpoint = text.to_str().unwrap_or_default().parse().map_err(extract::malformed)?;
-    let is_void = check(&app, &seen).await? == Standing::Void;
+    let is_void = Box::pin(check(app, &seen)).await? == Standing::Void;
     let response = next.run(request).await;
     // This is read after the answer, so that it covers every block that the answer shows.
     let latest = match app.node.serving() {
         Ok(state) if is_void || seen.sealed.is_none() || state.height() > seen.height => {
-            latest(&app, state).await
+            Box::pin(latest(app, state)).await
         }
         _ => None,
     };

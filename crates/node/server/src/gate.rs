@@ -1,49 +1,87 @@
-//! What every request passes, whatever its route.
+//! What every request passes, whatever its route: the checks of its host and its viewer, its lane and its checkpoint.
+//!
+//! These are one middleware, because every layer clones all those inside it for each request.
 
 use crate::{
     App,
     access::{Viewer, audience, public_problem},
+    checkpoints,
+    connections::Origin,
     hosts::Hosts,
-    lanes,
+    lanes::{self, Lane},
     refusal::Refusal,
 };
 use axum::{
-    Extension, Router,
+    Router,
     extract::{MatchedPath, Request, State},
-    http::{HeaderName, HeaderValue, header},
+    http::{HeaderName, HeaderValue, Method, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
-use std::sync::Arc;
+use futures::FutureExt;
+use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::api::{CHAIN_HEADER, Problem};
+use utoipa::openapi::Paths;
+
+/// The lane of each route that has one, for reading and for posting.
+#[derive(Clone, Default)]
+pub struct Lanes(BTreeMap<String, [Option<Lane>; 2]>);
+
+impl Lanes {
+    pub fn add(&mut self, lane: Lane, routes: &Paths) {
+        for (route, methods) in &routes.paths {
+            let places =
+                self.0.entry(route.clone()).or_default().iter_mut().zip([&methods.get, &methods.post]);
+            places
+                .filter(|(_, operation)| operation.is_some())
+                .for_each(|(place, _)| *place = Some(lane.clone()));
+        }
+    }
+
+    fn of(&self, method: &Method, route: &str) -> Option<&Lane> {
+        let [reading, posting] = self.0.get(route)?;
+        match *method {
+            Method::GET | Method::HEAD => reading.as_ref(),
+            Method::POST => posting.as_ref(),
+            _ => None,
+        }
+    }
+}
 
 struct Gate {
+    lanes: Lanes,
     app: Arc<App>,
     hosts: Hosts,
     chain_id: HeaderValue,
 }
 
 /// Puts the gate in front of all routes. None may be added after this.
-pub fn around(router: Router<Arc<App>>, app: &Arc<App>, hosts: Hosts) -> Router {
+pub fn around(router: Router<Arc<App>>, app: &Arc<App>, lanes: &Lanes, hosts: Hosts) -> Router {
     let chain_id = app.node.chain_id().to_string().try_into().expect("it is hex");
-    let gate = Arc::new(Gate { app: app.clone(), hosts, chain_id });
+    let gate = Arc::new(Gate { app: app.clone(), lanes: lanes.clone(), hosts, chain_id });
     router.layer(middleware::from_fn_with_state(gate, pass)).with_state(app.clone())
 }
 
-async fn pass(
-    State(gate): State<Arc<Gate>>,
-    Extension(viewer): Extension<Viewer>,
-    request: Request,
-    next: Next,
-) -> Response {
+async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Response {
+    let known = request.extensions().get::<Viewer>().zip(request.extensions().get::<Origin>());
+    let (&viewer, &origin) = known.expect("its connection has named both");
     let matched = request.extensions().get::<MatchedPath>().cloned();
     let route = matched.as_ref().map_or("other", MatchedPath::as_str);
     let allowed = gate
         .hosts
         .check(request.headers())
         .and_then(|()| viewer.belongs_to(audience(request.method(), route)));
-    let mut response = match allowed {
-        Ok(()) => next.run(request).await,
+    let mut response = match allowed.map(|()| gate.lanes.of(request.method(), route)) {
+        Ok(None) => next.run(request).await,
+        // The check of a checkpoint may wait, and would take the places that operators need.
+        Ok(Some(lane)) if lane.limits.reserved => {
+            lanes::pass(lane, origin, request, |request| next.run(request)).await.into_response()
+        }
+        Ok(Some(lane)) => {
+            let handler =
+                |request| checkpoints::exchange(&gate.app, request, next).map(IntoResponse::into_response);
+            lanes::pass(lane, origin, request, handler).await.into_response()
+        }
         Err(problem) => {
             lanes::discard(request.into_body().into_data_stream());
             Refusal(problem).into_response()

@@ -7,7 +7,7 @@ use crate::{
 };
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
-    extract::{Extension, Request, State},
+    extract::{DefaultBodyLimit, Extension, Request, State},
     http::{StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -49,7 +49,7 @@ pub struct Limits {
 /// One kind of work, with room of its own.
 #[derive(Clone)]
 pub struct Lane {
-    limits: Limits,
+    pub limits: Limits,
     requests: Arc<Semaphore>,
     memory: Arc<Semaphore>,
     rate: Arc<Rate>,
@@ -69,12 +69,22 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
     }
 }
 
-/// The middleware: receives the body, then runs the handler if the lane has room.
+/// [`pass`] as a middleware.
 pub async fn admit(
     State(lane): State<Lane>,
     Extension(origin): Extension<Origin>,
     request: Request,
     next: Next,
+) -> Result<Response, Refusal> {
+    pass(&lane, origin, request, |request| next.run(request)).await
+}
+
+/// Receives the body, then runs the handler if the lane has room.
+pub async fn pass<F: Future<Output = Response>>(
+    lane: &Lane,
+    origin: Origin,
+    request: Request,
+    handler: impl FnOnce(Request) -> F,
 ) -> Result<Response, Refusal> {
     let (parts, body) = request.into_parts();
     if origin.is_spare && !lane.limits.reserved {
@@ -91,8 +101,14 @@ pub async fn admit(
         // Left open, the connections of refused requests would take the other lanes' share.
         return Ok(([(header::CONNECTION, "close")], busy("requests")).into_response());
     };
-    let (parts, answer) = next.run(Request::from_parts(parts, body.clone().into())).await.into_parts();
+    let mut request = Request::from_parts(parts, body.clone().into());
+    DefaultBodyLimit::disable().apply(&mut request);
+    let response = handler(request).await;
     drop(body);
+    if response.body().size_hint().upper().is_some_and(|bytes| bytes <= FREE_BYTES as u64) {
+        return Ok(response);
+    }
+    let (parts, answer) = response.into_parts();
     // A 4xx would tell the sender that nothing was taken.
     let no_room = |refusal| match parts.status {
         StatusCode::ACCEPTED => Problem::new(Cause::AnswerLost, "send the same bytes again").into(),

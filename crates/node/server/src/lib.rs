@@ -101,15 +101,16 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         node,
     });
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
-    let router = routes::router(&app, requests_per_second);
+    let mut lanes = gate::Lanes::default();
+    let router = routes::router(requests_per_second, &mut lanes);
     let secure = async {
         let Some((listener, tls)) = tls else { return };
         // A client checks the name itself, by the node's certificate.
-        let router = gate::around(router.clone(), &app, Hosts::Any);
+        let router = gate::around(router.clone(), &app, &lanes, Hosts::Any);
         tokio::join!(tls.clone().follow(), connections::accept(listener, Door::Tls(tls), router, limit));
     };
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
-    let plain = connections::accept(listener, door, gate::around(router.clone(), &app, hosts), limit);
+    let plain = connections::accept(listener, door, gate::around(router.clone(), &app, &lanes, hosts), limit);
     tokio::join!(recent::follow(&app), payments::follow(&app), plain, secure);
     Ok(())
 }

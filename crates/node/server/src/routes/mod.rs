@@ -14,7 +14,8 @@ pub use recovery::LastTestimony;
 pub use tip::LastRound;
 
 use crate::{
-    App, checkpoints,
+    App,
+    gate::Lanes,
     lanes::{self, Lane, Limits},
     openapi,
     refusal::Refusal,
@@ -22,9 +23,8 @@ use crate::{
 };
 use axum::{
     Router,
-    extract::{DefaultBodyLimit, Request, State},
+    extract::{Request, State},
     http::header,
-    middleware,
     routing::get,
 };
 use bytes::Bytes;
@@ -53,26 +53,20 @@ const RECOVERING: Limits =
 const CHANGING_KEYS: Limits = Limits { body_bytes: 8 << 10, ..GOVERNING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
-pub fn router(app: &Arc<App>, requests_per_second: NonZeroU32) -> Router<Arc<App>> {
-    let (router, document) = routes(requests_per_second, Some(app)).split_for_parts();
+pub fn router(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Router<Arc<App>> {
+    let (router, document) = routes(requests_per_second, lanes).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .fallback(async |request| refuse(request, Cause::NotFound))
         .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
-        .layer(DefaultBodyLimit::disable())
 }
 
-/// Without an `app` they serve only for their document.
-fn routes(requests_per_second: NonZeroU32, app: Option<&Arc<App>>) -> Routes {
-    let lane = |limits: Limits, routes: Vec<_>| {
-        let mut routes = routes.into_iter().fold(Routes::new(), Routes::routes);
-        // A check may wait, and would take the places that operators need.
-        if let Some(app) = app.filter(|_| !limits.reserved) {
-            routes = routes.route_layer(middleware::from_fn_with_state(app.clone(), checkpoints::exchange));
-        }
+fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
+    let mut lane = |limits: Limits, routes: Vec<_>| {
+        let routes = routes.into_iter().fold(Routes::new(), Routes::routes);
+        lanes.add(Lane::new(limits, requests_per_second), &routes.get_openapi().paths);
         routes
-            .route_layer(middleware::from_fn_with_state(Lane::new(limits, requests_per_second), lanes::admit))
     };
     let following = vec![routes!(ledger::transaction), routes!(blocks::block), routes!(blocks::results)];
     let watching = vec![
@@ -119,7 +113,7 @@ mod tests {
     #[test]
     fn the_openapi_document_in_the_repository_is_current() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/openapi.json");
-        let document = openapi::finish(routes(NonZeroU32::MIN, None).into_openapi()) + "\n";
+        let document = openapi::finish(routes(NonZeroU32::MIN, &mut Lanes::default()).into_openapi()) + "\n";
         if std::env::var_os("UPDATE_OPENAPI").is_some() {
             std::fs::write(path, &document).unwrap();
         }
