@@ -87,10 +87,11 @@ def test_a_query_tells_another_members_account_from_an_absent_one_in_no_way(net)
 
 def test_a_member_acts_only_in_its_own_name_and_copies_no_ledger(net):
     theirs = net.client("rival").sign(Key.load(net.folder / "net/keys/1.key"), calls.open_account("x"))
-    assert net.ask("bank", "/v1/transactions", json.loads(theirs.to_json())).status == 403
+    for route in ["/v1/transactions", "/v1/outcome"]:
+        assert net.ask("bank", route, json.loads(theirs.to_json())).status == 403
     assert net.ask("bank", f"/v1/members/{net.rival}").status == 403
     save = ["snapshot", "save", "--chain-id", net.chain, "--out=snapshot"]
-    assert net.ask("bank", "/v1/sync", {}).status == 403
+    assert "another role" in net.attempt_as("bank", *save).stderr
     net.run_as("operator", *save)
 
 

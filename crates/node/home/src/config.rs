@@ -15,8 +15,8 @@ use stepwise_types::PublicKey;
 pub struct Config {
     /// Where the HTTP API listens.
     pub api: SocketAddr,
-    /// Whether that listener answers without the home's token. Homes from before tokens lack the line, and stay open.
-    #[serde(default = "before_tokens")]
+    /// Whether that listener answers without the home's token. An open home lacks the line, as one of 0.6.0 does.
+    #[serde(default = "before_tokens", skip_serializing_if = "bool::clone")]
     pub api_open: bool,
     /// Where the API listens for clients with certificates.
     pub tls_api: Option<SocketAddr>,

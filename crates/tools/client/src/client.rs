@@ -33,6 +33,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct Client {
     http: reqwest::Client,
     secret_url: Arc<str>,
+    /// The same with the token that the environment names, if that applies.
+    url_with_token: Arc<str>,
     /// The same without a password.
     url: Arc<str>,
     timeout: Duration,
@@ -80,14 +82,24 @@ impl Client {
             builder = certificates.apply(builder).map_err(unusable)?;
         }
         let http = builder.build().map_err(|error| unusable(error.into()))?;
+        let given = parsed.clone();
         // The token is for this machine's node, and no other machine is told it.
         if parsed.scheme() == "http" && is_loopback(&parsed) && parsed.password().is_none() {
             let _ = parsed.set_password(local_token().map_err(|error| unusable(error.into()))?.as_deref());
         }
         let mut name = parsed.clone();
         name.set_password(None).map_err(|()| refuse("it has no host".to_owned()))?;
-        let [secret_url, url] = [parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
-        Ok(Self { http, secret_url, url, timeout: DEFAULT_TIMEOUT, chain_id: None, seen: None })
+        let [secret_url, url_with_token, url] =
+            [given, parsed, name].map(|url| url.as_str().trim_end_matches('/').into());
+        Ok(Self {
+            http,
+            secret_url,
+            url_with_token,
+            url,
+            timeout: DEFAULT_TIMEOUT,
+            chain_id: None,
+            seen: None,
+        })
     }
 
     /// The same client with another limit on one attempt. Time that a call asks to wait is added.
@@ -113,6 +125,11 @@ impl Client {
     /// The same with its password, for a file of settings. Never print it.
     pub fn secret_url(&self) -> &str {
         &self.secret_url
+    }
+
+    /// The same with the token that it sends, for a process that will not have this environment.
+    pub fn url_with_token(&self) -> &str {
+        &self.url_with_token
     }
 
     /// Succeeds if the node is up to date and answers clients.
@@ -316,7 +333,7 @@ impl Client {
     }
 
     fn get(&self, path: &str) -> RequestBuilder {
-        self.http.get(format!("{}{path}", self.secret_url)).timeout(self.timeout)
+        self.http.get(format!("{}{path}", self.url_with_token)).timeout(self.timeout)
     }
 
     fn wait(&self, path: &str, wait: Duration) -> RequestBuilder {
@@ -335,7 +352,7 @@ impl Client {
     }
 
     pub(crate) fn post_bytes(&self, path: &str, content_type: &'static str, body: Vec<u8>) -> RequestBuilder {
-        let request = self.http.post(format!("{}{path}", self.secret_url));
+        let request = self.http.post(format!("{}{path}", self.url_with_token));
         request.header(header::CONTENT_TYPE, content_type).body(body).timeout(self.timeout)
     }
 

@@ -2,11 +2,15 @@
 
 use crate::{Client, Error, Nodes, Verifier, nodes::POLL};
 use futures::{StreamExt, stream::FuturesUnordered};
+use std::time::Duration;
 use stepwise_types::{
     Height,
     api::{Cause, Problem, ProofForm, ProvenAnswer, SignedAnswer},
 };
 use tokio::time::{Instant, timeout_at};
+
+/// Once one validator has answered, the others get this long before all are asked again.
+const GRACE: Duration = Duration::from_secs(3);
 
 impl Verifier {
     /// Asks all nodes at once. Signatures add up only on the same block, so if the nodes are at different heights, it
@@ -23,7 +27,8 @@ impl Verifier {
             };
             let mut asked = FuturesUnordered::from_iter(nodes.clients().iter().map(ask));
             let (mut answers, mut errors, mut lack) = (Vec::<ProvenAnswer>::new(), Vec::new(), String::new());
-            while let Ok(Some(result)) = timeout_at(nodes.deadline(), asked.next()).await {
+            let mut end = nodes.deadline();
+            while let Ok(Some(result)) = timeout_at(end, asked.next()).await {
                 match result {
                     Ok(answer) => {
                         let joined = joined(answer, &answers);
@@ -32,6 +37,7 @@ impl Verifier {
                             Err(short) => lack = short.0,
                         }
                         answers.push(joined);
+                        end = end.min(Instant::now() + GRACE);
                     }
                     Err(error) => errors.push(error),
                 }

@@ -39,3 +39,25 @@ pub fn row_is_for(row: &str, member: &PublicKey) -> bool {
         || super::row_owner(row) == Some(*member)
         || fields.len() == currency.len() && currency.iter().all(|name| fields.contains_key(*name))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde_json::json;
+
+    #[test]
+    fn a_setting_is_closed_unless_its_row_says_otherwise() {
+        let [own, other] = [1, 2].map(|byte| PublicKey([byte; 32]));
+        let is_shown = |row: serde_json::Value| row_is_for(&row.to_string(), &own);
+        let currency = json!({"currency": "USD", "decimals": 2, "issuer": other, "supply": "5"});
+        assert!(
+            [json!({"owner": own}), json!({"fee": 1, "public": true}), currency].into_iter().all(is_shown)
+        );
+        let position = json!({"currency": "USD", "decimals": 2, "member": other, "position": "5"});
+        assert!(
+            ![json!({"owner": other}), json!({"public": "no"}), position, json!(null)]
+                .into_iter()
+                .any(is_shown)
+        );
+    }
+}

@@ -95,12 +95,14 @@ impl Job {
         let prepare = async {
             let nodes = Nodes::new(clients.clone(), ABSENCE_PATIENCE)?;
             let held = Vec::from_iter(keys.iter().map(SecretKey::public));
-            let members = source::members(&nodes).await?;
+            let mut members = source::members(&nodes).await?;
             let opening = match self.snapshot.clone() {
                 Some(dir) => blocking(move || Ok(Snapshot::open(&dir, Runtimes::default())?)).await?,
                 None => source::save_snapshot(&nodes, scratch.path()).await?,
             };
             let (job, opening) = (self.clone(), opening.state().clone());
+            // It signs only with first keys.
+            members.retain(|id| opening.system().keyring.of(id).keys.contains(id));
             let (schedule, opening) =
                 blocking(move || Ok((job.schedule(&opening, &held, &members)?, opening))).await?;
             let (giant, record) = (schedule.giant.clone(), record.clone());

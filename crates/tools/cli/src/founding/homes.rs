@@ -193,7 +193,7 @@ async fn join(Join { seat, peers, chain_id, nodes }: Join) -> anyhow::Result<Hom
 async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let nodes = NodeUrls { clients: arguments.upstream.clone() }.for_reading(None)?;
     let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
-    let upstream = arguments.upstream.iter().map(|client| client.secret_url().to_owned()).collect();
+    let upstream = arguments.upstream.iter().map(|client| client.url_with_token().to_owned()).collect();
     let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
     let create = || {
         let home = Home::create(&arguments.home, &config, &genesis, None)?;
