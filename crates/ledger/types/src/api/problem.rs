@@ -37,7 +37,7 @@ causes! {
     ExpiryTooFar, "expiry-too-far", 400, "The expiry height is too far ahead";
     Unauthorized, "unauthorized", 401, "The request needs the node's token";
     Forbidden, "forbidden", 403, "The client's certificate does not allow this";
-    NotMember, "not-member", 403, "The signer is not a member, or the key is not one of its own";
+    NotMember, "not-member", 403, "The signer is not a member";
     WrongHost, "wrong-host", 403, "The node is not known by this name";
     NotFound, "not-found", 404, "There is nothing at this address";
     WrongMethod, "wrong-method", 405, "The route does not take this method";
