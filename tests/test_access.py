@@ -6,7 +6,18 @@ import os
 import pytest
 import urllib3
 from access import PrivateNet
-from harness import PROGRAM, ROOT, RUNTIMES, attempt, eventually, fetch, own_ports, running, stepwise
+from harness import (
+    PROGRAM,
+    ROOT,
+    RUNTIMES,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    own_ports,
+    running,
+    stepwise,
+)
 from stepwise_client import Client, Key, Refused, Succeeded, calls
 
 SECRET = "rivals-secret"
@@ -141,6 +152,38 @@ def test_python_pays_and_reads_with_a_certificate(net):
     assert client.account("ours").value.owner == net.bank
     with pytest.raises(Refused, match="forbidden"):
         client.account(SECRET)
+
+
+def test_a_member_gets_only_its_own_postings_statements_and_payments(net):
+    home, (port,) = net.folder / "indexed", own_ports(1)
+    api, url = follower(net, home), f"https://localhost:{port}"
+    net.add_listener(home, port)
+    fund = calls.transfer("DE77100000000000000000", SECRET, 987_654_321)
+    funded = net.run("tx", "send", fund, "--key=genesis/keys")
+    net.send("bank", {"open": {"account": "paid"}})
+    paid = net.send("rival", json.loads(calls.transfer(SECRET, "paid", 5)))
+    with running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "indexed.log"):
+        eventually(
+            "the index", lambda: fetch(f"http://{api}/v1/statement?account=paid&from=1&to={paid['height']}")
+        )
+        for path in ["feed?from=1", "statement?account=paid&from=1", f"payments?id={paid['id']}"]:
+            answer = net.ask("bank", f"/v1/{path}", url=url)
+            call = answer.json()["calls"][-1]
+            assert (call["id"], call["excerpt"], [it["after"] for it in call["postings"]]) == (
+                paid["id"],
+                True,
+                ["5"],
+            )
+            assert b"9876543" not in answer.data and json.loads(call["call"])["transfer"]["from"] == SECRET
+        found = [
+            net.ask(who, f"/v1/payments?id={funded['id']}", url=url).json()["calls"]
+            for who in ["bank", "rival"]
+        ]
+        assert list(map(len, found)) == [0, 1]
+        for path in ["feed?from=1&", "statement?from=1&", "balance?"]:
+            answers = [net.ask("bank", f"/v1/{path}account={it}", url=url) for it in [SECRET, "absent"]]
+            assert {(it.status, it.data) for it in answers} == {(403, answers[0].data)}
+        assert net.ask("bank", f"/v1/feed?from=1&owner={net.rival}", url=url).status == 403
 
 
 def test_a_withdrawal_reaches_an_open_connection_and_a_broken_list_lets_nobody_in(net):

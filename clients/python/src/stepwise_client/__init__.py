@@ -1,15 +1,17 @@
 """A client of Stepwise's HTTP API, with the calls and queries of Marrow's ledger."""
 
 from . import calls
-from .answers import Account, FeedCall, FeedPage, Funds, Hold, Read, Status
+from .answers import Account, FeedCall, FeedPage, Funds, Hold, Posting, Read, Status
 from .client import Client
 from .credentials import Tls
 from .nodes import Pruned, Refused, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .signing import Key, Transaction
+from .statements import Balances, Statement
 
 __all__ = [
     "Account",
+    "Balances",
     "Client",
     "Expired",
     "Failed",
@@ -19,10 +21,12 @@ __all__ = [
     "Hold",
     "Key",
     "Outcome",
+    "Posting",
     "Pruned",
     "Read",
     "Refused",
     "Rejected",
+    "Statement",
     "Status",
     "Succeeded",
     "Tls",

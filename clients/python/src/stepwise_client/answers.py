@@ -80,10 +80,29 @@ class Hold:
 
 
 @dataclass(frozen=True)
+class Posting:
+    """One change of the money in an account's header, or in its `entry` with this sub-key in hex."""
+
+    account: str
+    asset: str
+    bucket: str
+    before: int
+    after: int
+    entry: str | None
+
+    @classmethod
+    def parse(cls, body: Json) -> Self:
+        """Reads an element of a call's `postings`."""
+        amounts = int(body["before"]), int(body["after"])
+        return cls(body["account"], body["asset"], body["bucket"], *amounts, body.get("entry"))
+
+
+@dataclass(frozen=True)
 class FeedCall:
-    """A call that a finalized block ran. `signer` is None for the operators' calls.
+    """A call that a finalized block ran. `signer` is None unless a member sent it.
 
     `call` is `text` as JSON, or None if it does not parse: a call that failed may be any text.
+    `origin` and `postings` are None before protocol 4. An `excerpt` is the part of another's call that a member may see.
     """
 
     height: int
@@ -95,6 +114,10 @@ class FeedCall:
     succeeded: bool
     error: str | None
     text: str
+    origin: str | None = None
+    postings: list[Posting] | None = None
+    references: tuple[str, ...] = ()
+    excerpt: bool = False
 
     @classmethod
     def parse(cls, body: Json) -> Self:
@@ -105,7 +128,20 @@ class FeedCall:
             call = json.loads(body["call"])
         except (ValueError, RecursionError):
             call = None
-        return cls(*place, body["id"], body["signer"], call, succeeded, body["error"], body["call"])
+        postings = [Posting.parse(it) for it in body["postings"]] if "postings" in body else None
+        return cls(
+            *place,
+            body["id"],
+            body["signer"],
+            call,
+            succeeded,
+            body["error"],
+            body["call"],
+            body.get("origin"),
+            postings,
+            tuple(body.get("references", ())),
+            body.get("excerpt", False),
+        )
 
 
 @dataclass(frozen=True)

@@ -16,6 +16,7 @@ from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Una
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .seen import NOTHING_SEEN
 from .signing import Key, Transaction
+from .statements import Statements
 
 LIFETIME_BLOCKS = 50
 RESEND_BLOCKS = 3
@@ -60,6 +61,7 @@ class Client:
             http or urllib3.PoolManager(maxsize=32, ssl_context=tls and tls.context()),
             witnesses,
         )
+        self.statements = Statements(self._nodes, timeout)
         self.members = Members(self._nodes, self.chain_id, timeout)
 
     @property
@@ -155,12 +157,20 @@ class Client:
         raise KeyError(account)
 
     def feed(
-        self, cursor: int | str, limit: int = 1000, wait: float = 0, *, past_corrections: bool = False
+        self,
+        cursor: int | str,
+        limit: int = 1000,
+        wait: float = 0,
+        *,
+        account: str | None = None,
+        owner: str | None = None,
+        past_corrections: bool = False,
     ) -> FeedPage:
         """Gives the finalized calls from a height, or from the `next` of an earlier page.
 
-        If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one. A correction
-        changes records by no call that the feed lists, so it raises Refused there, unless told to go `past_corrections`.
+        If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one. `account` or
+        `owner` leaves out the postings of other accounts. Before protocol 4, a correction changes records by no call that
+        the feed lists, so it raises Refused there, unless told to go `past_corrections`.
         """
         heights = []
 
@@ -168,7 +178,8 @@ class Client:
             heights.append(int(body["height"]))
             return [FeedCall.parse(call) for call in body["calls"]], body["next"], body["complete_height"]
 
-        request = Request("/v1/feed", {"from": cursor, "limit": limit}, wait=wait)
+        asked = {"from": cursor, "limit": limit, "account": account, "owner": owner}
+        request = Request("/v1/feed", {name: it for name, it in asked.items() if it is not None}, wait=wait)
         if past_corrections:
             request.parameters["past_corrections"] = "true"
         self._nodes.forget_lost_heights(self._deadline())

@@ -17,6 +17,11 @@ pub struct Owners<'a> {
 }
 
 impl State {
+    /// Whether an account exists. None is ever deleted.
+    pub fn has_account(&self, account: &str) -> Result<bool, Fault> {
+        Ok(self.tree.get(Range::Headers, &account_key(account).0)?.is_some())
+    }
+
     /// The member that owns an account. Nobody owns one that is absent, or whose row names no key as its `owner`.
     pub fn owner_of(&self, account: &str) -> Result<Option<PublicKey>, Fault> {
         self.owners()?.of(account)

@@ -10,6 +10,7 @@ use crate::Outcome;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::io;
 
 /// An account's id is stored as a place in the call's text, if it stands in quotes within this many bytes of the start.
 const SEARCHED_BYTES: usize = 1024;
@@ -82,6 +83,42 @@ impl CallPostings {
         put(out, before);
         put(out, if std::mem::replace(&mut self.last_change, change) == change { 0 } else { change });
     }
+
+    /// The postings, sorted by account, sub-key, asset and bucket. `call` is the call's text.
+    pub fn iter<'a>(
+        &'a self,
+        call: &'a str,
+    ) -> impl Iterator<Item = Result<PostingRef<'a>, MalformedPostings>> {
+        let (names, mut change) = (&self.names[..], 0);
+        let next = move |rest: &mut &'a [u8]| {
+            let (head, length, place) = (take(rest)?, take_length(rest)?, take_length(rest)?);
+            let (asset, bucket) = pairs(names).nth((head >> FLAG_BITS).try_into().ok()?)?;
+            let account = match place {
+                0 => str::from_utf8(rest.split_off(..length)?).ok()?,
+                _ => call.get(place..)?.get(..length)?,
+            };
+            let entry = if head & IN_ENTRY == 0 { None } else { Some(take_string(rest)?) };
+            let before = take(rest)?;
+            change = Some(take(rest)?).filter(|change| *change != 0).unwrap_or(change);
+            let after =
+                if head & FALLS == 0 { before.checked_add(change) } else { before.checked_sub(change) };
+            Some(PostingRef { account, entry, asset, bucket, before, after: after? })
+        };
+        take_all(&self.lines, next)
+    }
+}
+
+impl BorshSerialize for CallPostings {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.names[..], &self.lines[..]), writer)
+    }
+}
+
+impl BorshDeserialize for CallPostings {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (names, lines) = <(Vec<u8>, Vec<u8>)>::deserialize_reader(reader)?;
+        Ok(Self { names: names.into(), lines: lines.into(), last_change: 0 })
+    }
 }
 
 /// The postings of all calls of a block. They are empty before protocol 4.
@@ -90,13 +127,13 @@ pub struct Postings(#[serde(with = "hex")] pub Vec<u8>);
 
 /// One call, as [`Postings`] have it.
 #[derive(Clone, Debug)]
-pub struct Posted<'a> {
+pub struct Posted {
     /// Who authorized it.
     pub origin: Origin,
     /// Its text and outcome, unless a transaction and its receipt have them.
     pub unsigned: Option<(String, Outcome)>,
-    names: &'a [u8],
-    lines: &'a [u8],
+    /// What it did to money.
+    pub postings: CallPostings,
 }
 
 /// Bytes that no block's postings have.
@@ -111,45 +148,16 @@ impl Postings {
     }
 
     /// The calls in the order in which they ran.
-    pub fn calls(&self) -> Result<Vec<Posted<'_>>, MalformedPostings> {
-        let (mut rest, mut calls) = (&self.0[..], Vec::<Posted<'_>>::new());
-        while !rest.is_empty() {
-            let last_names = calls.last().map_or(&[][..], |last| last.names);
-            calls.push(Posted::take(&mut rest, last_names).ok_or(MalformedPostings)?);
-        }
-        Ok(calls)
-    }
-}
-
-impl<'a> Posted<'a> {
-    fn take(rest: &mut &'a [u8], last_names: &'a [u8]) -> Option<Self> {
-        let origin = Origin::deserialize(rest).ok()?;
-        let unsigned =
-            (origin != Origin::Member).then(|| BorshDeserialize::deserialize(rest)).transpose().ok()?;
-        let names = Some(take_string(rest)?).filter(|names| !names.is_empty()).unwrap_or(last_names);
-        Some(Self { origin, unsigned, names, lines: take_string(rest)? })
-    }
-
-    /// Its postings, sorted by account, sub-key, asset and bucket. `call` is its text.
-    pub fn postings(&self, call: &'a str) -> impl Iterator<Item = Result<PostingRef<'a>, MalformedPostings>> {
-        let (names, mut rest, mut change) = (self.names, self.lines, 0);
-        let mut next = move |rest: &mut &'a [u8]| {
-            let (head, length, place) = (take(rest)?, take_length(rest)?, take_length(rest)?);
-            let (asset, bucket) = pairs(names).nth((head >> FLAG_BITS).try_into().ok()?)?;
-            let account = match place {
-                0 => str::from_utf8(rest.split_off(..length)?).ok()?,
-                _ => call.get(place..)?.get(..length)?,
-            };
-            let entry = if head & IN_ENTRY == 0 { None } else { Some(take_string(rest)?) };
-            let before = take(rest)?;
-            change = Some(take(rest)?).filter(|change| *change != 0).unwrap_or(change);
-            let after =
-                if head & FALLS == 0 { before.checked_add(change) } else { before.checked_sub(change) };
-            Some(PostingRef { account, entry, asset, bucket, before, after: after? })
-        };
-        std::iter::from_fn(move || {
-            let posting = (!rest.is_empty()).then(|| next(&mut rest).ok_or(MalformedPostings))?;
-            Some(posting.inspect_err(|_| rest = &[]))
+    pub fn calls<'a>(&'a self) -> impl Iterator<Item = Result<Posted, MalformedPostings>> {
+        let mut last_names = &[][..];
+        take_all(&self.0, move |rest: &mut &'a [u8]| {
+            let origin = Origin::deserialize(rest).ok()?;
+            let unsigned =
+                (origin != Origin::Member).then(|| BorshDeserialize::deserialize(rest)).transpose().ok()?;
+            last_names = Some(take_string(rest)?).filter(|names| !names.is_empty()).unwrap_or(last_names);
+            let lines = SmallVec::from_slice(take_string(rest)?);
+            let names = SmallVec::from_slice(if lines.is_empty() { &[] } else { last_names });
+            Some(Posted { origin, unsigned, postings: CallPostings { names, lines, last_change: 0 } })
         })
     }
 }
@@ -190,6 +198,17 @@ impl PostingsWriter {
     pub fn finish(self) -> Postings {
         Postings(self.bytes)
     }
+}
+
+/// Takes one thing after another, and ends after the first that is malformed.
+fn take_all<'a, T>(
+    mut rest: &'a [u8],
+    mut take: impl FnMut(&mut &'a [u8]) -> Option<T>,
+) -> impl Iterator<Item = Result<T, MalformedPostings>> {
+    std::iter::from_fn(move || {
+        let taken = (!rest.is_empty()).then(|| take(&mut rest).ok_or(MalformedPostings))?;
+        Some(taken.inspect_err(|_| rest = &[]))
+    })
 }
 
 fn pairs(mut names: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
@@ -268,10 +287,7 @@ mod tests {
         ];
         let postings = written(&calls);
         let read =
-            |it: &Posted<'_>| format!("{:?}", (it.origin, Vec::from_iter(it.postings(CALL).flatten())));
-        assert_eq!(
-            Vec::from_iter(postings.calls().unwrap().iter().map(read)),
-            calls.map(|it| format!("{it:?}"))
-        );
+            |it: Posted| format!("{:?}", (it.origin, Vec::from_iter(it.postings.iter(CALL).flatten())));
+        assert_eq!(Vec::from_iter(postings.calls().flatten().map(read)), calls.map(|it| format!("{it:?}")));
     }
 }

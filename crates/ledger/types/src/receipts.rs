@@ -97,3 +97,20 @@ fn joined_hash(list: &[u8], postings: Option<&[u8]>) -> Hash {
         None => Hash::of_parts(&[b"stepwise-receipts-v1", list]),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn receipts_with_postings_are_pinned() {
+        let receipts = Receipts { list: Vec::new(), postings: Postings(vec![7]) };
+        let bytes = crate::encode(&receipts);
+        assert_eq!(hex::encode(&bytes), "ffffffff010000000700000000");
+        let hashes = [receipts_hash(&receipts), encoded_receipts_hash(&bytes)];
+        assert_eq!(
+            hashes.map(|it| it.to_string()),
+            ["3b46e89ffdc09ff66683b0a17cc0a99d8e616a0d54262c8e784c4b6f948f115a"; 2]
+        );
+    }
+}

@@ -36,6 +36,9 @@ pub struct Config {
     pub upstream: Vec<String>,
     /// Whether to keep the state before each migration, and its blocks, for an audit.
     pub archive: bool,
+    /// Whether to index every posting, for statements.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub statements: bool,
     /// The most disk that finalized blocks take, in GiB.
     pub history_gib: u64,
     /// The threads that execute blocks. Zero means one for each core.
@@ -88,6 +91,7 @@ impl Default for Config {
             witness_key: None,
             upstream: Vec::new(),
             archive: false,
+            statements: false,
             history_gib: Retention::default().max_bytes >> 30,
             threads: 0,
             requests_per_second: None,

@@ -11,6 +11,7 @@ mod connections;
 mod extract;
 mod gate;
 mod hosts;
+mod indexing;
 mod lanes;
 mod limiter;
 mod metrics;
@@ -37,7 +38,7 @@ use metrics::Metrics;
 use payments::Payments;
 use recent::Recent;
 use refusal::Refusal;
-use std::{io, num::NonZeroU32, sync::Arc};
+use std::{io, num::NonZeroU32, path::PathBuf, sync::Arc};
 use stepwise_engine::State;
 use stepwise_node::Node;
 use stepwise_types::{Height, Names, SecretKey, api::MAX_BATCH};
@@ -68,13 +69,16 @@ pub struct Options {
     pub names: Names,
     /// The node's work as a witness.
     pub desk: Desk,
+    /// The folder for the index of statements, if the node keeps one.
+    pub statements: Option<PathBuf>,
     /// The key with which a validator signs answers.
     pub identity: Option<SecretKey>,
 }
 
 /// Serves `node`'s API until the future is dropped.
 pub async fn serve(node: Node, options: Options) -> io::Result<()> {
-    let Options { listener, token, tls, requests_per_second, hosts, names, desk, identity } = options;
+    let Options { listener, token, tls, requests_per_second, hosts, names, desk, statements, identity } =
+        options;
     tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(connections::widen_backlog)?;
     // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
     let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
@@ -93,6 +97,9 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         proofs: Turns::new(2),
         blocks: Turns::new(2),
         feed: Turns::new(2),
+        feed_cache: Default::default(),
+        statements: Turns::new(4),
+        indexing: indexing::Indexing::new(statements.is_some()),
         copies: Turns::new(4),
         messages: Turns::new(2),
         key_changes: Turns::new(1),
@@ -111,7 +118,13 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     };
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
     let plain = connections::accept(listener, door, gate::around(router.clone(), &app, &lanes, hosts), limit);
-    tokio::join!(recent::follow(&app), payments::follow(&app), plain, secure);
+    tokio::join!(
+        recent::follow(&app),
+        payments::follow(&app),
+        indexing::follow(&app, statements),
+        plain,
+        secure
+    );
     Ok(())
 }
 
@@ -131,6 +144,9 @@ struct App {
     proofs: Turns,
     blocks: Turns,
     feed: Turns,
+    feed_cache: routes::FeedCache,
+    statements: Turns,
+    indexing: indexing::Indexing,
     copies: Turns,
     messages: Turns,
     key_changes: Turns,

@@ -9,6 +9,7 @@ mod disks;
 mod ledger;
 mod links;
 mod peers;
+mod postings;
 mod script;
 mod terms;
 mod text;
@@ -39,10 +40,12 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 22] = [
+const TARGETS: [Target; 24] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
+    Target { name: "receipts", seeds: postings::blocks, run: postings::receipts, heap_mib: 4 },
+    Target { name: "period", seeds: postings::parameters, run: postings::parameter, heap_mib: 16 },
     Target { name: "governance", seeds: ledger::agendas, run: ledger::governance, heap_mib: 32 },
     Target { name: "peer", seeds: peers::messages, run: peers::message, heap_mib: 2 },
     Target { name: "sync", seeds: peers::exchanges, run: peers::exchange, heap_mib: 32 },

@@ -1,6 +1,6 @@
 //! One attempt at one node.
 
-use crate::{Certificates, Error, Paging, Seen, Verifier, credentials::local_token};
+use crate::{Certificates, Error, Seen, Verifier, credentials::local_token};
 use bytes::Bytes;
 use reqwest::{RequestBuilder, Response, Url, header, redirect};
 use serde::{Serialize, de::DeserializeOwned};
@@ -10,8 +10,9 @@ use stepwise_types::{
     Genesis, Hash, Height, KeyChange, PublicKey, Transaction,
     api::{
         Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
-        Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, Member, NodeStatus, ParkedItems,
-        Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus, Unsigned,
+        FeedRequest, Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, Member, NodeStatus,
+        ParkedItems, Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus,
+        Unsigned,
     },
     governance::{Decision, Message},
 };
@@ -272,10 +273,17 @@ impl Client {
     }
 
     /// A page of finalized calls. The node waits up to `wait` for its first block.
-    pub async fn feed(&self, paging: Paging, wait: Duration) -> Result<FeedPage, Error> {
-        let Paging { from, limit, past_corrections } = paging;
-        let past = if past_corrections { "&past_corrections=true" } else { "" };
-        self.json(self.wait(&format!("/v1/feed?from={from}&limit={limit}{past}"), wait)).await
+    pub async fn feed(&self, request: &FeedRequest, wait: Duration) -> Result<FeedPage, Error> {
+        self.json(self.wait(&with_query("/v1/feed", request), wait)).await
+    }
+
+    /// Gets a route with these parameters.
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        parameters: &(impl Serialize + Sync),
+    ) -> Result<T, Error> {
+        self.json(self.get(&with_query(path, parameters))).await
     }
 
     /// A finalized block. The node waits up to `wait` for it, then refuses with [`Cause::NotYet`].
@@ -441,4 +449,8 @@ fn header_of<T: FromStr>(response: &Response, name: &str) -> Option<T> {
 fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+}
+
+fn with_query(path: &str, parameters: &impl Serialize) -> String {
+    format!("{path}?{}", serde_urlencoded::to_string(parameters).expect("parameters are plain values"))
 }

@@ -4,23 +4,12 @@ use crate::{Client, Error, Nodes};
 use std::time::Duration;
 use stepwise_types::{
     Hash,
-    api::{Cursor, FeedPage, Issuer},
+    api::{Cursor, FeedPage, FeedRequest, Issuer},
 };
-
-/// Which page of the feed is wanted.
-#[derive(Clone, Copy, Debug)]
-pub struct Paging {
-    /// Where it starts.
-    pub from: Cursor,
-    /// The most calls in it.
-    pub limit: usize,
-    /// Whether to read on through a correction, whose changes the feed does not show.
-    pub past_corrections: bool,
-}
 
 impl Nodes {
     /// A page that the witnesses give alike, with the highest height that any of them showed.
-    pub async fn feed(&self, chain_id: Option<Hash>, paging: Paging) -> Result<FeedPage, Error> {
+    pub async fn feed(&self, chain_id: Option<Hash>, paging: &FeedRequest) -> Result<FeedPage, Error> {
         let chain_id = match chain_id {
             Some(named) => named,
             None => self.implied_chain(paging.from).await?,

@@ -24,16 +24,17 @@ mod sending;
 mod signed_answers;
 mod signer;
 mod source;
+mod statements;
 mod witnesses;
 
 pub use client::{Client, without_login};
 pub use credentials::Certificates;
 pub use error::Error;
-pub use feed::Paging;
 pub use genesis::served_genesis;
 pub use nodes::Nodes;
 pub use pkcs11::KeyUri;
 pub use proof::{FalseProof, Verifier, age};
 pub use seen::Seen;
 pub use signer::Signer;
+pub use statements::whole_statement;
 pub use witnesses::Tip;

@@ -1,7 +1,7 @@
 //! The feed of finalized calls.
 
-use super::Fate;
-use crate::{Hash, Height, Nonce, PublicKey};
+use super::FinalCall;
+use crate::{Hash, Height, PublicKey};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 use utoipa::ToSchema;
@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 /// The most calls in one page of the feed.
 pub const MAX_FEED_CALLS: usize = 10_000;
 
-/// A place in the feed, written `HEIGHT`, `HEIGHT.INDEX` or `HEIGHT.INDEX.MARK`, and then perhaps `-HASH`. It means
-/// the same on every node.
+/// A place in the feed, written `HEIGHT`, `HEIGHT.INDEX` or `HEIGHT.INDEX.MARK`, perhaps `~KEY` or `_COUNT` for its
+/// [`Conversions`], and perhaps `-HASH`. It means the same on every node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Cursor {
@@ -18,6 +18,8 @@ pub struct Cursor {
     pub height: Height,
     /// How many of its calls come before.
     pub index: usize,
+    /// How far it is in the money that the block's upgrade took from accounts, which comes before the block's calls.
+    pub conversions: Option<Conversions>,
     /// Who made it.
     pub issuer: Issuer,
     /// The hash of the block at [`Cursor::last_read`], which names its chain and its history.
@@ -27,8 +29,17 @@ pub struct Cursor {
 impl Cursor {
     /// The last height of which a client at this place has read anything.
     pub fn last_read(&self) -> Height {
-        self.height.saturating_sub(u64::from(self.index == 0))
+        self.height.saturating_sub(u64::from(self.index == 0 && self.conversions.is_none()))
     }
+}
+
+/// A place among the conversions that a block lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conversions {
+    /// Before the accounts whose keys begin with this number or a higher one.
+    From(u128),
+    /// After all of them, which were so many.
+    Done(usize),
 }
 
 /// Where a cursor comes from. Heights are used again by a successor chain, and after a recovery that gives up blocks.
@@ -44,12 +55,17 @@ pub enum Issuer {
 
 impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { height, index, issuer, after } = self;
+        let Self { height, index, conversions, issuer, after } = self;
         match issuer {
             Issuer::Client => write!(f, "{height}"),
             Issuer::Chain => write!(f, "{height}.{index}"),
             Issuer::Marked(mark) => write!(f, "{height}.{index}.{mark}"),
         }?;
+        match conversions {
+            Some(Conversions::From(key)) => write!(f, "~{key:x}")?,
+            Some(Conversions::Done(count)) => write!(f, "_{count}")?,
+            None => {}
+        }
         after.iter().try_for_each(|hash| write!(f, "-{hash}"))
     }
 }
@@ -63,12 +79,26 @@ impl FromStr for Cursor {
                 Some((place, hash)) => (place, Some(hash.parse().ok()?)),
                 None => (text, None),
             };
+            let (text, conversions) = match (text.split_once('~'), text.split_once('_')) {
+                (Some((place, key)), _) => {
+                    (place, Some(Conversions::From(u128::from_str_radix(key, 16).ok()?)))
+                }
+                (_, Some((place, count))) => (place, Some(Conversions::Done(count.parse().ok()?))),
+                _ => (text, None),
+            };
             let (height, index, issuer) = match Vec::from_iter(text.splitn(3, '.'))[..] {
                 [height, index, mark] => (height, index, Issuer::Marked(mark.parse().ok()?)),
                 [height, index] => (height, index, Issuer::Chain),
+                _ if conversions.is_some() => return None,
                 _ => (text, "0", Issuer::Client),
             };
-            Some(Self { height: height.parse().ok()?, index: index.parse().ok()?, issuer, after })
+            Some(Self {
+                height: height.parse().ok()?,
+                index: index.parse().ok()?,
+                conversions,
+                issuer,
+                after,
+            })
         };
         parse().ok_or("expected a height, or the `next` of a page")
     }
@@ -88,29 +118,20 @@ impl From<Cursor> for String {
     }
 }
 
-/// A call that a finalized block ran.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct FinalCall {
-    /// The block.
-    pub height: Height,
-    /// Its position among the block's calls, from 0.
-    pub index: usize,
-    /// The block's stamp, in Unix milliseconds.
-    pub time_ms: u64,
-    /// The transaction's id, or the hash of the operators' motion.
-    pub id: Hash,
-    /// The member that signed. Null for a call by the operators.
-    pub signer: Option<PublicKey>,
-    /// The transaction's nonce. Null for a call by the operators.
-    pub nonce: Option<Nonce>,
-    /// The last height at which it could have run.
-    pub expires: Height,
-    /// The JSON text, exactly as it was signed.
-    pub call: String,
-    /// `succeeded` or `failed`.
-    pub status: Fate,
-    /// Why it failed.
-    pub error: Option<String>,
+/// The parameters of `GET /v1/feed`, as a client sends them.
+#[derive(Clone, Debug, Serialize)]
+pub struct FeedRequest {
+    /// Where the page starts.
+    pub from: Cursor,
+    /// The most calls in it.
+    pub limit: usize,
+    /// Only the calls that post to this account.
+    pub account: Option<String>,
+    /// Only the calls that post to this member's accounts, or that it signed.
+    pub owner: Option<PublicKey>,
+    /// Whether to read on through a correction before protocol 4, whose changes the feed does not show.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub past_corrections: bool,
 }
 
 /// The answer of `GET /v1/feed`.

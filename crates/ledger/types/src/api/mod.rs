@@ -4,12 +4,14 @@
 
 mod checkpoint;
 mod feed;
+mod final_call;
 mod health;
 mod ledger;
 mod member;
 mod pool;
 mod problem;
 mod proof;
+mod statement;
 mod status;
 mod time_left;
 mod trial;
@@ -17,12 +19,14 @@ mod upgrade;
 
 pub use checkpoint::*;
 pub use feed::*;
+pub use final_call::*;
 pub use health::*;
 pub use ledger::*;
 pub use member::*;
 pub use pool::*;
 pub use problem::*;
 pub use proof::*;
+pub use statement::*;
 pub use status::*;
 pub use time_left::*;
 pub use trial::*;

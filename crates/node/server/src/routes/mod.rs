@@ -8,8 +8,10 @@ mod ledger;
 mod members;
 mod proofs;
 mod recovery;
+mod statements;
 mod tip;
 
+pub use feed::Cache as FeedCache;
 pub use recovery::LastTestimony;
 pub use tip::LastRound;
 
@@ -86,6 +88,10 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         .merge(lane(PROVING, vec![routes!(proofs::proof), routes!(blocks::seals)]))
         .merge(lane(FOLLOWING, following))
         .merge(lane(FEEDING, vec![routes!(feed::feed)]))
+        .merge(lane(
+            FEEDING,
+            vec![routes!(statements::statement), routes!(statements::balance), routes!(statements::payments)],
+        ))
         .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
         .merge(lane(CHANGING_KEYS, vec![routes!(members::change_keys)]))

@@ -13,9 +13,9 @@ const MAX_OTHER_CURRENCIES: usize = 32;
 pub const LOST_TRACK: &str =
     "is unchecked: an account has no starting row, or changed in a way that the books could not follow";
 
-/// A correction is made of stored bytes and its module's own rules, and the books know neither.
-pub const CORRECTED: &str = "differs from the books, which cannot tell what a correction did to its account; check \
-                             that with `verify`, and start the next run from a snapshot after it";
+/// Postings show what a correction or an unknown call did to money, and nothing else that it did.
+pub const DOUBTFUL: &str = "differs from the books, which cannot tell what a correction or an unknown call did to its \
+                            account; check that with `verify`, and start the next run from a snapshot after it";
 
 #[derive(Default)]
 pub struct Books {
@@ -24,12 +24,12 @@ pub struct Books {
     currencies: HashMap<Name, (PublicKey, u128)>,
     /// Accounts that changed in a way that the books could not follow.
     lost_track: HashSet<Name>,
-    /// Accounts that a correction has written. Most leave the rows as the books have them.
-    corrected: HashSet<Name>,
+    /// Accounts that a correction or an unknown call may have written. Most leave the rows as the books have them.
+    doubtful: HashSet<Name>,
 }
 
 /// Why a call does not take effect on the books.
-enum Stop {
+pub enum Stop {
     /// With Marrow's error. If several apply, every version gives the one that `changes` meets first.
     Fails(&'static str),
     Unknown,
@@ -50,12 +50,16 @@ impl Books {
         self.currencies.contains_key(&currency)
     }
 
-    pub fn correct(&mut self, accounts: impl IntoIterator<Item = Name>) {
-        self.corrected.extend(accounts);
+    pub fn lose_track(&mut self, account: Name) {
+        self.lost_track.insert(account);
     }
 
-    pub fn is_corrected(&self, item: Item) -> bool {
-        self.corrected.contains(&item.account)
+    pub fn doubt(&mut self, accounts: impl IntoIterator<Item = Name>) {
+        self.doubtful.extend(accounts);
+    }
+
+    pub fn is_doubtful(&self, item: Item) -> bool {
+        self.doubtful.contains(&item.account)
     }
 
     /// The item now, if the books know.
@@ -197,9 +201,17 @@ impl Books {
 }
 
 impl Account {
+    /// The available and held amounts of one currency.
+    pub fn purse(&self, currency: Option<Name>) -> (u128, u128) {
+        let other = |name| {
+            self.purses.iter().find(|it| it.currency == name).map_or((0, 0), |it| (it.available, it.held))
+        };
+        currency.map_or((self.balance, 0), other)
+    }
+
     /// Maps the (available, held) amounts of one currency. Rows do not show the held cents of the
     /// original currency, so the books do not keep them.
-    fn adjust(
+    pub fn adjust(
         mut self,
         currency: Option<Name>,
         change: impl Fn(u128, u128) -> Option<(u128, u128)>,

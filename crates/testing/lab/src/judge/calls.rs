@@ -47,6 +47,7 @@ pub enum Op {
     /// Malformed, or of a later runtime. Any string in it may be an account's id.
     Unknown {
         mentions: Vec<Name>,
+        text: Box<str>,
     },
 }
 
@@ -107,7 +108,7 @@ impl Op {
                     _ => {}
                 }
             }
-            Self::Unknown { mentions }
+            Self::Unknown { mentions, text: call.into() }
         })
     }
 
@@ -156,7 +157,7 @@ impl Op {
                 ([Some(item.account.into()), Some(item)], &[])
             }
             Self::AddCurrency { .. } => ([None; 2], &[]),
-            Self::Batch { ref mentions, .. } | Self::Unknown { ref mentions } => ([None; 2], mentions),
+            Self::Batch { ref mentions, .. } | Self::Unknown { ref mentions, .. } => ([None; 2], mentions),
         };
         pair.into_iter().flatten().chain(mentions.iter().map(|&name| name.into()))
     }

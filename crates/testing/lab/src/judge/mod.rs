@@ -13,6 +13,7 @@ mod horizon;
 mod latency;
 mod migrations;
 mod parked;
+mod postings;
 mod reads;
 mod replay;
 mod rows;

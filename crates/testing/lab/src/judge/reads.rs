@@ -1,7 +1,7 @@
 //! Checks each read against the books at the height that its answer names.
 
 use super::{
-    books::{Books, CORRECTED, LOST_TRACK},
+    books::{Books, DOUBTFUL, LOST_TRACK},
     rows::{Item, Names, Row},
 };
 use crate::{
@@ -69,9 +69,9 @@ impl Reads {
                 report.fail_unchecked(format!("at block {height}, {} {LOST_TRACK}", item.request(names)));
                 continue;
             };
-            if row != *expected && books.is_corrected(item) {
+            if row != *expected && books.is_doubtful(item) {
                 report.reads.unchecked += 1;
-                report.fail_unchecked(format!("at block {height}, {} {CORRECTED}", item.request(names)));
+                report.fail_unchecked(format!("at block {height}, {} {DOUBTFUL}", item.request(names)));
                 continue;
             }
             report.reads.checked += 1;

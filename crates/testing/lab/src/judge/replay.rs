@@ -66,9 +66,9 @@ impl Judge {
             self.take(cursors, height.saturating_add(self.horizon.lag), traffic)?;
             let Self { start, names, books, blocks, parked, corrected, horizon, report, .. } = self;
             while let Some((decided, op)) = decrees.next_if(|(decided, _)| *decided <= height) {
-                books.decree(&op, decided > opening);
+                books.decree(&op, decided > opening && !traffic.writes.has_postings(decided));
             }
-            books.correct(corrected.remove(&height).unwrap_or_default());
+            books.doubt(corrected.remove(&height).unwrap_or_default());
             if height > opening {
                 let Some(order) = traffic.writes.run(height, books, names, report) else {
                     report.fail(Check::Coverage, format!("the order of block {height} is not in the record"));

@@ -2,7 +2,7 @@
 
 use super::{
     blocks::Blocks,
-    books::{Books, CORRECTED, LOST_TRACK},
+    books::{Books, DOUBTFUL, LOST_TRACK},
     calls::Op,
     decisions::{GRACE_BLOCKS, is_removed, kept_out, was_removed},
     parked::Parked,
@@ -26,6 +26,7 @@ pub struct Writes {
     /// Those that have expired, and are still to be named by a record.
     lingering: Vec<Hash>,
     /// Each block's transactions until it is run, each with its error if the chain says that it failed.
+    postings: BTreeMap<Height, Postings>,
     orders: BTreeMap<Height, Vec<(Hash, Option<String>)>>,
     /// How many no node accepted, for no reason that the record shows.
     shut_out: u64,
@@ -163,6 +164,7 @@ impl Writes {
             let outcome = error.map_or(Outcome::Succeeded, Outcome::Failed);
             receipts.push(Receipt { id, expires: write.expires, outcome });
         }
+        self.postings.entry(header.height).or_insert_with(|| postings.clone());
         if receipts_hash(&Receipts { list: receipts, postings }) != header.receipts_hash {
             report.fail(
                 Check::Answers,
@@ -172,16 +174,25 @@ impl Writes {
         self.orders.entry(header.height).or_insert(order);
     }
 
+    /// Whether the books will learn from postings what the operators' calls in this block did.
+    pub fn has_postings(&self, height: Height) -> bool {
+        self.postings.get(&height).is_some_and(|postings| !postings.is_empty())
+    }
+
     /// Runs one block on the books, and gives its transactions, if its order is known.
     pub fn run<'a>(
         &'a mut self,
         height: Height,
         books: &mut Books,
-        names: &Names,
+        names: &mut Names,
         report: &mut Report,
     ) -> Option<impl Iterator<Item = &'a Write> + use<'a>> {
         let order = self.orders.remove(&height)?;
+        let postings = self.postings.remove(&height).unwrap_or_default();
+        let mut posted = postings.calls().flatten().peekable();
         for &(id, ref error) in &order {
+            books.follow_unsigned(height, &mut posted, names, report);
+            let own = posted.next();
             let Some(write) = self.find(&id, report) else { continue };
             let (ours, succeeded) = (write.due.is_some(), error.is_none());
             if let Some((first, _)) = write.ran {
@@ -198,7 +209,13 @@ impl Writes {
                     format!("transaction {id} ran in block {height}, after its expiry"),
                 );
             }
-            let is_corrected = write.op.items().any(|item| books.is_corrected(item));
+            if let (Op::Unknown { mentions, text }, Some(own), true) = (&write.op, own, succeeded) {
+                books.follow(height, (text, &own.postings), names, report);
+                books.doubt(mentions.iter().copied());
+                report.foreign_transactions += u64::from(!ours);
+                continue;
+            }
+            let is_doubtful = write.op.items().any(|item| books.is_doubtful(item));
             match books.apply(&write.signer, &write.op, succeeded) {
                 None if ours && !matches!(write.op, Op::Unknown { .. }) => {
                     report.writes.unchecked += 1;
@@ -207,10 +224,10 @@ impl Writes {
                 }
                 None => report.writes.unchecked += u64::from(ours),
                 Some(expected) if expected.err() == error.as_deref() => {}
-                Some(_) if is_corrected => {
+                Some(_) if is_doubtful => {
                     report.writes.unchecked += u64::from(ours);
                     let call = write.op.describe(names);
-                    report.fail_unchecked(format!("in block {height}, {call} {CORRECTED} ({id})"));
+                    report.fail_unchecked(format!("in block {height}, {call} {DOUBTFUL} ({id})"));
                 }
                 Some(expected) => {
                     report.writes.wrong += u64::from(ours);
@@ -231,6 +248,7 @@ impl Writes {
             report.foreign_transactions += u64::from(!ours);
             report.other_currency_writes += u64::from(ours && succeeded && write.op.uses_other_currency());
         }
+        books.follow_unsigned(height, &mut posted, names, report);
         Some(order.into_iter().filter_map(|(id, _)| self.all.get(&id)))
     }
 

@@ -12,6 +12,7 @@ mod marks;
 mod offline;
 mod once;
 mod pace;
+mod postings;
 mod progress;
 mod recoveries;
 mod returns;
@@ -32,13 +33,14 @@ pub struct Checker {
 }
 
 /// Every checker of this library.
-pub const ALL: [Checker; 17] = [
+pub const ALL: [Checker; 18] = [
     Checker { name: "once", check: once::check },
     Checker { name: "keys", check: keys::check },
     Checker { name: "roots", check: roots::check },
     Checker { name: "recoveries", check: recoveries::check },
     Checker { name: "code", check: code::check },
     Checker { name: "answers", check: answers::check },
+    Checker { name: "postings", check: postings::check },
     Checker { name: "budget", check: budget::check },
     Checker { name: "pace", check: pace::check },
     Checker { name: "votes", check: votes::check },

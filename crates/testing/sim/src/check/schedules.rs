@@ -11,7 +11,14 @@ const PATIENCE_BLOCKS: usize = 15;
 
 /// Applies a block's scheduled calls.
 pub fn expire(books: &mut Books, entry: &Final) -> Result<()> {
-    for posted in entry.receipts.postings.calls()?.into_iter().filter(|it| it.origin == Origin::Schedule) {
+    for posted in entry
+        .receipts
+        .postings
+        .calls()
+        .collect::<Result<Vec<_>, _>>()?
+        .into_iter()
+        .filter(|it| it.origin == Origin::Schedule)
+    {
         let (text, outcome) = posted.unsigned.context("it has no text")?;
         let due = &serde_json::from_str::<Value>(&text)?["due"];
         let account =

@@ -11,7 +11,11 @@ use stepwise_sim::{
 };
 use stepwise_timekeeper::{FaultKind, Log, Spent, Standing};
 use stepwise_trust::Recovery;
-use stepwise_types::{Hash, Outcome, Phase, governance::Ceiling};
+use stepwise_types::{
+    Hash, Outcome, Phase,
+    governance::Ceiling,
+    postings::{CallPostings, Origin, PostingRef, PostingsWriter},
+};
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| migrate(false));
 
@@ -89,6 +93,25 @@ fn a_transaction_that_is_lost_repeated_or_denied() {
         let (id, answer) = success(record);
         answer.said = Said::Rejected(id, Rejection::Expired { next: answer.height + 1 });
     });
+}
+
+#[test]
+fn postings_that_are_missing_or_wrong() {
+    catches("postings", |record| busy_block(record).receipts.postings.0.clear());
+    for is_dropped in [true, false] {
+        catches("postings", |record| {
+            let entry = record.chain.iter_mut().max_by_key(|entry| entry.receipts.postings.0.len()).unwrap();
+            let mut writer = PostingsWriter::default();
+            for ran in entry.state.calls_of(entry.block.clone(), entry.receipts.clone()).unwrap() {
+                let mut changed = CallPostings::default();
+                for posting in ran.postings.unwrap().iter(&ran.call).flatten().filter(|_| !is_dropped) {
+                    changed.push(&ran.call, PostingRef { after: posting.after + 1, ..posting });
+                }
+                writer.push(Origin::Member, &ran.call, &ran.outcome, &changed);
+            }
+            entry.receipts.postings = writer.finish();
+        });
+    }
 }
 
 #[test]

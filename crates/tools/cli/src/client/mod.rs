@@ -8,6 +8,7 @@ mod proof;
 mod read;
 mod recover;
 mod roster;
+mod statement;
 mod transaction;
 mod upgrade;
 
@@ -26,8 +27,14 @@ pub enum Command {
     /// Read finalized state with a proof, trusting no node
     #[command(subcommand)]
     Proof(proof::Command),
-    /// Print finalized calls and their outcomes, in order
+    /// Print finalized calls with their outcomes and postings, in order
     Feed(read::Feed),
+    /// Print an account's postings in a period, with its opening and closing balances
+    Statement(statement::Statement),
+    /// Print an account's balances at a past height or time
+    Balance(statement::Balance),
+    /// Find final payments by their id or a reference
+    Payment(statement::Payment),
     /// Show the chain, its migration and one node's condition
     Status(read::Status),
     /// Propose, approve, watch and brake upgrades
@@ -48,6 +55,9 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Query(query) => query.run(output).await,
         Command::Proof(command) => proof::run(command, output).await,
         Command::Feed(feed) => feed.run(output).await,
+        Command::Statement(statement) => statement.run(output).await,
+        Command::Balance(balance) => balance.run(output).await,
+        Command::Payment(payment) => payment.run(output).await,
         Command::Status(status) => status.run(output).await,
         Command::Correction(command) => correction::run(command, output).await,
         Command::Recover(command) => recover::run(command, output).await,

@@ -2,10 +2,12 @@
 
 use crate::{
     arguments::Connection,
-    output::{Output, status, text},
+    output::{Output, postings, status, text},
 };
-use stepwise_client::Paging;
-use stepwise_types::{Hash, Height, api::Cursor};
+use stepwise_types::{
+    Hash, Height, PublicKey,
+    api::{Cursor, FeedRequest},
+};
 
 #[derive(clap::Args)]
 pub struct Query {
@@ -38,7 +40,13 @@ pub struct Feed {
     /// Read no other chain than this. A height needs it on a chain that has replaced another
     #[arg(long, value_name = "HASH")]
     chain_id: Option<Hash>,
-    /// Read on through a correction, although the feed does not show what that changes
+    /// Only the calls that post to this account
+    #[arg(long, value_name = "ID", conflicts_with = "owner")]
+    account: Option<String>,
+    /// Only the calls that post to this member's accounts, or that it signed
+    #[arg(long, value_name = "KEY")]
+    owner: Option<PublicKey>,
+    /// Read on through a correction before protocol 4, although the feed does not show what that changes
     #[arg(long)]
     past_corrections: bool,
     #[command(flatten)]
@@ -47,14 +55,11 @@ pub struct Feed {
 
 impl Feed {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let Self { from, limit, past_corrections, .. } = self;
+        let Self { from, limit, account, owner, past_corrections, .. } = self;
         let nodes = self.connection.for_reading()?;
-        let page = nodes.feed(self.chain_id, Paging { from, limit, past_corrections }).await?;
-        let lines = page.calls.iter().map(|it| {
-            let outcome =
-                it.error.as_ref().map_or("succeeded".to_owned(), |error| format!("failed: {error}"));
-            text::plain(&format!("{}.{} {} {} {outcome}", it.height, it.index, it.id, it.call)) + "\n"
-        });
+        let page =
+            nodes.feed(self.chain_id, &FeedRequest { from, limit, account, owner, past_corrections }).await?;
+        let lines = page.calls.iter().map(postings::call);
         let end = format!("next: --from {} (the latest block is {})", page.next, page.height);
         output.print(&page, lines.chain([end]).collect::<String>())
     }

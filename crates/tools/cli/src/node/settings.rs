@@ -30,6 +30,9 @@ pub struct Settings {
     /// Keep the state before each migration, and its blocks, on a follower
     #[arg(long, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     archive: Option<bool>,
+    /// Index every posting on a follower, for statements, past balances and the search for payments
+    #[arg(long, env = "STEPWISE_STATEMENTS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    statements: Option<bool>,
     /// The most disk that finalized blocks take
     #[arg(long, env = "STEPWISE_HISTORY_GIB", value_name = "GIB")]
     history_gib: Option<u64>,
@@ -60,6 +63,7 @@ impl Settings {
             address: self.address.or(file.address),
             upstream: self.upstream.unwrap_or(file.upstream),
             archive: self.archive.unwrap_or(file.archive),
+            statements: self.statements.unwrap_or(file.statements),
             history_gib: self.history_gib.unwrap_or(file.history_gib),
             threads: self.threads.unwrap_or(file.threads),
             requests_per_second: self.requests_per_second.or(file.requests_per_second),

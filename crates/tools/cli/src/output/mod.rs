@@ -1,6 +1,7 @@
 //! What a command prints, and the code with which it exits.
 
 mod exit;
+pub mod postings;
 pub mod status;
 pub mod text;
 

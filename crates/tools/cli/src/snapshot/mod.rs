@@ -1,5 +1,6 @@
 //! Commands that copy and compare finalized state.
 
+mod balances;
 mod diff;
 mod restore;
 mod save;
@@ -18,6 +19,8 @@ pub enum Command {
     Restore(restore::Restore),
     /// List the accounts that differ between a stopped node or a snapshot, and a running node
     Diff(diff::Diff),
+    /// Print every account's balances as JSON Lines, for a copy that then follows the feed's postings
+    Balances(balances::AllBalances),
 }
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
@@ -25,6 +28,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Save(save) => save.run(output).await,
         Command::Status(status) => status.run(output),
         Command::Restore(restore) => restore.run(output),
+        Command::Balances(balances) => balances.run(output),
         Command::Diff(diff) => diff.run(output).await,
     };
     // Finding damage is what these commands check for.

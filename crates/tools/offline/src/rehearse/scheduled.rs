@@ -38,7 +38,10 @@ pub struct Scheduled {
 impl Scheduled {
     /// Counts a block's calls.
     pub(super) fn count(&mut self, postings: &Postings) -> Result<(), Error> {
-        let calls = postings.calls().map_err(|error| Error::Fault(error.to_string()))?;
+        let calls = postings
+            .calls()
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(|error| Error::Fault(error.to_string()))?;
         for (call, outcome) in
             calls.into_iter().filter(|it| it.origin == Origin::Schedule).filter_map(|it| it.unsigned)
         {

@@ -1,0 +1,1 @@
+"""Copies a Stepwise ledger's calls, postings and balances to PostgreSQL, exactly once."""

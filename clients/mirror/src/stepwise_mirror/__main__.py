@@ -1,0 +1,137 @@
+"""Keeps the schema `stepwise` of a PostgreSQL database caught up with a ledger's feed."""
+
+import argparse
+import json
+import logging
+import os
+import sys
+import time
+from collections.abc import Iterator
+
+import psycopg
+from stepwise_client import Balances, Client, Pruned, Refused, Tls, Unavailable
+
+from . import database
+
+PAGE_CALLS = 10_000
+WAIT_SECONDS = 20
+REST_SECONDS = 1
+
+log = logging.getLogger("stepwise-mirror")
+
+
+def parse_arguments() -> argparse.Namespace:
+    common = argparse.ArgumentParser(add_help=False)
+    for option, value, text in [
+        ("database", "URL", "a PostgreSQL connection string; the usual PG variables fill it in"),
+        ("node", "URL,...", "the nodes to read from"),
+        ("tls-ca", "FILE", "the certificate that vouches for https nodes"),
+        ("tls-cert", "FILE", "the certificate to show to them"),
+        ("tls-key", "FILE", "its private key"),
+    ]:
+        variable = "STEPWISE_" + option.upper().replace("-", "_")
+        common.add_argument(
+            f"--{option}", metavar=value, default=os.environ.get(variable), help=f"{text} [{variable}]"
+        )
+    parser = argparse.ArgumentParser(prog="stepwise-mirror", description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    parsers = {
+        it: commands.add_parser(it.__name__, parents=[common], help=it.__doc__) for it in (init, run, rewind)
+    }
+    for command, its_parser in parsers.items():
+        its_parser.set_defaults(command=command)
+    parsers[init].add_argument("--chain-id", required=True, metavar="HASH", help="the chain to follow")
+    parsers[init].add_argument("--owner", metavar="KEY", help="follow only this member's accounts")
+    opening = parsers[init].add_mutually_exclusive_group(required=True)
+    opening.add_argument("--balances", metavar="FILE", help="the output of `stepwise snapshot balances`")
+    opening.add_argument(
+        "--accounts", metavar="FILE", help="a JSON array of ids, whose balances a node's index gives"
+    )
+    parsers[run].add_argument(
+        "--until", type=int, metavar="HEIGHT", help="stop once this block is in the database"
+    )
+    parsers[rewind].add_argument("height", type=int, help="the last block that the recovery kept")
+    return parser.parse_args()
+
+
+def init(options: argparse.Namespace) -> None:
+    """Creates the tables, with the opening balances."""
+    with connect(options) as connection:
+        height = database.create(
+            connection, bytes.fromhex(options.chain_id).hex(), options.owner, opening(options)
+        )
+    log.info("the mirror starts after block %d", height)
+
+
+def run(options: argparse.Namespace) -> None:
+    """Follows the feed, and waits for nodes or a database that are away."""
+    while True:
+        try:
+            with connect(options) as connection:
+                client = nodes(options, database.progress(connection).chain_id)
+                while True:
+                    now = database.progress(connection)
+                    if options.until is not None and now.complete_height >= options.until:
+                        return
+                    database.apply(
+                        connection, now.next, client.feed(now.next, PAGE_CALLS, WAIT_SECONDS, owner=now.owner)
+                    )
+        except (psycopg.OperationalError, Unavailable) as error:
+            log.warning("trying again after this: %s", error)
+            time.sleep(REST_SECONDS)
+
+
+def rewind(options: argparse.Namespace) -> None:
+    """Takes back the blocks that a recovery gave up."""
+    with connect(options) as connection:
+        database.rewind(connection, options.height)
+    log.info("the calls after block %d are now in stepwise.reverted_calls", options.height)
+
+
+def opening(options: argparse.Namespace) -> Iterator[Balances]:
+    with open(options.balances or options.accounts, "rb") as file:
+        if options.accounts:
+            client, height, accounts = nodes(options, options.chain_id), None, json.load(file)
+            if not isinstance(accounts, list) or not all(isinstance(it, str) for it in accounts):
+                raise ValueError(f"{file.name} must hold a JSON array of strings")
+            for account in accounts:
+                balances = client.statements.balance(account, height)
+                height = balances.height
+                yield balances
+        for number, line in enumerate(file, 1):
+            try:
+                yield Balances.parse(json.loads(line))
+            except (ValueError, LookupError, TypeError):
+                raise ValueError(
+                    f"line {number} of {file.name} is not from `stepwise snapshot balances`"
+                ) from None
+
+
+def connect(options: argparse.Namespace) -> psycopg.Connection:
+    return psycopg.connect(options.database or "", autocommit=True, client_encoding="UTF8")
+
+
+def nodes(options: argparse.Namespace, chain_id: str) -> Client:
+    files = options.tls_cert, options.tls_key or options.tls_cert, options.tls_ca
+    return Client(
+        (options.node or "http://127.0.0.1:7700").split(","),
+        chain_id,
+        tls=Tls(*files) if options.tls_cert else None,
+    )
+
+
+def main() -> None:
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    options = parse_arguments()
+    try:
+        options.command(options)
+    except psycopg.errors.UndefinedTable:
+        sys.exit("error: this database has no mirror; run `stepwise-mirror init` first")
+    except (database.Unfit, Pruned, Refused, Unavailable, psycopg.Error, OSError, ValueError) as error:
+        sys.exit(f"error: {error}")
+    except KeyboardInterrupt:
+        sys.exit(130)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,127 @@
+"""The mirror's tables. Each function is one database transaction, and none knows the ledger's rules."""
+
+from collections import Counter
+from collections.abc import Iterable
+from importlib import resources
+from typing import NamedTuple
+
+from psycopg import Connection
+from stepwise_client import Balances, FeedCall, FeedPage
+
+# The feed's `before` is that of one record, so only an account's first posting in a bucket can be checked against it.
+UNOPENED = """
+    SELECT account FROM unnest(%s::text[], %s::text[], %s::text[]) AS held(account, asset, bucket)
+    LEFT JOIN stepwise.balances USING (account, asset, bucket) WHERE amount IS NULL LIMIT 1
+"""
+ADD_CHANGES = """
+    MERGE INTO stepwise.balances AS old
+    USING unnest(%s::text[], %s::text[], %s::text[], %s::numeric[]) AS new(account, asset, bucket, change)
+    ON (old.account, old.asset, old.bucket) = (new.account, new.asset, new.bucket)
+    WHEN MATCHED THEN UPDATE SET amount = amount + change
+    WHEN NOT MATCHED THEN INSERT VALUES (new.account, new.asset, new.bucket, change)
+"""
+TAKE_BACK = """
+    WITH calls AS (DELETE FROM stepwise.calls WHERE height > %(kept)s RETURNING *),
+    postings AS (DELETE FROM stepwise.postings WHERE height > %(kept)s RETURNING *),
+    kept_calls AS (INSERT INTO stepwise.reverted_calls SELECT *, now() FROM calls),
+    kept_postings AS (INSERT INTO stepwise.reverted_postings SELECT *, now() FROM postings),
+    moved AS (SELECT account, asset, bucket, sum(after - before) AS change FROM postings GROUP BY 1, 2, 3)
+    UPDATE stepwise.balances AS old SET amount = amount - change FROM moved
+    WHERE (old.account, old.asset, old.bucket) = (moved.account, moved.asset, moved.bucket)
+"""
+ADVANCE = "UPDATE stepwise.progress SET complete_height = %s, next = %s WHERE next = %s"
+
+
+class Unfit(Exception):
+    """The input would make the mirror wrong. Nothing was changed."""
+
+
+class Progress(NamedTuple):
+    """What the mirror follows, and how far it has come."""
+
+    chain_id: str
+    owner: str | None
+    opening_height: int
+    complete_height: int
+    next: str
+
+
+def storable(text: str) -> str:
+    """PostgreSQL's text cannot hold U+0000, so U+2400 escapes it. Different texts stay different."""
+    return text.replace("␀", "␀␀").replace("\0", "␀0")
+
+
+def create(database: Connection, chain_id: str, owner: str | None, opening: Iterable[Balances]) -> int:
+    """Makes the tables, with the balances after one block. Gives that block's height."""
+    if database.info.parameter_status("server_encoding") != "UTF8":
+        raise Unfit("the database's encoding must be UTF8, since an id may be any text")
+    blocks = set()
+    with database.transaction():
+        database.execute(resources.files("stepwise_mirror").joinpath("schema.sql").read_bytes())
+        with database.cursor().copy("COPY stepwise.balances FROM STDIN") as rows:
+            for account in opening:
+                blocks.add((account.height, account.block_hash))
+                for (asset, bucket), amount in account.amounts.items():
+                    rows.write_row((storable(account.account), asset, bucket, amount))
+        if len(blocks) != 1:
+            raise Unfit(f"the opening balances must all be of one block, and these are of {len(blocks)}")
+        [(height, block_hash)] = blocks
+        # A genesis folder is older than its chain, and so does not know the hash of block 0.
+        start = Progress(chain_id, owner, height, height, f"{height + 1}-{block_hash}" if height else "1")
+        database.execute("INSERT INTO stepwise.progress VALUES (%s, %s, %s, %s, %s)", start)
+    return height
+
+
+def progress(database: Connection) -> Progress:
+    """Reads the cursor, and locks it for the rest of any transaction."""
+    [row] = database.execute("SELECT * FROM stepwise.progress FOR UPDATE")
+    return Progress(*row)
+
+
+def apply(database: Connection, start: str, page: FeedPage) -> None:
+    """Adds the page that began at `start`. It does nothing if another process has moved the cursor from there."""
+    with database.transaction():
+        if database.execute(ADVANCE, (page.complete_height, page.next, start)).rowcount:
+            _add_calls(database, page.calls)
+            _add_postings(database, page.calls)
+
+
+def rewind(database: Connection, kept: int) -> None:
+    """Takes back every block after `kept`."""
+    with database.transaction():
+        now = progress(database)
+        if not now.opening_height <= kept <= now.complete_height:
+            raise Unfit(
+                f"the mirror can go back to a block from {now.opening_height} to {now.complete_height}"
+            )
+        database.execute(TAKE_BACK, {"kept": kept})
+        database.execute(ADVANCE, (kept, str(kept + 1), now.next))
+
+
+def _add_calls(database: Connection, calls: list[FeedCall]) -> None:
+    with database.cursor().copy("COPY stepwise.calls FROM STDIN") as rows:
+        for it in calls:
+            if it.postings is None:
+                raise Unfit(
+                    f"block {it.height} is older than protocol 4 and has no postings; start from a later one"
+                )
+            outcome = it.succeeded, it.error and storable(it.error), list(map(storable, it.references))
+            rows.write_row(
+                (it.height, it.index, it.time_ms, it.id, it.origin, it.signer, storable(it.text), *outcome)
+            )
+
+
+def _add_postings(database: Connection, calls: list[FeedCall]) -> None:
+    changes, held = Counter[tuple[str, str, str]](), []
+    with database.cursor().copy("COPY stepwise.postings FROM STDIN") as rows:
+        for call in calls:
+            for position, it in enumerate(call.postings or []):
+                name = storable(it.account), it.asset, it.bucket
+                rows.write_row((call.height, call.index, position, *name, it.entry, it.before, it.after))
+                if it.before and name not in changes:
+                    held.append(name)
+                changes[name] += it.after - it.before
+    if held and (unopened := database.execute(UNOPENED, list(map(list, zip(*held)))).fetchone()):
+        raise Unfit(f"the opening balances lack the money of account {unopened[0]!r}")
+    if changes:
+        database.execute(ADD_CHANGES, [*map(list, zip(*changes)), list(map(str, changes.values()))])

@@ -1,0 +1,96 @@
+"""Statements, past balances and the search for a payment, from nodes that keep an index of postings."""
+
+import time
+from dataclasses import dataclass
+from datetime import date
+
+from .answers import FeedCall, Json
+from .nodes import Nodes, Request
+
+PAGE_CALLS = 1000
+
+# A height, a day in UTC, or a time with its zone. A string may hold any of them.
+Moment = int | date | str
+# Amounts by asset and bucket. One that is absent is zero.
+Amounts = dict[tuple[str, str], int]
+
+
+@dataclass(frozen=True)
+class Balances:
+    """What an account held after the block at `height`."""
+
+    account: str
+    height: int
+    block_hash: str
+    amounts: Amounts
+
+    @classmethod
+    def parse(cls, body: Json) -> "Balances":
+        """Reads `/v1/balance`, or a line of `stepwise snapshot balances`."""
+        return cls(body["account"], int(body["height"]), body["block_hash"], _amounts(body["balances"]))
+
+
+@dataclass(frozen=True)
+class Statement:
+    """An account's blocks from `first` to `last`. Each of the `calls` has only this account's postings."""
+
+    account: str
+    first: int
+    last: int
+    opening: Amounts
+    closing: Amounts
+    calls: list[FeedCall]
+
+
+class Statements:
+    """Each method raises Pruned sooner than leave out any part of its period. It believes the node that answers."""
+
+    def __init__(self, nodes: Nodes, timeout: float) -> None:
+        self._nodes, self._timeout = nodes, timeout
+
+    def statement(self, account: str, start: Moment, end: Moment | None = None) -> Statement:
+        """Gives a whole statement. `end` is its last height or day, or the time before which it ends."""
+        pages = self._pages("/v1/statement", {"account": account, "from": start, "to": end})
+        body, _ = pages[0]
+        calls = [call for _, calls in pages for call in calls]
+        return Statement(
+            account, body["from"], body["to"], _amounts(body["opening"]), _amounts(body["closing"]), calls
+        )
+
+    def balance(self, account: str, at: Moment | None = None) -> Balances:
+        """Gives the closing balances of a statement that ends `at`."""
+        request = _request("/v1/balance", {"account": account, "at": at})
+        return self._nodes.ask(request, Balances.parse, time.monotonic() + self._timeout)
+
+    def payment(self, id: str, start: Moment | None = None) -> FeedCall | None:
+        """Finds a final call. None means that it has not run since `start`, which by default is block 1."""
+        pages = self._pages("/v1/payments", {"id": id, "from": start})
+        return next((call for _, calls in pages for call in calls), None)
+
+    def payments(
+        self, reference: str, start: Moment | None = None, end: Moment | None = None
+    ) -> list[FeedCall]:
+        """Finds every final call that carries a reference, failed ones too."""
+        pages = self._pages("/v1/payments", {"reference": reference, "from": start, "to": end})
+        return [call for _, calls in pages for call in calls]
+
+    def _pages(self, path: str, parameters: dict[str, Moment | None]) -> list[tuple[Json, list[FeedCall]]]:
+        def parse(body: Json) -> tuple[Json, list[FeedCall], str | None]:
+            return body, [FeedCall.parse(call) for call in body["calls"]], body["next"]
+
+        pages, after = [], None
+        while True:
+            request = _request(path, parameters | {"after": after, "limit": PAGE_CALLS})
+            body, calls, after = self._nodes.ask(request, parse, time.monotonic() + self._timeout)
+            pages.append((body, calls))
+            if after is None:
+                return pages
+
+
+def _request(path: str, parameters: dict[str, Moment | None]) -> Request:
+    given = {name: it for name, it in parameters.items() if it is not None}
+    return Request(path, {name: it.isoformat() if isinstance(it, date) else it for name, it in given.items()})
+
+
+def _amounts(balances: Json) -> Amounts:
+    return {(it["asset"], it["bucket"]): int(it["amount"]) for it in balances}

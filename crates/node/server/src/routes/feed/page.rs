@@ -1,0 +1,156 @@
+//! Fills one page of the feed. Where it ends depends only on the chain, so that clients can compare nodes.
+
+use super::{Cache, Filter};
+use crate::{checkpoints, extract};
+use stepwise_chain::{Error, History};
+use stepwise_engine::{State, Withheld};
+use stepwise_types::{
+    Header, Height,
+    api::{Cause, Conversions, Cursor, FeedPage, FinalCall, Problem, RanCall},
+};
+
+/// A page ends once its calls have about this many bytes.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// A page ends after this many blocks, however empty they are.
+const PAGE_BLOCKS: u64 = 1000;
+
+/// A page ends once a filter has seen this many calls, however few it has kept.
+const PASSED_CALLS: usize = 20_000;
+
+/// A request for a page.
+pub struct Reading<'a> {
+    pub state: &'a State,
+    pub history: &'a History,
+    pub cache: &'a Cache,
+    pub filter: Filter<'a>,
+    pub limit: usize,
+    pub past_corrections: bool,
+}
+
+/// A page so far.
+struct Page {
+    calls: Vec<FinalCall>,
+    next: Cursor,
+    bytes: usize,
+    passed: usize,
+}
+
+/// Why a page does not go on to the end of a block.
+enum End {
+    Full,
+    Refused(Problem),
+    Failed(Error),
+}
+
+impl<E: Into<Error>> From<E> for End {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl Reading<'_> {
+    pub fn page(mut self, from: Cursor) -> Result<Result<FeedPage, Problem>, Error> {
+        let Self { state, history, .. } = self;
+        let hash_at = |cursor: Cursor| checkpoints::hash_at(state, history, cursor.last_read());
+        if from.after.is_some() && hash_at(from)?.is_some_and(|own| Some(own) != from.after) {
+            return Ok(Err(checkpoints::other_history(from.last_read())));
+        }
+        let mut page = Page { calls: Vec::new(), next: from, bytes: 0, passed: 0 };
+        while page.next.height <= state.height() && page.next.height - from.height < PAGE_BLOCKS {
+            match self.add_block(&mut page) {
+                Ok(()) => {}
+                Err(End::Failed(error)) => return Err(error),
+                Err(End::Refused(problem)) if page.next == from => return Ok(Err(problem)),
+                Err(_) => break,
+            }
+        }
+        let Page { calls, mut next, .. } = page;
+        // Before protocol 4 a node of 0.6.0 may get the cursor, and cannot read a hash.
+        if next != from {
+            next.after = if state.rules().version >= 4 { hash_at(next)? } else { None };
+        }
+        Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height() }))
+    }
+
+    /// Adds the rest of the block that the page has come to.
+    fn add_block(&mut self, page: &mut Page) -> Result<(), End> {
+        let (Self { state, history, cache, .. }, height) = (&*self, page.next.height);
+        let header = history.header(height)?.ok_or_else(|| pruned(history, height))?;
+        let listing = cache.block(state, history, &header)?.ok_or_else(|| pruned(history, height))?;
+        if listing.hides_correction && !self.past_corrections {
+            return Err(corrected(height));
+        }
+        let first = self.add_conversions(page, &header)?;
+        let Some(rest) = page.next.index.checked_sub(first).and_then(|read| listing.calls.get(read..)) else {
+            let detail = format!(
+                "block {height} has {} calls, so no page ended at {}",
+                listing.calls.len(),
+                page.next
+            );
+            return Err(End::Refused(extract::malformed(detail)));
+        };
+        rest.iter().try_for_each(|call| self.add(page, &header, call))?;
+        page.next = Cursor { height: height + 1, index: 0, conversions: None, ..page.next };
+        Ok(())
+    }
+
+    /// Adds what an upgrade in this block took from accounts, and gives the index of the block's first real call.
+    fn add_conversions(&mut self, page: &mut Page, header: &Header) -> Result<usize, End> {
+        let (Self { state, history, .. }, height) = (&*self, header.height);
+        let from = match page.next.conversions {
+            Some(Conversions::Done(count)) => return Ok(count),
+            Some(Conversions::From(key)) => key,
+            None if page.next.index == 0 && state.may_give(header)? => 0,
+            None => return Ok(0),
+        };
+        let parent = history.header(height - 1)?.ok_or_else(|| pruned(history, height - 1))?;
+        let gifts = self.state.gifts_in([&parent, header], from)?.map_err(|why| {
+            let cause = if why == Withheld::Retired { Cause::Pruned } else { Cause::Parked };
+            End::Refused(Problem::new(cause, format!("block {height} cannot be listed: {why}")))
+        })?;
+        for (key, call) in &gifts.calls {
+            page.next.conversions = Some(Conversions::From(*key));
+            self.add(page, header, call)?;
+        }
+        let count = page.next.index;
+        page.next.conversions =
+            gifts.next.map(Conversions::From).or((count > 0).then_some(Conversions::Done(count)));
+        if gifts.next.is_some() { Err(End::Full) } else { Ok(count) }
+    }
+
+    fn add(&mut self, page: &mut Page, header: &Header, call: &RanCall) -> Result<(), End> {
+        if page.calls.len() == self.limit || page.bytes >= PAGE_BYTES || page.passed == PASSED_CALLS {
+            return Err(End::Full);
+        }
+        if call.postings.is_none() && !self.filter.is_open() {
+            let detail = format!("block {} is older, so nothing tells whom its calls concern", header.height);
+            return Err(End::Refused(Problem::new(Cause::NoPostings, detail)));
+        }
+        let mut call = call.at(header.height, page.next.index, header.time_ms);
+        (page.passed, page.next.index) = (page.passed + 1, page.next.index.saturating_add(1));
+        if self.filter.keeps(&mut call)? {
+            page.bytes += call.bytes();
+            page.calls.push(call);
+        }
+        Ok(())
+    }
+}
+
+fn corrected(height: Height) -> End {
+    let detail = format!(
+        "block {height} has calls of a correction. Start a copy of the ledger again from an export that is taken after \
+         the correction has ended. To read on all the same, give past_corrections=true"
+    );
+    End::Refused(Problem::new(Cause::Corrected, detail))
+}
+
+fn pruned(history: &History, height: Height) -> End {
+    let held = history.first().map_or("it holds no whole block yet".to_owned(), |first| {
+        format!("its unbroken history starts at block {first}")
+    });
+    End::Refused(Problem::new(
+        Cause::Pruned,
+        format!("block {height} is gone, and {held}; ask another node or an archive"),
+    ))
+}

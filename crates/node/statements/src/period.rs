@@ -1,0 +1,150 @@
+//! Turns dates, timestamps and bookmarks into heights.
+
+use crate::{Chain, Index, Result, refuse, runs::Coverage, store::Place};
+use jiff::Timestamp;
+use std::{fmt, str::FromStr};
+use stepwise_types::{
+    Hash, Height,
+    api::{Cause, Problem},
+};
+
+const DAY_MS: i64 = 24 * 60 * 60 * 1000;
+
+/// A moment this little after the latest block is worth waiting for.
+const SOON_MS: u64 = 60_000;
+const SOON_BLOCKS: u64 = 100;
+
+/// One end of a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Moment {
+    /// A block.
+    Block(Height),
+    /// A day, or a timestamp, which has no length. Both ends are in Unix milliseconds.
+    Span(u64, u64),
+}
+
+impl FromStr for Moment {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Problem> {
+        let span = |start: Timestamp, length: i64| {
+            // Blocks are stamped in whole milliseconds.
+            let start = start.as_millisecond() + i64::from(start.subsec_nanosecond() % 1_000_000 > 0);
+            Self::Span(start.max(0) as u64, (start + length).max(0) as u64)
+        };
+        let moment = if text.bytes().all(|byte| byte.is_ascii_digit()) {
+            text.parse().ok().map(Self::Block)
+        } else if text.len() == "2027-01-31".len() {
+            format!("{text}T00:00:00Z").parse().ok().map(|midnight| span(midnight, DAY_MS))
+        } else {
+            text.parse().ok().map(|instant| span(instant, 0))
+        };
+        let forms = "a height, a date such as 2027-01-31, or a timestamp such as 2027-01-31T17:00:00+01:00";
+        moment.ok_or_else(|| Problem::new(Cause::Malformed, format!("expected {forms}, and not {text:?}")))
+    }
+}
+
+/// A period, and how far it has been read. It is written `FROM.TO.HEIGHT.INDEX-HASH`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Bookmark {
+    pub(crate) from: Height,
+    pub(crate) to: Height,
+    pub(crate) next: Place,
+    /// The hash of block `to`.
+    hash: Hash,
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { from, to, next: Place(height, index), hash } = self;
+        write!(f, "{from}.{to}.{height}.{index}-{hash}")
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = Problem;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Problem> {
+        let parse = || {
+            let (numbers, hash) = text.split_once('-')?;
+            let numbers: Vec<u64> = numbers.split('.').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+            let [from @ (1..), to, height, index] = numbers[..] else { return None };
+            let (next, hash) = (Place(height, index.try_into().ok()?), hash.parse().ok()?);
+            (from..=to).contains(&height).then_some(Self { from, to, next, hash })
+        };
+        parse().ok_or_else(|| Problem::new(Cause::Malformed, "`after` must be the `next` of a page"))
+    }
+}
+
+impl Index {
+    /// The period of a request. A later page keeps that of the first, however far the chain has come since.
+    pub(crate) fn period(
+        &self,
+        (chain, coverage): (&dyn Chain, &Coverage),
+        from: &str,
+        to: Option<&str>,
+        after: Option<&str>,
+    ) -> Result<Bookmark> {
+        let hash_at = |height| Ok::<_, crate::Error>(self.stamp(coverage.at(height)?.id, height)?.hash);
+        let (start, end) = (from.parse()?, to.map(str::parse).transpose()?);
+        if let Some(bookmark) = after.map(Bookmark::from_str).transpose()? {
+            if hash_at(bookmark.to)? != bookmark.hash {
+                return refuse(
+                    Cause::OtherHistory,
+                    "the earlier pages are of other blocks; start again from the first",
+                );
+            }
+            return Ok(bookmark);
+        }
+        let to = self.end_of((chain, coverage), end)?;
+        let from = match start {
+            Moment::Block(height) => height.max(1),
+            Moment::Span(start, _) => self.last_before((chain, coverage), start)? + 1,
+        };
+        let is_reversed =
+            matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(end, _))) if start > end);
+        if is_reversed || from > to + 1 {
+            return refuse(Cause::Malformed, "the period ends before it begins");
+        }
+        Ok(Bookmark { from, to, next: Place(from, 0), hash: hash_at(to)? })
+    }
+
+    /// The last block up to the end of a moment, which by default is the latest block.
+    pub(crate) fn end_of(
+        &self,
+        view @ (chain, _): (&dyn Chain, &Coverage),
+        moment: Option<Moment>,
+    ) -> Result<Height> {
+        let latest = chain.tip().height;
+        match moment.unwrap_or(Moment::Block(latest)) {
+            Moment::Block(height) if height > latest => still_ahead(chain, height - latest <= SOON_BLOCKS),
+            Moment::Block(height) => Ok(height),
+            Moment::Span(_, end) => self.last_before(view, end),
+        }
+    }
+
+    /// The last block that is stamped before a time. So days follow each other without a gap or an overlap, and a block
+    /// whose stamp proves to be in the future counts towards the day of the next sound one.
+    fn last_before(&self, (chain, coverage): (&dyn Chain, &Coverage), time_ms: u64) -> Result<Height> {
+        if time_ms > chain.tip().time_ms {
+            return still_ahead(chain, time_ms - chain.tip().time_ms <= SOON_MS);
+        }
+        let mut last = None;
+        for run in &coverage.runs {
+            let mut earlier = self.blocks.range(run.id.time(0, 0)..run.id.time(time_ms.max(1), 0));
+            if let Some(record) = earlier.next_back() {
+                last = last.max(Some(Place::ending(&record.key()?)?.0.min(run.last)));
+            }
+        }
+        // Only the next block's stamp shows that no other came before the time.
+        last.map_or_else(|| coverage.lacks(0), |last| coverage.at(last + 1).map(|_| last))
+    }
+}
+
+fn still_ahead<T>(chain: &dyn Chain, is_soon: bool) -> Result<T> {
+    let detail = format!(
+        "that is after the latest block, {}; leave the end out to read up to that",
+        chain.tip().height
+    );
+    refuse(if is_soon { Cause::NotYet } else { Cause::Malformed }, detail)
+}

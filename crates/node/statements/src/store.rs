@@ -1,0 +1,172 @@
+//! The index's files: four keyspaces of a log-structured merge tree.
+//!
+//! Every key but the list of runs begins with its run's number. Numbers in keys are big-endian, and values are Borsh.
+//!
+//! | Keyspace | Rest of the key | Value |
+//! |---|---|---|
+//! | `blocks` | 0, height | [`Stamp`] |
+//! | `blocks` | 1, time, height | Nothing. It lists the blocks that no later one is stamped before |
+//! | `calls` | [`Place`] | Up to [`CHUNK_CALLS`] calls, from that place on |
+//! | `names` | Digest of an id or a reference, place | Nothing |
+//! | `series` | Digest of the account, asset, 0, bucket, 0, [`Part`], place | [`Movement`] |
+//! | `series` | Digest of the account | Nothing. The seed could not read this account |
+
+use crate::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use fjall::{
+    CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
+    config::{CompressionPolicy, FilterPolicy, PartitioningPolicy},
+};
+use std::{io, path::Path};
+use stepwise_types::{Hash, Height};
+
+/// The calls that are stored together. They fill about one block of a file.
+pub const CHUNK_CALLS: usize = 16;
+
+const CACHE_BYTES: u64 = 128 << 20;
+
+/// A node's other work needs most of its open files.
+const OPEN_FILES: usize = 256;
+
+/// An index of one chain's postings. One thread may have it [grow](Self::grow) while others ask.
+#[derive(Clone)]
+pub struct Index {
+    pub(crate) database: Database,
+    pub(crate) blocks: Keyspace,
+    pub(crate) calls: Keyspace,
+    pub(crate) names: Keyspace,
+    pub(crate) series: Keyspace,
+}
+
+impl Index {
+    /// Opens or starts the index of a chain, in a folder of its own under `dir`.
+    pub fn open(dir: &Path, chain_id: &Hash) -> Result<Self> {
+        let builder = Database::builder(dir.join(format!("v1-{chain_id}")));
+        let database = builder.cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_FILES)).open()?;
+        // Nearly every read is of a range, which no filter helps.
+        let options = || {
+            KeyspaceCreateOptions::default()
+                .filter_policy(FilterPolicy::disabled())
+                .index_block_partitioning_policy(PartitioningPolicy::all(true))
+                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+        };
+        let [blocks, calls, names, series] =
+            ["blocks", "calls", "names", "series"].map(|it| database.keyspace(it, options));
+        Ok(Self { blocks: blocks?, calls: calls?, names: names?, series: series?, database })
+    }
+
+    /// The size of its files.
+    pub fn disk_bytes(&self) -> Result<u64> {
+        Ok(self.database.disk_space()?)
+    }
+
+    /// What a run knows of one of its blocks.
+    pub(crate) fn stamp(&self, run: RunId, height: Height) -> Result<Stamp> {
+        Ok(borsh::from_slice(&self.blocks.get(run.block(height))?.ok_or_else(missing)?)?)
+    }
+}
+
+/// A block.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub hash: Hash,
+    pub time_ms: u64,
+}
+
+/// A call's height, and its position in that block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place(pub Height, pub u32);
+
+impl Place {
+    pub const BYTES: usize = 12;
+
+    /// The key of this place under `prefix`.
+    pub fn under(self, prefix: &[u8]) -> Vec<u8> {
+        [prefix, &self.0.to_be_bytes(), &self.1.to_be_bytes()].concat()
+    }
+
+    /// The place in which a key ends.
+    pub fn ending(key: &[u8]) -> io::Result<Self> {
+        let (rest, index) = key.split_last_chunk().ok_or_else(missing)?;
+        Ok(Self(Height::from_be_bytes(*rest.last_chunk().ok_or_else(missing)?), u32::from_be_bytes(*index)))
+    }
+}
+
+/// Which of an account's money in one bucket a series follows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    /// All of it, once, in the run's seed. Its place is zero.
+    Seed,
+    /// What the header holds.
+    Header,
+    /// The changes of its entries, as a running sum that wraps around and may start anywhere.
+    Entries,
+}
+
+impl Part {
+    /// The start of the keys of this part of a bucket.
+    pub fn of(self, bucket: &[u8]) -> Vec<u8> {
+        [bucket, &[self as u8]].concat()
+    }
+}
+
+/// What some calls of one block did to a series. Its key has the place of the first.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Movement {
+    pub before: u128,
+    pub after: u128,
+    /// Their positions in the block.
+    pub calls: Vec<u32>,
+}
+
+impl Movement {
+    pub fn read(record: Option<Guard>) -> Result<Option<Self>> {
+        record.map(|record| Ok(borsh::from_slice(&record.value()?)?)).transpose()
+    }
+}
+
+/// What a call can be found by.
+#[derive(Clone, Copy)]
+pub enum Name<'a> {
+    Id(&'a Hash),
+    Reference(&'a str),
+}
+
+/// A run's number, which makes its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RunId(pub u32);
+
+impl RunId {
+    pub fn prefix(self) -> [u8; 4] {
+        self.0.to_be_bytes()
+    }
+
+    pub fn block(self, height: Height) -> Vec<u8> {
+        [&self.prefix()[..], &[0], &height.to_be_bytes()].concat()
+    }
+
+    pub fn time(self, time_ms: u64, height: Height) -> Vec<u8> {
+        Place(height, 0).under(&[&self.prefix()[..], &[1], &time_ms.to_be_bytes()].concat())
+    }
+
+    /// Two names may share this, so a reader compares the call itself.
+    pub fn name(self, name: Name<'_>) -> Vec<u8> {
+        let digest = match name {
+            Name::Id(id) => *id,
+            Name::Reference(text) => Hash::of(text.as_bytes()),
+        };
+        [&self.prefix(), &digest.0[..8]].concat()
+    }
+
+    pub fn account(self, account: &str) -> Vec<u8> {
+        [&self.prefix(), &Hash::of(account.as_bytes()).0[..20]].concat()
+    }
+
+    pub fn bucket(self, account: &str, asset: &[u8], bucket: &[u8]) -> Vec<u8> {
+        [&self.account(account), asset, &[0], bucket, &[0]].concat()
+    }
+}
+
+pub fn missing() -> io::Error {
+    io::Error::other("a record is missing or cut short")
+}

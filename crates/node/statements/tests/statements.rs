@@ -1,0 +1,353 @@
+//! The index gives what the states themselves hold, or refuses.
+
+use serde_json::json;
+use std::{collections::BTreeMap, sync::Arc};
+use stepwise_chain::{History, Retention};
+use stepwise_engine::{Fault, State, Totals};
+use stepwise_fixtures::ledger::{Chain as Ledger, *};
+use stepwise_state::MemDisk;
+use stepwise_statements::{Chain, Error, Index, Listed, NodeChain, Result};
+use stepwise_trust::Cut;
+use stepwise_types::{
+    Hash, Header, Height, Phase,
+    api::{
+        Balance, BalanceRequest, CallOrigin, Cause, FinalCall, PaymentsRequest, Problem, RanCall, Statement,
+        StatementRequest,
+    },
+    governance::{Action, Mode},
+};
+use tempfile::TempDir;
+
+fn index() -> (TempDir, Index) {
+    let dir = TempDir::new().unwrap();
+    let index = Index::open(dir.path(), &Hash::default()).unwrap();
+    (dir, index)
+}
+
+fn state_at(ledger: &Ledger, height: Height) -> &State {
+    ledger.history.get(height as usize).map_or(&ledger.state, |(.., before)| before)
+}
+
+/// A node that has the headers from `base` to `tip`, and the blocks after `base`.
+fn node(ledger: &Ledger, base: Height, tip: Height) -> NodeChain {
+    let history = History::open(Arc::new(MemDisk::new()), Retention::default()).unwrap();
+    let receipts = base.checked_sub(1).map(|index| ledger.history[index as usize].1.clone());
+    history.append_header(state_at(ledger, base).header(), &receipts.unwrap_or_default(), None).unwrap();
+    for (block, receipts, _) in &ledger.history[base as usize..tip as usize] {
+        history.append(block, receipts, None).unwrap();
+    }
+    NodeChain { state: state_at(ledger, tip).clone(), history, cuts: Vec::new() }
+}
+
+fn whole(ledger: &Ledger) -> NodeChain {
+    node(ledger, 0, ledger.state.height())
+}
+
+fn catch_up(index: &Index, chain: &NodeChain) {
+    while index.grow(chain).unwrap() {}
+}
+
+fn pay(ledger: &mut Ledger, blocks: u64, amount: u64) {
+    for _ in 0..blocks {
+        let hold = 1000 + ledger.state.height();
+        let holds = [place_hold("a0", hold, amount + hold % 3), release_hold("a0", hold - 2)];
+        let transfers = [transfer("a1", "a0", amount), transfer("a2", "a3", 5000), transfer("a0", "a2", 1)];
+        ledger.block(1, &[&transfers[..], &holds].concat());
+    }
+}
+
+fn request(from: impl ToString, to: impl ToString) -> StatementRequest {
+    StatementRequest {
+        account: "a0".into(),
+        from: from.to_string(),
+        to: Some(to.to_string()),
+        after: None,
+        limit: Some(3),
+    }
+}
+
+/// All pages as one.
+fn statement(index: &Index, chain: &NodeChain, mut request: StatementRequest) -> Result<Statement> {
+    let mut whole = index.statement(chain, &request, &mut |_| Ok(true))?;
+    while let Some(next) = whole.page.next.take() {
+        request.after = Some(next);
+        let later = index.statement(chain, &request, &mut |_| Ok(true))?;
+        assert_eq!((&later.opening, &later.closing), (&whole.opening, &whole.closing));
+        whole.page.calls.extend(later.page.calls);
+        whole.page.next = later.page.next;
+    }
+    Ok(whole)
+}
+
+#[track_caller]
+fn refused<T: std::fmt::Debug>(answer: Result<T>, cause: Cause) {
+    assert!(matches!(&answer, Err(Error::Refused(problem)) if problem.is(cause)), "{answer:?}");
+}
+
+/// A statement has the balances that the states have, and exactly the calls that post to the account, which lead from
+/// one to the other.
+#[track_caller]
+fn check(index: &Index, (ledger, chain): (&Ledger, &NodeChain), account: &str, from: Height, to: Height) {
+    let held = |height| {
+        let mut found = None;
+        let keep = |id: &str, totals: Option<Totals>| {
+            found = found.take().or(totals.filter(|_| id == account));
+            Ok::<_, Fault>(())
+        };
+        state_at(ledger, height).balances(keep).unwrap();
+        found.unwrap()
+    };
+    let totals = |balances: Vec<Balance>| -> Totals {
+        balances
+            .into_iter()
+            .filter(|it| it.amount.0 > 0)
+            .map(|it| ((it.asset, it.bucket), it.amount.0))
+            .collect()
+    };
+    let asked = StatementRequest { account: account.into(), ..request(from, to) };
+    let Statement { opening, closing, page, .. } = statement(index, chain, asked).unwrap();
+    let (mut running, closing) = (totals(opening), totals(closing));
+    assert_eq!((&running, &closing), (&held(from - 1), &held(to)), "{from} to {to}");
+
+    let (all, mut expected) = (whole(ledger), Vec::new());
+    for header in (from..=to).map(|height| state_at(ledger, height).header()) {
+        let mut calls = Vec::new();
+        let listed = all.calls(header, &mut |part| {
+            calls.extend(part);
+            Ok(())
+        });
+        assert_eq!(listed.unwrap(), Listed::Whole);
+        expected.extend(calls.iter().zip(0..).map(|(call, at)| call.at(header.height, at, header.time_ms)));
+    }
+    expected.retain(|call| call.postings.iter().flatten().any(|it| it.account == account));
+    assert_eq!(page.calls, expected);
+    for posting in
+        page.calls.into_iter().flat_map(|it| it.postings.unwrap()).filter(|it| it.account == account)
+    {
+        let amount = running.entry((posting.asset, posting.bucket)).or_default();
+        *amount = *amount + posting.after.0 - posting.before.0;
+    }
+    running.retain(|_, amount| *amount > 0);
+    assert_eq!(running, closing);
+}
+
+#[test]
+fn statements_hold_on_both_sides_of_a_seed_through_a_return_and_a_fold() {
+    let (mut ledger, mut seeds) = (Ledger::new(&accounts(300, 40)), vec![0]);
+    let upgrades = [
+        ("marrow-v2", Mode::Provisional),
+        ("marrow-v1", Mode::Return),
+        ("../released/0.6.0/marrow-v2", Mode::Final),
+        ("marrow-v3", Mode::Final),
+    ];
+    for (module, mode) in upgrades {
+        pay(&mut ledger, 3, 7);
+        ledger.prepare_as(module, mode);
+        pay(&mut ledger, 3, 2);
+        assert_eq!(ledger.phase(), Phase::Migrating);
+        seeds.push(ledger.state.height());
+        ledger.sweep();
+    }
+    pay(&mut ledger, 3, 9);
+    let (chain, tip) = (whole(&ledger), ledger.state.height());
+    for seed in seeds {
+        let (_dir, index) = index();
+        assert!(index.grow(&node(&ledger, 0, seed)).unwrap());
+        catch_up(&index, &chain);
+        (1..=tip).step_by(2).for_each(|from| check(&index, (&ledger, &chain), "a0", from, tip.min(from + 2)));
+        check(&index, (&ledger, &chain), "a0", 1, tip);
+        check(&index, (&ledger, &chain), "a9", 1, tip);
+        let latest = index.balance(&chain, BalanceRequest { account: "a0".into(), at: None }).unwrap();
+        assert_eq!((latest.height, latest.balances[0].amount.0), (tip, ledger.balance("a0").into()));
+    }
+}
+
+#[test]
+fn a_state_sync_leaves_a_gap_that_is_refused_until_its_blocks_are_there() {
+    let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 12, 3);
+    catch_up(&index, &node(&ledger, 0, 4));
+    let synced = node(&ledger, 8, 12);
+    refused(statement(&index, &synced, request(1, 12)), Cause::NotYet);
+    catch_up(&index, &synced);
+    for (from, to) in [(1, 12), (4, 5), (8, 12), (6, 6)] {
+        refused(index.statement(&synced, &request(from, to), &mut |_| Ok(true)), Cause::Pruned);
+    }
+    refused(statement(&index, &synced, request("1970-01-01T00:00:30Z", 12)), Cause::Pruned);
+    refused(statement(&index, &synced, request(1, "1970-01-01T00:00:30Z")), Cause::Pruned);
+    check(&index, (&ledger, &synced), "a0", 1, 4);
+    check(&index, (&ledger, &synced), "a0", 9, 12);
+
+    let find = |height: usize| {
+        let request = PaymentsRequest { id: Some(ledger.history[height - 1].1[0].id), ..Default::default() };
+        index.payments(&synced, &request, &mut |_| Ok(true))
+    };
+    assert_eq!([2, 11].map(|height| find(height).unwrap().calls[0].height), [2, 11]);
+    refused(find(6), Cause::Pruned);
+
+    catch_up(&index, &whole(&ledger));
+    check(&index, (&ledger, &whole(&ledger)), "a0", 1, 12);
+}
+
+#[test]
+fn nothing_of_a_branch_that_was_given_up_is_ever_shown() {
+    let [lost, kept] = [3, 8].map(|amount| {
+        let mut ledger = Ledger::new(&accounts(5, 2));
+        pay(&mut ledger, 4, 1);
+        pay(&mut ledger, 8, amount);
+        ledger
+    });
+    let cut = Cut { end: 4, recovery: Hash([7; 32]) };
+    // The node shows the loss by its headers, by its recoveries, or by both.
+    for (base, cuts) in [(0, vec![]), (10, vec![cut]), (0, vec![cut])] {
+        let ((_dir, index), before) = (index(), node(&lost, 0, 8));
+        catch_up(&index, &before);
+        let after = index.statement(&before, &request(1, 8), &mut |_| Ok(true)).unwrap().page.next;
+        let recovered = NodeChain { cuts, ..node(&kept, base, 12) };
+        refused(statement(&index, &recovered, request(1, 5)), Cause::NotYet);
+        catch_up(&index, &recovered);
+        check(&index, (&kept, &recovered), "a0", 1, 4);
+        check(&index, (&kept, &recovered), "a0", base + 1, 12);
+        let by_id = PaymentsRequest { id: Some(lost.history[6].1[0].id), ..Default::default() };
+        let found = index.payments(&recovered, &by_id, &mut |_| Ok(true));
+        if base == 0 {
+            assert_eq!(found.unwrap().calls, []);
+            refused(
+                statement(&index, &recovered, StatementRequest { after, ..request(1, 8) }),
+                Cause::OtherHistory,
+            );
+        } else {
+            refused(found, Cause::Pruned);
+        }
+    }
+}
+
+#[test]
+fn a_restored_node_answers_only_up_to_its_own_block() {
+    let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 9, 3);
+    catch_up(&index, &node(&ledger, 0, 7));
+    let restored = node(&ledger, 3, 3);
+    catch_up(&index, &restored);
+    refused(statement(&index, &restored, request(1, 4)), Cause::NotYet);
+    catch_up(&index, &node(&ledger, 3, 9));
+    check(&index, (&ledger, &node(&ledger, 3, 9)), "a0", 1, 9);
+}
+
+/// Stops once it has given a block's calls, or many balances that a later seed must not keep.
+struct Crashing(NodeChain);
+
+fn crash<T>() -> Result<T> {
+    Err(Problem::new(Cause::Halted, "").into())
+}
+
+impl Chain for Crashing {
+    fn tip(&self) -> &Header {
+        self.0.tip()
+    }
+
+    fn cuts(&self) -> &[Cut] {
+        &[]
+    }
+
+    fn header(&self, height: Height) -> Result<Option<Header>> {
+        self.0.header(height)
+    }
+
+    fn calls(&self, header: &Header, visit: &mut dyn FnMut(Vec<RanCall>) -> Result<()>) -> Result<Listed> {
+        self.0.calls(header, visit).and(crash())
+    }
+
+    fn has_postings(&self) -> bool {
+        true
+    }
+
+    fn balances(&self, visit: &mut dyn FnMut(&str, Option<Totals>) -> Result<()>) -> Result<()> {
+        visit("a0", Some((0..20_000).map(|asset| ((asset.to_string(), "b".into()), 1)).collect()))
+            .and(crash())
+    }
+}
+
+#[test]
+fn a_crash_in_a_seed_or_a_block_leaves_nothing_out_and_counts_nothing_twice() {
+    let (mut ledger, (dir, mut index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 6, 3);
+    for tip in [3, 6, 6, 6, 6, 6, 6] {
+        refused(index.grow(&Crashing(node(&ledger, 0, tip))), Cause::Halted);
+        assert!(statement(&index, &whole(&ledger), request(1, 6)).is_err());
+        drop(index);
+        index = Index::open(dir.path(), &Hash::default()).unwrap();
+        assert!(index.grow(&node(&ledger, 0, tip)).unwrap());
+    }
+    (1..=6).for_each(|from| check(&index, (&ledger, &whole(&ledger)), "a0", from, 6));
+}
+
+#[test]
+fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_future() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut ledger = Ledger::new(&accounts(5, 2));
+    for hour in [25, 47, 48, 900, 50, 71, 100] {
+        let calls = vec![ledger.sign(&transfer("a1", "a0", 1))];
+        let block = ledger
+            .state
+            .draft()
+            .unwrap()
+            .propose(0, hour * HOUR_MS, Vec::new(), calls, &|| true)
+            .unwrap()
+            .block;
+        ledger.finalize(block);
+    }
+    for seed in [0, 4, 7] {
+        let ((_dir, index), chain) = (index(), whole(&ledger));
+        catch_up(&index, &node(&ledger, 0, seed));
+        catch_up(&index, &chain);
+        let blocks =
+            |from, to| statement(&index, &chain, request(from, to)).map(|it| (it.page.from, it.page.to));
+        let days = ["1970-01-01", "1970-01-02", "1970-01-03", "1970-01-04"];
+        assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 6), (7, 6)]);
+        assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 5));
+        refused(blocks("1", "1970-01-05T04:00:01Z"), Cause::NotYet);
+        for (from, to) in [
+            ("1", "1970-01-05"),
+            ("1970-01-03", "1970-01-01"),
+            ("5", "2"),
+            ("1970-02-30", "7"),
+            ("", "7"),
+            ("1", "1970-01-03T00:00:00"),
+        ] {
+            refused(blocks(from, to), Cause::Malformed);
+        }
+    }
+}
+
+#[test]
+fn payments_are_found_by_a_reference_or_an_id_whoever_sent_them() {
+    let (mut ledger, (_dir, index)) = (Ledger::on_v2(&accounts(5, 2)), index());
+    for module in ["marrow-v3", "marrow-v4"] {
+        ledger.prepare(module);
+        ledger.sweep();
+    }
+    let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+    let motion = ledger.motion(Action::Call(add.to_string()));
+    assert_eq!(ledger.decide(motion.action.clone()), None);
+    let paying = |amount: u64, reference| json!({"transfer": {"from": "a1", "to": "a2", "amount": amount, "reference": reference}});
+    ledger.block(0, &[paying(1, "R-1"), paying(2, "R-2"), paying(9000, "R-1"), paying(3, "R-1")]);
+    let chain = whole(&ledger);
+    catch_up(&index, &chain);
+
+    let mut request = PaymentsRequest { reference: Some("R-1".into()), limit: Some(2), ..Default::default() };
+    let first = index.payments(&chain, &request, &mut |_| Ok(true)).unwrap();
+    request.after = first.next;
+    let second = index.payments(&chain, &request, &mut |_| Ok(true)).unwrap();
+    let outcomes =
+        |calls: &[FinalCall]| BTreeMap::from_iter(calls.iter().map(|it| (it.index, it.error.is_none())));
+    assert_eq!(outcomes(&first.calls), [(0, true), (2, false)].into());
+    assert_eq!((outcomes(&second.calls), second.next), ([(3, true)].into(), None));
+
+    let request = PaymentsRequest { id: Some(motion.hash()), ..Default::default() };
+    assert_eq!(
+        index.payments(&chain, &request, &mut |_| Ok(true)).unwrap().calls[0].origin,
+        Some(CallOrigin::Operators)
+    );
+    assert_eq!(index.payments(&chain, &request, &mut |_| Ok(false)).unwrap().calls, []);
+}

@@ -1,0 +1,125 @@
+//! Has the books follow a call that they cannot predict, by its postings.
+
+use super::{
+    books::Books,
+    rows::{Hold, Item, Names, Row, digest},
+};
+use crate::report::{Check, Report};
+use serde_json::Value;
+use std::iter::Peekable;
+use stepwise_types::{
+    Height,
+    postings::{CallPostings, Posted, PostingRef},
+};
+
+impl Books {
+    /// Follows the operators' and scheduled calls that come before a block's next transaction.
+    pub fn follow_unsigned(
+        &mut self,
+        height: Height,
+        calls: &mut Peekable<impl Iterator<Item = Posted>>,
+        names: &mut Names,
+        report: &mut Report,
+    ) {
+        while let Some(Posted { unsigned: Some((call, _)), postings, .. }) =
+            calls.next_if(|it| it.unsigned.is_some())
+        {
+            self.follow(height, (&call, &postings), names, report);
+        }
+    }
+
+    /// Checks that each posting starts from the books' amount, and takes the amount that it ends with.
+    pub fn follow(
+        &mut self,
+        height: Height,
+        (call, postings): (&str, &CallPostings),
+        names: &mut Names,
+        report: &mut Report,
+    ) {
+        for posting in postings.iter(call) {
+            let Ok(posting @ PostingRef { account, before, .. }) = posting else {
+                return report.fail(Check::Answers, format!("the postings of block {height} are malformed"));
+            };
+            let Some(name) = names.find(account) else { continue };
+            // In each of Marrow's layouts, a hold's sub-key ends with its id.
+            let hold =
+                posting.entry.map(|key| key.last_chunk().map_or(u64::MAX, |id| u64::from_be_bytes(*id)));
+            let item = Item { account: name, hold };
+            if let Some(held) = self.post(item, posting, call, names).filter(|held| *held != before) {
+                let detail = format!(
+                    "in block {height}, a posting of {account:?} starts from {before}, and the books have {held}"
+                );
+                if self.is_doubtful(item) {
+                    report.fail_unchecked(detail)
+                } else {
+                    report.fail(Check::Answers, detail)
+                }
+            }
+        }
+        self.doubt(postings.iter(call).flatten().filter_map(|posting| names.find(posting.account)));
+    }
+
+    /// Gives the amount that it has replaced, if the books keep that one.
+    fn post(&mut self, item: Item, posting: PostingRef<'_>, call: &str, names: &mut Names) -> Option<u128> {
+        let PostingRef { asset, bucket, after, .. } = posting;
+        let currency = names.currency(Some(String::from_utf8_lossy(asset).into_owned())).other();
+        let (held, row) = match (self.row(item)?.clone(), bucket) {
+            (Row::Account(account), b"available") => (
+                account.purse(currency).0,
+                Row::Account(account.adjust(currency, |_, held| Some((after, held))).ok()?),
+            ),
+            (Row::Account(account), b"held") if currency.is_some() => (
+                account.purse(currency).1,
+                Row::Account(account.adjust(currency, |free, _| Some((free, after))).ok()?),
+            ),
+            (Row::Hold(hold), b"hold") if after == 0 => (hold.amount, Row::Absent),
+            (Row::Hold(hold), b"hold") => (hold.amount, Row::Hold(Hold { amount: after, ..hold })),
+            (Row::Absent, b"hold") if item.hold.is_some() => {
+                (0, Row::Hold(Hold { currency, amount: after, memo: memo(call) }))
+            }
+            (Row::Absent, _) if item.hold.is_none() => {
+                self.lose_track(item.account);
+                return None;
+            }
+            _ => return None,
+        };
+        self.open(item, row);
+        Some(held)
+    }
+}
+
+/// The memo that a call probably gives to a hold that it places.
+fn memo(call: &str) -> [u8; 8] {
+    let call: Value = serde_json::from_str(call).unwrap_or_default();
+    digest(call.as_object().and_then(|kinds| kinds.values().next()?["memo"].as_str()).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::rows::Account, *};
+
+    #[test]
+    fn a_posting_must_start_from_the_books_amount() {
+        for (before, problems) in [(100, vec![]), (101, vec![Check::Answers])] {
+            let (mut books, mut names, mut report) = (Books::default(), Names::default(), Report::default());
+            let row =
+                |balance| Row::Account(Account { owner: Default::default(), balance, purses: Vec::new() });
+            let (item, mut postings) = (names.add("a").into(), CallPostings::default());
+            books.open(item, row(100));
+            postings.push(
+                "",
+                PostingRef {
+                    account: "a",
+                    entry: None,
+                    asset: b"MRW",
+                    bucket: b"available",
+                    before,
+                    after: 93,
+                },
+            );
+            books.follow(1, ("", &postings), &mut names, &mut report);
+            assert_eq!(Vec::from_iter(report.problems.iter().map(|it| it.check)), problems);
+            assert_eq!(books.row(item), Some(&row(93)));
+        }
+    }
+}

@@ -1,0 +1,231 @@
+"""A bank's day: statements, searches and a mirror in PostgreSQL, through crashes and rules that none of them knows."""
+
+import csv
+import io
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from contextlib import ExitStack
+from datetime import UTC, datetime
+
+import psycopg
+import pytest
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    ROOT,
+    RUNTIMES,
+    Devnet,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    running,
+    stepwise,
+)
+from postgres import Postgres
+from stepwise_client import Balances, Client, Pruned, Refused
+from stepwise_mirror.database import storable
+
+GIANT = "DE77100000000000000000"
+# Ids that PostgreSQL cannot hold, or that a careless escape would confuse.
+ODD = ["nul\0id", "nul␀0id", "a\tb\nc\\N"]
+MIRROR = [sys.executable, "-m", "stepwise_mirror"]
+ENVIRONMENT = os.environ | {
+    "PYTHONPATH": f"{ROOT}/clients/python/src:{ROOT}/clients/mirror/src",
+    "STEPWISE_API_OPEN": "true",
+}
+
+
+def mirror(net, database, *arguments):
+    command = [*MIRROR, *map(str, arguments), "--database", database, "--node", net.indexed]
+    options = {"capture_output": True, "text": True, "timeout": HANG_SECONDS}
+    return subprocess.run(command, cwd=net.folder, env=ENVIRONMENT, check=False, **options)
+
+
+def new_mirror(net, *options):
+    database = net.postgres.new_database()
+    ended = mirror(net, database, "init", "--chain-id", net.chain, *options)
+    assert ended.returncode == 0, ended.stderr
+    return database
+
+
+def rows(database, query):
+    with psycopg.connect(database) as connection:
+        return connection.execute(query).fetchall()
+
+
+def mirrored(net, database):
+    """Lets a mirror catch up, and gives its balances."""
+    ended = mirror(net, database, "run", "--until", net.end)
+    assert ended.returncode == 0, ended.stderr
+    return {row[:3]: row[3] for row in rows(database, "SELECT * FROM stepwise.balances WHERE amount > 0")}
+
+
+def saved(net, snapshot, *options):
+    """Gives a snapshot's balances, and leaves them in a file of its name."""
+    lines = attempt("snapshot", "balances", net.folder / snapshot, *options).stdout
+    (net.folder / f"{snapshot}.jsonl").write_text(lines)
+    accounts = [Balances.parse(json.loads(line)) for line in lines.splitlines()]
+    return {(storable(it.account), *name): amount for it in accounts for name, amount in it.amounts.items()}
+
+
+@pytest.fixture(scope="module")
+def net(tmp_path_factory):
+    """Three upgrades under load, while the index, two mirrors of one database and that database all crash."""
+    with ExitStack() as stack:
+        net = stack.enter_context(Devnet(tmp_path_factory.mktemp("statements"), accounts=500))
+        net.postgres, net.chain = stack.enter_context(Postgres()), net.run("status")["chain_id"]
+        net.indexed = "http://" + follower(net, net.folder / "follower")
+        net.client = Client([net.indexed], net.chain, timeout=HANG_SECONDS)
+        saved(net, "genesis")
+        net.database = new_mirror(net, "--balances=genesis.jsonl")
+
+        def start(command, name=None):
+            log = net.folder / f"{name or time.monotonic_ns()}.log"
+            return stack.enter_context(running(command, log, signal.SIGKILL, env=ENVIRONMENT, cwd=net.folder))
+
+        def send(kind, key="genesis/keys", **fields):
+            return net.run("tx", "send", json.dumps({kind: fields}), f"--key={key}")
+
+        commands = [[PROGRAM, "node", "--home=follower", "--statements"]]
+        commands += 2 * [[*MIRROR, "run", "--database", net.database, "--node", ",".join(net.apis)]]
+        processes, chance = list(map(start, commands)), random.Random(1)
+        load = start(
+            [PROGRAM, "load", "--dir=net", "--snapshot=genesis", "--rate=60", "--duration=1h"], "load"
+        )
+        for account in ["payer", "payee", *ODD]:
+            send("open", "genesis/keys/0.key", account=account)
+            send("transfer", **{"from": GIANT}, to=account, amount="100")
+        for layout in 2, 3, 4:
+            net.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / f"marrow-v{layout}.wasm")
+            for number, command in enumerate(commands):
+                time.sleep(chance.random())
+                assert processes[number].poll() is None
+                processes[number].kill()
+                processes[number].wait()
+                processes[number] = start(command)
+            net.postgres.crash()
+            net.postgres.start()
+            net.status_when("the upgrade", lambda it, layout=layout: it["layout"] == layout)
+            net.await_phase("finished")
+        net.paid = send("transfer", **{"from": "payer"}, to="payee", amount="7", reference="=INV,1")
+        send("place_hold", account="payer", hold="1", amount="30")
+        net.captured = send("capture", account="payer", hold="1", to="payee", amount="20", reference="INV-2")
+        send("transfer", **{"from": "payee"}, to=GIANT, amount="1", reference="INV-2")
+        net.status_when("more traffic", lambda it: it["height"] > net.captured["height"] + 6)
+        load.send_signal(signal.SIGINT)
+        load.wait()
+        net.end = net.run("snapshot", "save", "--chain-id", net.chain, "--out=end")["height"]
+        eventually(
+            "the index", lambda: fetch(f"{net.indexed}/v1/statement?account=payee&from=1&to={net.end}")
+        )
+        assert [process.poll() for process in processes] == [None] * 3
+        for process in processes[1:]:
+            process.kill()
+        yield net
+
+
+def test_load_follows_calls_that_it_does_not_know_by_their_postings(net):
+    report = (net.folder / "load.log").read_text()
+    assert "Others sent 14 transactions" in report and "unchecked" not in report
+    assert "0 against the books" in report and " 0 wrong" in report
+
+
+def test_the_mirror_has_every_balance_and_every_call_once(net):
+    balances = saved(net, "end")
+    assert mirrored(net, net.database) == balances
+    assert [balances[storable(it), "MRW", "available"] for it in ODD] == [100] * 3
+    for row in stepwise("export", "--snapshot", net.folder / "end"):
+        assert "owner" not in row or int(row["balance"]) == balances.get(
+            (storable(row["account"]), "MRW", "available"), 0
+        )
+    page, listed = net.client.feed(1), []
+    while page.calls:
+        page, listed = net.client.feed(page.next), listed + [(it.id,) for it in page.calls]
+    assert (
+        len(listed) > 200
+        and rows(net.database, "SELECT id FROM stepwise.calls ORDER BY height, index") == listed
+    )
+
+
+def test_a_members_mirror_follows_only_its_accounts_and_can_be_rewound(net):
+    owner = ["--owner", net.client.account("payee").value.owner]
+    accounts, balances = {name[0] for name in saved(net, "genesis", *owner)}, saved(net, "end", *owner)
+    assert accounts and len(balances) < len(saved(net, "end"))
+    database = new_mirror(net, "--balances=genesis.jsonl", *owner)
+    assert mirrored(net, database) == balances
+
+    assert mirror(net, database, "rewind", 10**9).returncode == 1
+    assert mirror(net, database, "rewind", net.paid["height"]).returncode == 0
+    assert rows(database, "SELECT amount FROM stepwise.balances WHERE account = 'payee'") == [(107,)]
+    assert (net.captured["id"],) in rows(database, "SELECT id FROM stepwise.reverted_calls")
+    assert mirrored(net, database) == balances
+
+
+def test_a_mirror_refuses_an_opening_that_is_malformed_or_lacks_an_account(net):
+    saved(net, "genesis")
+    first = (net.folder / "genesis.jsonl").read_text().splitlines()[0]
+    (net.folder / "bad.jsonl").write_text(first + "\n{}\n")
+    database = net.postgres.new_database()
+    assert "line 2" in mirror(net, database, "init", "--chain-id", net.chain, "--balances=bad.jsonl").stderr
+    assert "init" in mirror(net, database, "run").stderr
+
+    (net.folder / "short.jsonl").write_text(first)
+    database = new_mirror(net, "--balances=short.jsonl")
+    assert "lack the money" in mirror(net, database, "run").stderr
+    assert rows(database, "SELECT count(*) FROM stepwise.calls") == [(0,)]
+
+    (net.folder / "ids.json").write_text(json.dumps(["payee", ODD[0]]))
+    assert sorted(mirrored(net, new_mirror(net, "--accounts=ids.json")).values()) == [100, 126]
+
+
+def test_statements_lead_from_the_genesis_to_the_last_snapshot_and_equal_the_feed(net):
+    first, last = saved(net, "genesis"), saved(net, "end")
+    for account in [GIANT, *ODD, *sorted({name[0] for name in first})[:40]]:
+        statement = net.client.statements.statement(account, 1, net.end)
+        running = Counter(statement.opening)
+        for posting in (posting for call in statement.calls for posting in call.postings):
+            running[posting.asset, posting.bucket] += posting.after - posting.before
+        ends = [
+            Counter({name[1:]: n for name, n in it.items() if name[0] == storable(account)})
+            for it in (first, last)
+        ]
+        assert [Counter(statement.opening), Counter(statement.closing), running] == [*ends, ends[1]]
+        assert statement.calls == net.client.feed(1, 10_000, account=account).calls
+
+
+def test_a_statement_prints_as_a_table_json_and_csv(net):
+    paid = net.client.statements.payment(net.paid["id"])
+    start = datetime.fromtimestamp(paid.time_ms / 1000, UTC)
+    asked = ["statement", "payee", "--from", start.isoformat(), "--node", f"{net.apis[0]},{net.indexed}"]
+    assert [it["references"] for it in stepwise(*asked)["calls"]] == [["=INV,1"], ["INV-2"], ["INV-2"]]
+    table = csv.DictReader(io.StringIO(attempt(*asked, "--csv").stdout))
+    assert [(it["row"], it["change"], it["balance"], it["reference"]) for it in table] == [
+        ("opening", "", "100", ""),
+        ("posting", "7", "107", "'=INV,1"),
+        ("posting", "20", "127", "INV-2"),
+        ("posting", "-1", "126", "INV-2"),
+        ("closing", "", "126", ""),
+    ]
+    assert attempt(*asked).stdout.splitlines()[-1].split()[2:] == ["MRW", "available", "126"]
+    assert net.client.statements.balance("payee", start).amounts == {("MRW", "available"): 100}
+    past = stepwise("balance", "payee", "--at", paid.height, "--node", net.indexed)
+    assert past["balances"] == [{"asset": "MRW", "bucket": "available", "amount": "107"}]
+
+
+def test_a_search_finds_payments_and_nothing_is_answered_in_part(net):
+    found = stepwise("payment", "--reference=INV-2", "--node", net.indexed)["calls"]
+    assert len(found) == 2 and found[0]["id"] == net.captured["id"]
+    assert [it.id for it in net.client.statements.payments("=INV,1")] == [net.paid["id"]]
+    assert net.client.statements.payment("ab" * 32) is None
+    for account, end in [("absent", None), ("payee", "2999-01-01"), ("payee", "yesterday")]:
+        with pytest.raises(Refused, match="malformed"):
+            net.client.statements.statement(account, 1, end)
+    with pytest.raises(Pruned, match="--statements"):
+        Client(net.apis[:1], net.chain).statements.statement("payee", 1)
