@@ -13,17 +13,21 @@ import signal
 import statistics
 import sys
 import tempfile
+import threading
 from collections import Counter
 from pathlib import Path
 from typing import Any
 
 from network import Network
 from traffic import CALLS_PER_TRANSFER, CODE, processor_seconds
+from uneven import PERIOD_MS, withhold
 
 PARTS = ["total_ms", "signatures_ms", "execution_ms", "commit_ms"]
 
 
 class Capacity(Network):
+    has_slow = False
+
     def prepare(self, accounts: int, is_converted: bool) -> None:
         generate = f"genesis generate --profile standin --accounts {accounts} --seed 1 --out"
         self.call(generate, "old" if is_converted else "genesis")
@@ -36,6 +40,10 @@ class Capacity(Network):
         """Measures some `blocks`, or else a migration. Gives the report, their heights, and the threads' seconds."""
         self.found()
         self.spawn_validators()
+        if self.has_slow:
+            ended = threading.Event()
+            self.cleanup.callback(ended.set)
+            threading.Thread(target=withhold, args=(self.validators[-1], PERIOD_MS // 2, ended)).start()
         load = self.load(rate, 1, "--duration", "24h")
         chain = (block for block in self.blocks() if block["transactions"] or load.poll() is not None)
         last = list(itertools.islice(chain, warm_blocks))[-1]
@@ -89,6 +97,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=20_000, help="transfers a second (%(default)s)")
     parser.add_argument("--cores", type=int, default=2, help="for each validator (%(default)s)")
     parser.add_argument("--migrate", action="store_true", help="measure the blocks from H to F")
+    parser.add_argument("--slow", action="store_true", help="stop one validator for half of the time")
     parser.add_argument("--accounts", type=int, default=10_000_000, help="accounts (%(default)s)")
     parser.add_argument("--warm-blocks", type=int, default=8, help="blocks that are left out (%(default)s)")
     parser.add_argument("--blocks", type=int, default=10, help="blocks that are measured (%(default)s)")
@@ -100,6 +109,7 @@ def main() -> int:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
         network = Capacity(options.binary.resolve(), options.cores, folder, cleanup)
         network.client = (options.client or options.binary).resolve()
+        network.has_slow = options.slow
         network.prepare(options.accounts, is_converted=not options.migrate)
         blocks = None if options.migrate else options.blocks
         report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)
