@@ -1,11 +1,13 @@
 """Times the state sync of an emptied validator whose links all pass through a delaying proxy.
 
 Usage: python3 scripts/benchmarks/state_sync.py --genesis DIR --work DIR [--migrate] [--rate 3000]
+       [--link-mib 90] [--disk-mib 125]
 """
 
 import argparse
 import contextlib
 import json
+import os
 import queue
 import re
 import shutil
@@ -22,7 +24,20 @@ from network import folder_bytes, get, wait
 PIECE_BYTES = 256 << 10
 
 
-def carry(source: socket.socket, sink: socket.socket, round_trip: float, window_bytes: int) -> None:
+class Wire:
+    """A link that all connections share, in both directions."""
+
+    def __init__(self, mib_per_second: float) -> None:
+        self.rate, self.free_at, self.lock = mib_per_second * 2**20, 0.0, threading.Lock()
+
+    def send(self, size: int) -> float:
+        """Gives the time at which so many more bytes have passed."""
+        with self.lock:
+            self.free_at = max(self.free_at, time.monotonic()) + size / self.rate
+            return self.free_at
+
+
+def carry(source: socket.socket, sink: socket.socket, round_trip: float, window_bytes: int, wire: Wire) -> None:
     """One direction of a connection. Like TCP, it has at most a window on its way in each round trip."""
     delayed: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
@@ -40,8 +55,9 @@ def carry(source: socket.socket, sink: socket.socket, round_trip: float, window_
             while unacknowledged and sum(size for _, size in unacknowledged) + len(data) > window_bytes:
                 time.sleep(max(0, unacknowledged.pop(0)[0] - time.monotonic()))
             now = time.monotonic()
-            unacknowledged = [it for it in unacknowledged if it[0] > now] + [(now + round_trip, len(data))]
-            delayed.put((now + round_trip / 2, data))
+            sent = wire.send(len(data))
+            unacknowledged = [it for it in unacknowledged if it[0] > now] + [(sent + round_trip, len(data))]
+            delayed.put((sent + round_trip / 2, data))
     delayed.put((0, b""))
 
 
@@ -60,7 +76,7 @@ def proxy(target: str, options: argparse.Namespace) -> str:
                 continue
             for ends in ((near, far), (far, near)):
                 ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                link = (options.round_trip_ms / 1000, options.window_mib << 20)
+                link = (options.round_trip_ms / 1000, options.window_mib << 20, options.wire)
                 threading.Thread(target=carry, args=(*ends, *link), daemon=True).start()
 
     threading.Thread(target=accept, daemon=True).start()
@@ -76,6 +92,15 @@ def move_away(homes: list[Path], options: argparse.Namespace) -> None:
             if (address == listen) != (home == homes[-1]):
                 peers = peers.replace(f'"{address}"', f'"{proxy(address, options)}"')
         (home / "config.toml").write_text(f"{head}[peers]{peers}")
+
+
+def slow_disk(options: argparse.Namespace) -> dict[str, str]:
+    """The environment that gives a node a disk of `--disk-mib`."""
+    if not options.disk_mib:
+        return {}
+    source, library = Path(__file__).with_name("slow_disk.c"), options.work.resolve() / "slow_disk.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f"-DDISK_MIB={options.disk_mib}", source, "-o", library], check=True)
+    return {"LD_PRELOAD": str(library)}
 
 
 def logged_at(log: str, message: str) -> float:
@@ -116,7 +141,7 @@ def measure(options: argparse.Namespace, cleanup: contextlib.ExitStack) -> dict[
         shutil.rmtree(home / name)
     log = cleanup.enter_context((home / "node.log").open("w"))
     started = time.monotonic()
-    start([str(options.binary), "node", "--home", str(home)], stderr=log)
+    start([str(options.binary), "node", "--home", str(home)], stderr=log, env=os.environ | slow_disk(options))
     wait(f"{last}/v1/node", lambda node: node["applied_height"] > 0)
     state_mib = folder_bytes(home / "state") / 2**20
     status = wait(f"{last}/v1/status")
@@ -142,6 +167,8 @@ def main() -> None:
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--round-trip-ms", type=int, default=180)
     parser.add_argument("--window-mib", type=int, default=4, help="of TCP; Linux sends 4 at most by default")
+    parser.add_argument("--link-mib", dest="wire", type=lambda it: Wire(float(it)), default="inf", help="a second")
+    parser.add_argument("--disk-mib", type=int, help="a second, by a model of a disk")
     parser.add_argument("--rate", type=int, default=0, help="transfers a second")
     parser.add_argument("--migrate", action="store_true", help="empty it as a migration starts")
     with contextlib.ExitStack() as cleanup:

@@ -47,7 +47,7 @@ pub use store::{
     cache::prefetch,
     scratch::{Predictor, Scratch, Writing},
     space::TOLERATED_PERCENT,
-    spool::{Seal, Spool},
+    spool::{Beside, Seal, Spool},
 };
 pub use sync::{Chunk, ChunkId, Held, ImportError, Importer, MAX_CHUNK_BYTES, Marks, Unpacked};
 pub use tree::Tree;

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_types::Hash;
 
 use crate::{
-    Fault, MAX_VALUE_BYTES, Range, Result, Roots, Tree,
+    Fault, MAX_VALUE_BYTES, Range, Result, Roots, Store, Tree,
     format::{
         Prefix, Summary, check_item, empty_root, halves,
         page::{Batch, Reader},
@@ -89,6 +89,11 @@ enum Hashed {
 }
 
 impl Chunk {
+    /// Whether it leaves out pages that the importer holds.
+    pub fn is_partial(&self) -> bool {
+        matches!(self.0, Content::Changes(_))
+    }
+
     /// Prepares the answer to `id` for [`Importer::take`].
     pub fn unpack(&self, id: &ChunkId, held: &Held) -> Unpacked {
         let whole = |subtree: Link| {
@@ -113,7 +118,10 @@ fn subtree(range: Range, items: &[u8]) -> Result<Link, ImportError> {
             return Err(ImportError::False);
         }
     }
-    Trie::cold(range).build(&batch)?.ok_or(ImportError::False)
+    // Chunks are hashed side by side already, and the shared threads may be waiting for a checkpoint's writes.
+    let (trie, mut spans) = (Trie::cold(range), Vec::new());
+    trie.split(&batch, 0..batch.len(), &mut spans);
+    trie.join(&Vec::from_iter(trie.pages(&batch, &spans, |_, _| None)))?.ok_or(ImportError::False)
 }
 
 fn changed_subtree(range: Range, pages: &[Page], held: &Held) -> Result<(Link, u64), ImportError> {
@@ -215,9 +223,7 @@ fn outline(trie: Trie, children: &[Link], parts: &mut Vec<Summary>) -> Result<()
 pub struct Importer {
     tree: Tree,
     wanted: BTreeMap<ChunkId, Wanted>,
-    /// The wanted chunks, each with whether the tree has an older version of it. Those come last: if the
-    /// target moves on before the end, they would have to be fetched again.
-    order: BTreeSet<(bool, ChunkId)>,
+    order: BTreeSet<(Turn, ChunkId)>,
     missing_bytes: u64,
     received_bytes: u64,
 }
@@ -227,7 +233,29 @@ struct Wanted {
     hash: Hash,
     /// Zero for a whole range, whose size its root does not tell.
     bytes: u64,
-    is_outdated: bool,
+    turn: Turn,
+    holds_some: bool,
+}
+
+/// The order in which chunks are fetched, by what the tree has in their place.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// Far more. Replacing these first keeps the tree about as small as the larger of its start and its target.
+    Shrinks,
+    /// Far less, or nothing.
+    Grows,
+    /// An older version. If the target moves on before the end, these would have to be fetched again.
+    Changes,
+}
+
+impl Turn {
+    fn of(held_bytes: u64, bytes: u64) -> Self {
+        match held_bytes.abs_diff(bytes) < bytes / 8 {
+            true => Self::Changes,
+            false if held_bytes > bytes => Self::Shrinks,
+            false => Self::Grows,
+        }
+    }
 }
 
 impl Importer {
@@ -239,8 +267,9 @@ impl Importer {
                 local = local.cleared(range);
             } else if hash != local.root(range) {
                 let id = ChunkId { range, prefix: Prefix::default() };
-                wanted.insert(id.clone(), Wanted { hash, bytes: 0, is_outdated: false });
-                order.insert((false, id));
+                let (turn, holds_some) = (Turn::Shrinks, local.top(range).is_some());
+                wanted.insert(id.clone(), Wanted { hash, bytes: 0, turn, holds_some });
+                order.insert((turn, id));
             }
         }
         Self { tree: local, wanted, order, missing_bytes: 0, received_bytes: 0 }
@@ -252,6 +281,21 @@ impl Importer {
         self.order.iter().take(max).map(|(_, id)| id.clone()).collect()
     }
 
+    /// Whether the tree has items in the place of a wanted chunk.
+    pub fn holds_some(&self, id: &ChunkId) -> bool {
+        self.wanted.get(id).is_some_and(|wanted| wanted.holds_some)
+    }
+
+    /// Commits the tree, and frees the space of what it has replaced while [room is short](Store::is_short_of_room).
+    /// Nobody else may hold a part of the tree meanwhile.
+    pub fn make_room(&mut self, store: &Store, note: &[u8]) -> Result<()> {
+        store.commit(&self.tree, note)?;
+        self.tree = store.empty();
+        let cleaned = store.make_room();
+        self.tree = store.latest().0;
+        cleaned
+    }
+
     /// Checks a chunk and takes it in. One that is not wanted, such as a repeat, is ignored.
     pub fn accept(&mut self, id: &ChunkId, chunk: &Chunk) -> Result<(), ImportError> {
         self.take(id, chunk.unpack(id, &Held::default()))
@@ -259,13 +303,13 @@ impl Importer {
 
     /// The same for a chunk that was unpacked for `id`, perhaps on another thread.
     pub fn take(&mut self, id: &ChunkId, chunk: Unpacked) -> Result<(), ImportError> {
-        let Some(Wanted { hash, bytes, is_outdated }) = self.wanted.get(id).copied() else { return Ok(()) };
+        let Some(Wanted { hash, bytes, turn, .. }) = self.wanted.get(id).copied() else { return Ok(()) };
         match chunk.0 {
             Hashed::Subtree(subtree) => self.accept_subtree(id, hash, subtree?)?,
             Hashed::Outline(parts) => self.accept_outline(id, hash, &parts)?,
         }
         self.wanted.remove(id);
-        self.order.remove(&(is_outdated, id.clone()));
+        self.order.remove(&(turn, id.clone()));
         self.missing_bytes -= bytes;
         Ok(())
     }
@@ -312,15 +356,15 @@ impl Importer {
             if local.as_ref().is_none_or(|local| local.summary.hash != part.hash) {
                 let id = ChunkId { range: id.range, prefix: part.prefix.clone() };
                 let bytes = part.totals.bytes;
-                let is_outdated = local.as_ref().is_some_and(|it| it.summary.totals.bytes > bytes / 8 * 7);
-                differing.push((id, Wanted { hash: part.hash, bytes, is_outdated }));
+                let turn = Turn::of(local.as_ref().map_or(0, |it| it.summary.totals.bytes), bytes);
+                differing.push((id, Wanted { hash: part.hash, bytes, turn, holds_some: local.is_some() }));
             }
             kept.extend(local);
         }
         self.graft(id, trie.join(&kept)?)?;
         for (id, wanted) in differing {
             self.missing_bytes += wanted.bytes;
-            self.order.insert((wanted.is_outdated, id.clone()));
+            self.order.insert((wanted.turn, id.clone()));
             self.wanted.insert(id, wanted);
         }
         Ok(())

@@ -100,10 +100,10 @@ pub fn commit_state(store: &Store, state: &State) -> Result<()> {
     Ok(store.commit(state.tree(), &encode(state.header()))?)
 }
 
-/// The store of an interrupted download, unless it is damaged or its waste could fill the disk.
+/// The store of an interrupted download, unless it is damaged.
 pub fn resume_download(disk: &Arc<dyn Disk>) -> Result<Option<Store>> {
     match Store::open(disk.clone()).map_err(Error::from) {
-        Ok(store) => Ok((store.disk_bytes() - store.live_bytes() <= disk.free_bytes()?).then_some(store)),
+        Ok(store) => Ok(Some(store)),
         Err(Error::Damaged(_)) => Ok(None),
         Err(error) => Err(error),
     }

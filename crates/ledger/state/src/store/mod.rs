@@ -11,6 +11,7 @@ pub mod patch;
 pub mod recent;
 pub mod record;
 pub mod rehash;
+mod room;
 pub mod scratch;
 pub mod segment;
 pub mod space;

@@ -26,7 +26,7 @@ use super::{
     record::Location,
     segment::{self, Segment, Segments, Usage},
 };
-use crate::{DiskFile, Excerpt, Fault, Result};
+use crate::{DiskFile, Excerpt, Fault, Result, Tree};
 
 /// Stands for a segment's version while the spool writes to it.
 const BEING_WRITTEN: u64 = u64::MAX;
@@ -74,6 +74,14 @@ pub struct Spool {
     made: Vec<Weak<Spooled>>,
 }
 
+/// Writes the versions of one growing tree beside the latest commit, which stays as it is. A crash loses them.
+pub struct Beside {
+    spool: Spool,
+    /// The version that was written last, and every segment that it may use.
+    written: Excerpt,
+    seal: Seal,
+}
+
 /// Pins spooled segments, and tells whether they are still as they were written.
 #[derive(Clone, Default)]
 pub struct Seal(Vec<Arc<Spooled>>);
@@ -98,11 +106,40 @@ impl Store {
         Ok(Spool { store: self.clone(), open, pins, bulk, made })
     }
 
+    /// Starts a tree beside the latest commit, from that commit's items.
+    pub fn beside(&self) -> Result<Beside> {
+        let written = self.write(|segments| {
+            let borrowed = segments.all.iter().map(|(&number, it)| (number, it.file.clone())).collect();
+            Ok(Excerpt { tree: self.latest().0, spans: Default::default(), borrowed })
+        })?;
+        Ok(Beside { spool: self.spool()?, written, seal: Seal::default() })
+    }
+
     /// Whether something else has changed or removed a staged file that may be in use. Damage that a fork meets
     /// then says nothing about the commits: if they have any, it shows again once the store is reopened.
     pub fn has_lost_staged_file(&self) -> bool {
         let known = self.shared.spooled.known().clone();
         known.iter().any(|spooled| spooled.check().is_err() && spooled.was_changed.load(SeqCst))
+    }
+}
+
+impl Beside {
+    /// The version that was written last.
+    pub fn tree(&self) -> &Tree {
+        &self.written.tree
+    }
+
+    /// The store whose folder it writes to.
+    pub fn store(&self) -> &Store {
+        &self.spool.store
+    }
+
+    /// Writes a descendant of [`Self::tree`], which frees its memory. The store can then commit it cheaply.
+    pub fn write(&mut self, tree: &Tree) -> Result<()> {
+        self.written.tree = tree.clone();
+        (_, self.seal) = self.spool.write(&self.written, self.store().live_bytes())?;
+        self.written.borrowed.extend(self.seal.0.iter().map(|it| (it.number, it.file.clone())));
+        self.spool.sync()
     }
 }
 

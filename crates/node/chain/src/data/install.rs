@@ -10,9 +10,11 @@ use crate::{
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
 };
-use std::io::ErrorKind;
+use parking_lot::Mutex;
+use std::{io::ErrorKind, sync::Arc};
 use stepwise_engine::State;
-use stepwise_state::{Disk, Store};
+use stepwise_state::{Beside, Disk, Store};
+use stepwise_types::Height;
 
 /// The marker, in the history's folder.
 pub(super) const MARKER: &str = "installing";
@@ -177,30 +179,51 @@ impl Data {
         self.publish(store, &mut archive)
     }
 
-    /// Gives up the state, and returns the store to download into. What it holds of the
-    /// old state or of an earlier download need not be fetched again, so that stays if there is room.
+    /// Gives up the state, and returns the store to download into. What it holds of the old state or of an earlier
+    /// download need not be fetched again, so that stays. Only a disk that has no room for the cleaner is emptied.
     pub(crate) fn begin_download(&self) -> Result<Store> {
-        let _writing = self.0.archive.lock();
         let Disks { state: state_disk, history: marker_disk } = &self.0.disks;
-        let free_bytes = state_disk.free_bytes()?;
-        let base = match self.store() {
-            Some(old) => (old.disk_bytes() / 2 * 3 <= free_bytes).then_some(old),
-            None if holds(&**marker_disk, MARKER)? && marker_disk.read(MARKER)? == DOWNLOAD => {
-                check_is_closed(&**state_disk)?;
-                resume_download(state_disk)?
+        if let Some(old) = self.store()
+            && old.free_bytes()?.saturating_add(old.disk_bytes()) >= old.live_bytes() / 8 * 9
+        {
+            return self.give_up_state();
+        }
+        let _writing = self.0.archive.lock();
+        if holds(&**marker_disk, MARKER)? && marker_disk.read(MARKER)? == DOWNLOAD {
+            check_is_closed(&**state_disk)?;
+            if let Some(store) = resume_download(state_disk)? {
+                return self.withdraw(DOWNLOAD).map(|()| store);
             }
-            None => None,
-        };
-        if base.is_none() {
-            self.withdraw(LEFTOVERS)?;
-            wipe(&**state_disk, &[])?;
         }
+        self.withdraw(LEFTOVERS)?;
+        wipe(&**state_disk, &[])?;
         self.withdraw(DOWNLOAD)?;
-        if let Some(base) = base {
-            return Ok(base);
-        }
         check_is_closed(&**state_disk)?;
         Ok(Store::create(state_disk.clone())?)
+    }
+
+    /// Makes the state's store that of a download.
+    pub(crate) fn give_up_state(&self) -> Result<Store> {
+        let _writing = self.0.archive.lock();
+        let store = self.current()?.store;
+        self.withdraw(DOWNLOAD).map(|()| store)
+    }
+
+    /// Where to fetch the state at `height` while the node keeps its own, with what earlier attempts have fetched.
+    pub(crate) fn beside(&self, height: Height) -> Result<Arc<Mutex<Beside>>> {
+        let (_writing, mut current) = (self.0.archive.lock(), self.current()?);
+        let beside = match current.beside {
+            Some((_, beside)) => beside,
+            None => Arc::new(current.store.beside()?.into()),
+        };
+        current.beside = Some((height, beside.clone()));
+        *self.0.current.write() = Some(current);
+        Ok(beside)
+    }
+
+    /// The height that was last given to [`Data::beside`].
+    pub(crate) fn height_beside(&self) -> Option<Height> {
+        Some(self.0.current.read().as_ref()?.beside.as_ref()?.0)
     }
 
     /// Ends a download whose state and window are durable, and runs any later blocks that the history holds.

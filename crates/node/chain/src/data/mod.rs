@@ -24,7 +24,7 @@ use leases::Leases;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use std::{collections::VecDeque, path::PathBuf, sync::Arc};
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
-use stepwise_state::{DiskLock, Store, Tree};
+use stepwise_state::{Beside, DiskLock, Store, Tree};
 use stepwise_trust::Relation;
 use stepwise_types::{Block, Genesis, Header, Height, Seal};
 
@@ -78,6 +78,8 @@ struct Current {
     state: State,
     sealed: Option<Sealed>,
     offered: VecDeque<Version>,
+    /// A later state that is being fetched beside this one, and its height.
+    beside: Option<(Height, Arc<Mutex<Beside>>)>,
 }
 
 impl Current {
@@ -90,7 +92,7 @@ impl Current {
             self.offered.push_front(Version { tree: state.tree().clone(), header, seal });
             self.offered.truncate(OFFERED_VERSIONS);
         }
-        self.state = state;
+        (self.state, self.beside) = (state, None);
     }
 }
 
@@ -142,7 +144,8 @@ impl Data {
         if *state.chain_id() != expected {
             return Err(Error::Refused(format!("the data is of chain {}, not {expected}", state.chain_id())));
         }
-        let mut current = Current { store, state: state.clone(), sealed: None, offered: VecDeque::new() };
+        let mut current =
+            Current { store, state: state.clone(), sealed: None, offered: VecDeque::new(), beside: None };
         for height in window_of(height) {
             if let Some((header, Some(seal))) = self.0.history.header_and_seal(height)? {
                 current.sealed = Some(Sealed { header, seal });

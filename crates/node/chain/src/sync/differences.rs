@@ -1,6 +1,6 @@
 //! Listing the keys on which a local tree and the peers' finalized state disagree.
 
-use super::{Peers, offers::Lease};
+use super::{Peers, intake::Sink, offers::Lease};
 use crate::{Error, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_engine::item::Item;
@@ -69,7 +69,7 @@ impl Peers {
         let lease = self.lease(None, least).await?;
         let ([headers, entries, _, cells], [_, _, system, _]) = (ours.roots(), lease.offer.roots);
         let importer = Importer::new(ours.clone(), [headers, entries, system, cells]);
-        let theirs = self.import(&lease, importer, None, MAX_BYTES, &|_| {}).await?;
+        let theirs = self.import(&lease, importer, Sink::Memory, MAX_BYTES, &|_| {}).await?;
         if theirs.root(Range::System) != system {
             return Err(Error::Refused(format!("the peers' system state differs by over {MAX_BYTES} bytes")));
         }
@@ -79,7 +79,7 @@ impl Peers {
     async fn compare(&self, ours: &Tree, lease: Lease, limit: usize) -> Result<Differences> {
         let (ours, roots, height) = (ours.clone(), lease.offer.roots, lease.offer.height());
         let theirs =
-            self.import(&lease, Importer::new(ours.clone(), roots), None, MAX_BYTES, &|_| {}).await?;
+            self.import(&lease, Importer::new(ours.clone(), roots), Sink::Memory, MAX_BYTES, &|_| {}).await?;
         let compare = move |_: &Self| {
             let mut listed = list(&ours, &theirs, limit.saturating_add(1))?;
             let is_complete = theirs.roots() == roots && listed.len() <= limit;

@@ -1,7 +1,10 @@
 //! Downloading a whole state, into a node's data or into a snapshot folder.
 
 use super::{
-    Peers, Request, Response, Sealed, Transfer, import::interrupted_height, offers::Lease, peers::Miss,
+    Peers, Request, Response, Sealed, Transfer,
+    intake::{Sink, interrupted_height},
+    offers::Lease,
+    peers::Miss,
     recall::Recalled,
 };
 use crate::{
@@ -10,7 +13,12 @@ use crate::{
     history::window_of,
     snapshot::Folder,
 };
-use futures::{FutureExt, StreamExt, channel::oneshot, future::try_join, stream};
+use futures::{
+    FutureExt, StreamExt,
+    channel::oneshot,
+    future::try_join,
+    stream::{self, BoxStream},
+};
 use std::{convert::Infallible, path::Path};
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::{Importer, Range, Store};
@@ -21,7 +29,7 @@ const PARALLEL_RECEIPTS: usize = 12;
 
 /// How much history goes with a state.
 #[derive(Clone, Copy)]
-enum Depth {
+pub(super) enum Depth {
     /// The headers and receipts of its window.
     Window,
     /// Every block after those that the history holds. If there are none, or peers have pruned them, the window and
@@ -45,12 +53,18 @@ impl Peers {
             self.check_is_linked(data, &sealed.header).await?;
         }
         tracing::info!(height = lease.offer.height(), peers = lease.holders.len(), "leased a state");
-        let (beginning, finishing) = (data.clone(), data.clone());
+        let beginning = data.clone();
         let store = self.blocking(move |_| beginning.begin_download()).await?;
         self.download(&lease, &store, &data.history(), Depth::Gap, data.runtimes(), progress).await?;
+        self.finish(data, store).await
+    }
+
+    /// Brings a state into use whose tree and window are durable.
+    pub(super) async fn finish(&self, data: &Data, store: Store) -> Result<State> {
+        let data = data.clone();
         self.blocking(move |peers| {
-            finishing.learn(&Vec::from_iter(peers.epochs().handovers().cloned()))?;
-            finishing.finish_download(store)
+            data.learn(&Vec::from_iter(peers.epochs().handovers().cloned()))?;
+            data.finish_download(store)
         })
         .await
     }
@@ -117,7 +131,7 @@ impl Peers {
         let import = self.import(
             lease,
             Importer::new(store.latest().0, roots),
-            Some(store.clone()),
+            Sink::Store(store.clone()),
             u64::MAX,
             progress,
         );
@@ -180,29 +194,8 @@ impl Peers {
             let history = history.clone();
             self.blocking(move |_| history.set_aside()).await?;
         }
-        let fetch = |header: Header| async move {
-            self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
-        };
-        let fetch_all = async {
-            let mut window = self.window_headers(sealed.header.height, sealed.header.hash()).await?;
-            let whole = match depth {
-                Depth::Window => Vec::new(),
-                Depth::Gap => self.recall(&sealed.header).await,
-            };
-            window.truncate(window.len().saturating_sub(whole.len()));
-            let older = stream::iter(window).map(fetch).buffered(PARALLEL_RECEIPTS);
-            let mut blocks = older.chain(stream::iter(whole.into_iter().rev().map(Ok))).boxed();
-            while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
-                let (history, seal) =
-                    (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
-                self.blocking(move |_| {
-                    history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())
-                })
-                .await?;
-            }
-            let history = history.clone();
-            self.blocking(move |_| history.sync()).await
-        };
+        let fetch_all =
+            async { self.store_blocks(sealed, self.blocks_before(sealed, depth).await?, history).await };
         match fetch_all.await {
             // The next attempt takes a later state, whose window the peers still hold.
             Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
@@ -212,6 +205,43 @@ impl Peers {
             }
             fetched => fetched,
         }
+    }
+
+    /// The blocks that go with the state at `sealed`, oldest first.
+    pub(super) async fn blocks_before(
+        &self,
+        sealed: &Sealed,
+        depth: Depth,
+    ) -> Result<BoxStream<'_, Result<Recalled>>> {
+        let fetch = move |header: Header| async move {
+            self.receipts(&header).await.map(|receipts| Recalled { header, body: None, receipts })
+        };
+        let mut window = self.window_headers(sealed.header.height, sealed.header.hash()).await?;
+        let whole = match depth {
+            Depth::Window => Vec::new(),
+            Depth::Gap => self.recall(&sealed.header).await,
+        };
+        window.truncate(window.len().saturating_sub(whole.len()));
+        let older = stream::iter(window).map(fetch).buffered(PARALLEL_RECEIPTS);
+        Ok(older.chain(stream::iter(whole.into_iter().rev().map(Ok))).boxed())
+    }
+
+    /// Appends blocks that end in `sealed`, and syncs them.
+    pub(super) async fn store_blocks(
+        &self,
+        sealed: &Sealed,
+        mut blocks: BoxStream<'_, Result<Recalled>>,
+        history: &History,
+    ) -> Result<()> {
+        while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
+            let (history, seal) = (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
+            self.blocking(move |_| {
+                history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())
+            })
+            .await?;
+        }
+        let history = history.clone();
+        self.blocking(move |_| history.sync()).await
     }
 
     /// The window that ends in the header with this height and hash.

@@ -13,7 +13,7 @@ const FIRST_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 32;
 
 /// The chunks on their way from all peers, up to a megabyte each.
-pub const MAX_CHUNKS: usize = 96;
+pub const MAX_CHUNKS: usize = 192;
 
 /// An answer that takes longer than this has waited in a queue. It is half of the shortest time after which a
 /// second peer is asked.

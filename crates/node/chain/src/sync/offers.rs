@@ -29,6 +29,13 @@ pub(super) struct Lease {
     pub is_provisional: bool,
 }
 
+impl Lease {
+    /// The same lease, to be given up now and then for one with more holders.
+    pub fn into_last_resort(self) -> Self {
+        Self { is_last_resort: true, is_provisional: true, ..self }
+    }
+}
+
 impl Peers {
     /// Leases the state at `preferred` if over a third of the peers asked have it, and otherwise the
     /// latest at `least` or above that so many have. Fewer may all be liars, who would offer a height for
@@ -93,10 +100,19 @@ impl Peers {
         self.lease(None, height).await.is_ok_and(|lease| !lease.is_last_resort)
     }
 
-    /// Whether any peer offers a state at `height` or above, so that [`Self::sync`] has one to fetch.
-    pub async fn can_sync_from(&self, height: Height) -> Result<bool> {
-        self.learn_terms().await?;
-        Ok(self.lease(None, height).await.is_ok())
+    /// The same for over a third of all whose word counts, so that an honest peer has such a state.
+    pub(super) async fn honestly_offer_state_from(&self, height: Height) -> bool {
+        let (mut peers, mut holders) = (self.ranked(self.everyone()), 0);
+        peers.retain(|&peer| self.is_reachable(peer));
+        for peers in peers.chunks(LEASED_PEERS) {
+            let offers = self.offers(peers, None, &mut String::new()).await;
+            holders +=
+                offers.iter().filter(|(peer, it)| it.height() >= height && self.is_witness(*peer)).count();
+            if holders >= self.witnesses() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Whether far more peers could serve a download than hold `lease`. A node that has just started takes

@@ -1,6 +1,6 @@
 //! Timing a download of the state on a sample, before anything is given up for it.
 
-use super::{Peers, Transfer};
+use super::{Peers, Transfer, intake::Sink};
 use crate::{Data, Error, Result};
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -11,13 +11,16 @@ const SAMPLE_BYTES: u64 = 128 << 20;
 const SAMPLE_TIME: Duration = Duration::from_secs(4);
 
 impl Peers {
-    /// About how long [`Peers::sync`] would take now. It fails with [`Error::Retry`] if the peers give no later state.
+    /// About how long [`Peers::sync`] would take now. It fails with [`Error::Retry`] unless over a third of the peers give a later state.
     ///
     /// It errs on the long side: connections speed up as they are used, and what the node holds is not fetched.
     pub async fn time_sync(&self, data: &Data) -> Result<Duration> {
         let (Some(state), Some(store)) = (data.state(), data.store()) else {
             return Err(Error::Refused("the node has no state yet".into()));
         };
+        if !self.honestly_offer_state_from(state.height() + 1).await {
+            return Err(Error::Retry("too few peers offer a later state".into()));
+        }
         let lease = self.lease(None, state.height() + 1).await?;
         // The first round trips only learn the tree's shape, so the rate counts from the first bytes.
         let (start, seen) = (self.host().elapsed(), Mutex::new((None, None)));
@@ -29,7 +32,7 @@ impl Peers {
             }
         };
         let importer = Importer::new(store.empty(), lease.offer.roots);
-        let sample = self.import(&lease, importer, None, SAMPLE_BYTES, &note);
+        let sample = self.import(&lease, importer, Sink::Memory, SAMPLE_BYTES, &note);
         self.host().timeout(SAMPLE_TIME, sample).await.transpose()?;
         let (Some(first), Some(Transfer { done_bytes, total_bytes, .. })) = *seen.lock() else {
             return Err(Error::Retry("the peers gave none of their state in time".into()));

@@ -28,7 +28,7 @@ async fn sync(peers: &Peers, data: &Data) -> Result<State, Error> {
 }
 
 /// An honest peer that counts the bytes of its chunks, and loses its lease after `limit` of them.
-fn metered(host: &Host, data: &Data, limit: u64) -> (Arc<dyn Source>, Arc<AtomicU64>) {
+pub fn metered(host: &Host, data: &Data, limit: u64) -> (Arc<dyn Source>, Arc<AtomicU64>) {
     let sent = Arc::new(AtomicU64::new(0));
     let counter = sent.clone();
     let conduct = move |_: &Request, response| match response {

@@ -9,4 +9,5 @@ mod golden;
 mod histories;
 mod history;
 mod mending;
+mod room;
 mod snapshot;

@@ -42,6 +42,13 @@ impl Directory {
         self.peers.get(identity).map(|(peer, _)| peer.clone())
     }
 
+    /// A peer and the address in use for it, if there is one.
+    pub fn address(&self, identity: &PublicKey) -> Option<(Peer, Address)> {
+        let (peer, given) = self.peers.get(identity)?;
+        let moved = self.moved.get(identity).filter(|moved| !moved.is_doubted || given.is_none());
+        Some((peer.clone(), moved.map(|moved| &moved.address).or(given.as_ref())?.clone()))
+    }
+
     pub fn count(&self) -> usize {
         self.peers.len()
     }
@@ -95,9 +102,8 @@ impl Directory {
 
     fn track(&mut self) {
         let (mut dialed, mut awaited) = (Vec::new(), Vec::new());
-        for (identity, (peer, given)) in &self.peers {
-            let moved = self.moved.get(identity).filter(|moved| !moved.is_doubted || given.is_none());
-            match moved.map(|moved| &moved.address).or(given.as_ref()).cloned() {
+        for (identity, (peer, _)) in &self.peers {
+            match self.address(identity).map(|(_, address)| address) {
                 Some(address) if self.dials_all || self.dials(identity) => {
                     dialed.push((peer.clone(), address))
                 }

@@ -1,6 +1,6 @@
 //! Channels between validators. Delivery is best effort, and every queue is bounded in bytes.
 
-use super::{directory::Directory, inbox::Inbox, terms::tag};
+use super::{directory::Directory, inbox::Inbox, side::Sides, terms::tag};
 use crate::protocol::{Peer, to_public};
 use bytes::Bytes;
 use commonware_actor::{Feedback, Unreliable};
@@ -38,6 +38,7 @@ pub struct Link {
     pub(crate) inbox: Inbox,
     pub(crate) directory: Arc<Mutex<Directory>>,
     pub(crate) connected: Arc<Mutex<Vec<PublicKey>>>,
+    pub(crate) sides: Arc<Sides>,
     /// Only a simulation sets it.
     pub(crate) rewrite: Option<Arc<dyn Fn(Bytes) -> Bytes + Send + Sync>>,
 }
@@ -55,8 +56,24 @@ impl Link {
         self.transmit(Recipients::All, message)
     }
 
+    /// Asks for a large answer over a side connection, where it delays no vote. There is none if no such connection is
+    /// open yet, or if it breaks. All links share these connections, so only the sync link uses them.
+    pub async fn ask_aside(&self, peer: PublicKey, question: Bytes) -> Option<Bytes> {
+        self.sides.ask(peer, self.rewritten(question))?.await.ok()
+    }
+
+    /// The next question from a side connection, its authenticated sender, and a function that sends the answer.
+    pub async fn recv_aside(&self) -> (PublicKey, Bytes, impl FnOnce(Bytes) + Send) {
+        let (peer, question, reply) = self.sides.question().await;
+        (peer, question, |answer| drop(reply.send(self.rewritten(answer))))
+    }
+
+    fn rewritten(&self, message: Bytes) -> Bytes {
+        self.rewrite.iter().fold(message, |message, rewrite| rewrite(message))
+    }
+
     fn transmit(&self, recipients: Recipients<Peer>, message: Bytes) -> usize {
-        let message = self.rewrite.iter().fold(message, |message, rewrite| rewrite(message));
+        let message = self.rewritten(message);
         if message.len() > self.max_bytes() {
             return 0;
         }

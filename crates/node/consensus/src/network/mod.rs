@@ -5,6 +5,7 @@ mod door;
 mod inbox;
 mod link;
 mod moves;
+mod side;
 mod terms;
 
 pub use door::Vet;
@@ -30,6 +31,7 @@ use inbox::SMALL;
 use link::{CENSUS_PERIOD, Wire};
 use moves::{Announcement, Moves};
 use parking_lot::Mutex;
+use side::{Sides, Switch};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 use stepwise_host::{Host, runtime::Context};
 use stepwise_types::{Genesis, PublicKey, limits::MAX_BLOCK_BYTES};
@@ -121,7 +123,9 @@ impl Transport {
         let known = founders.members().iter().chain(peers.keys());
         let known: BTreeMap<_, _> = known.map(|peer| (*peer, peers.get(peer).cloned())).collect();
         let (timeouts, room) = (Timeouts::new(&founders), known.len() + SPARE_PEERS);
-        let config = config(keys, &founders, room, listen, &timeouts);
+        let side = context.child("side").with_silence(timeouts.silence);
+        let sides = Sides::new(host, side, handshake(keys), &chain_namespace(&chain_id));
+        let config = config(Switch(sides.clone()), &founders, room, listen, &timeouts);
         // The library turns everybody away once its places are taken.
         let strangers = config.max_concurrent_handshakes.get() as usize / 2;
         let p2p = context.child("p2p").with_silence(timeouts.silence).with_max_strangers(strangers);
@@ -145,11 +149,13 @@ impl Transport {
             builder.channel_behind(Some(Door::new(vetting.clone(), number == 5)), number, per_second)
         });
         let directory = Arc::new(Mutex::new(directory));
+        sides.directory.get_or_init(|| directory.clone());
         let link = |(sender, inbox), connected: &Arc<_>| Link {
             sender,
             inbox,
             directory: directory.clone(),
             connected: Arc::clone(connected),
+            sides: sides.clone(),
             rewrite: None,
         };
         let links = Links {
@@ -245,7 +251,7 @@ impl Transport {
 
 struct Builder {
     context: Context,
-    network: lookup::Network<Context, Handshake>,
+    network: lookup::Network<Context, Switch>,
     /// In the genesis document.
     validators: usize,
 }
@@ -289,14 +295,7 @@ impl Builder {
     }
 }
 
-fn config(
-    keys: &Keys,
-    committee: &Committee,
-    room: usize,
-    listen: SocketAddr,
-    timeouts: &Timeouts,
-) -> lookup::Config<Handshake> {
-    let validators = committee.members().len();
+fn handshake(keys: &Keys) -> Handshake {
     let seed = Bytes::copy_from_slice(&keys.identity.reveal_seed());
     let handshake = Sake {
         signer: ed25519::PrivateKey::decode(seed).expect("any 32 bytes are a seed"),
@@ -304,6 +303,17 @@ fn config(
         max_handshake_age: CLOCK_TOLERANCE,
         version: sake::Version::V1,
     };
+    Cups::new(handshake, cups::Version::V1)
+}
+
+fn config<U: commonware_stream::Upgrader<PublicKey = Peer>>(
+    upgrader: U,
+    committee: &Committee,
+    room: usize,
+    listen: SocketAddr,
+    timeouts: &Timeouts,
+) -> lookup::Config<U> {
+    let validators = committee.members().len();
     assert!(marshal::max_payload_size::<Variant, Scheme>(room as u32, &0) <= LARGE);
     // Validators may share an address. Half of them dial us, twice a second at most.
     let per_second = (validators as u32).max(64);
@@ -324,7 +334,7 @@ fn config(
         ping_frequency: timeouts.silence / 3,
         block_duration: timeouts.ban,
         ..lookup::Config::recommended(
-            Cups::new(handshake, cups::Version::V1),
+            upgrader,
             &chain_namespace(&committee.chain_id()),
             listen,
             NZUsize!(room + 1),

@@ -53,7 +53,8 @@ fn the_channels_numbers_are_pinned() {
                 .unwrap();
 
         let (host, committee) = (machines[1].boot(), network.committee());
-        let config = config(&keys[1], committee, 4, machines[1].address(), &Timeouts::new(committee));
+        let config =
+            config(handshake(&keys[1]), committee, 4, machines[1].address(), &Timeouts::new(committee));
         let (mut bare, oracle) = lookup::Network::new(host.context().unwrap().child("p2p"), config);
         let known = peers.into_iter().map(|(peer, address)| (peer, Some(address))).collect();
         Directory::new(oracle, keys[1].identity.public(), committee.clone(), 4).set(&known).unwrap();

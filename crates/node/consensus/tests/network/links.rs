@@ -94,3 +94,39 @@ fn a_validator_that_moves_is_found_by_peers_that_never_restart() {
         });
     }
 }
+
+#[test]
+fn large_answers_come_over_side_connections_that_only_peers_can_open() {
+    sim::run(4, |sim| async move {
+        let mut keys = toy::keys(4);
+        let genesis = toy::genesis(&keys, Duration::from_secs(6));
+        let machines: Vec<_> = keys.iter().map(|_| sim.machine()).collect();
+        let server = keys[0].identity.public();
+        let peers = BTreeMap::from([(server, machines[0].address().to_string())]);
+        keys[2] = Keys::from_seed([99; 32]);
+        let mut links = Vec::new();
+        for (machine, keys) in machines.iter().zip(&keys).take(3) {
+            let started = Network::start(&machine.boot(), keys, &genesis, machine.address(), &peers).await;
+            links.push(started.unwrap().1.sync);
+        }
+        let serving = links[0].clone();
+        sim.host().spawn("server", async move {
+            loop {
+                let (_, question, reply) = serving.recv_aside().await;
+                reply(question.repeat(1 << 20).into());
+            }
+        });
+        let ask = |asker: usize, number: u8| links[asker].ask_aside(server, vec![number].into());
+        // In the second round they have fallen silent, and are dialed again.
+        for _ in 0..2 {
+            assert_eq!((ask(1, 0).await, ask(2, 0).await), (None, None));
+            sim.host().sleep(Duration::from_secs(1)).await;
+            let answers = futures::future::join_all((0..24).map(|number| ask(1, number))).await;
+            assert!(
+                answers.into_iter().zip(0..).all(|(answer, number)| answer.unwrap() == vec![number; 1 << 20])
+            );
+            assert_eq!(ask(2, 0).await, None, "it is no peer");
+            sim.host().sleep(Duration::from_secs(60)).await;
+        }
+    });
+}

@@ -1,6 +1,6 @@
 //! Requests and answers between validators, over the sync link.
 
-use super::decode::receive;
+use super::decode::{decode, receive};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -83,43 +83,59 @@ impl Exchange {
     pub async fn serve<F: Future<Output = Response>>(&self, respond: impl Fn(Request) -> F) -> Infallible {
         let mut lanes = Lanes::default();
         let mut answering = FuturesUnordered::new();
+        // An answer goes back the way that its request came.
+        let mut asked_aside = BTreeMap::new();
         loop {
             while let Some((peer, number, request)) = lanes.start() {
-                let (lane, response) = (lane(&request), respond(request));
-                answering.push(async move {
-                    self.answer(peer, number, &response.await);
-                    lane
-                });
+                let lane = lane(&request);
+                answering.push(respond(request).map(move |response| (lane, peer, number, response)));
             }
-            let (peer, envelope) = tokio::select! {
+            let answer = tokio::select! {
                 biased;
-                Some(lane) = answering.next() => {
+                Some((lane, peer, number, response)) = answering.next() => {
                     lanes.answering[lane] -= 1;
-                    continue;
+                    Some((peer, number, response))
                 }
-                received = receive(&self.link) => received,
+                (peer, envelope) = receive(&self.link) => self.sort(peer, envelope, &mut lanes),
+                (peer, message, reply) = self.link.recv_aside() => {
+                    let Some((_, request @ Envelope::Request(number, _))) = decode((peer, message)) else { continue };
+                    asked_aside.insert((peer, number), reply);
+                    self.sort(peer, request, &mut lanes)
+                }
             };
-            match envelope {
-                Envelope::Answer(number, bytes) => {
-                    if let Some(asker) = self.asked.lock().remove(&(peer, number)) {
-                        // It may have stopped waiting.
-                        let _ = asker.send(bytes);
-                    }
-                }
-                Envelope::Request(number, bytes) => {
-                    let waiting = &mut lanes.waiting;
-                    let held = waiting.iter().filter(|(from, ..)| *from == peer).count();
-                    match Request::decode(&bytes) {
-                        Ok(request) if held < WAITING_PER_PEER => waiting.push_back((peer, number, request)),
-                        _ => self.answer(peer, number, &Response::Unavailable),
-                    }
-                }
+            let Some((peer, number, response)) = answer else { continue };
+            let message = encode(&Envelope::Answer(number, encode(&response))).into();
+            if let Some(reply) = asked_aside.remove(&(peer, number)) {
+                reply(message);
+            } else {
+                self.link.send(peer, message);
             }
         }
     }
 
-    fn answer(&self, peer: PublicKey, number: u64, response: &Response) {
-        self.link.send(peer, encode(&Envelope::Answer(number, encode(response))).into());
+    /// Hands an answer to its asker, or queues a request. Gives the refusal of one that cannot be queued.
+    fn sort(
+        &self,
+        peer: PublicKey,
+        envelope: Envelope,
+        lanes: &mut Lanes,
+    ) -> Option<(PublicKey, u64, Response)> {
+        match envelope {
+            Envelope::Answer(number, bytes) => {
+                // It may have stopped waiting.
+                let _ = self.asked.lock().remove(&(peer, number))?.send(bytes);
+            }
+            Envelope::Request(number, bytes) => {
+                let held = lanes.waiting.iter().filter(|(from, ..)| *from == peer).count();
+                match Request::decode(&bytes) {
+                    Ok(request) if held < WAITING_PER_PEER => {
+                        lanes.waiting.push_back((peer, number, request))
+                    }
+                    _ => return Some((peer, number, Response::Unavailable)),
+                }
+            }
+        }
+        None
     }
 }
 
@@ -132,17 +148,24 @@ impl Source for Peer {
                 return Err(SourceError("it is not connected".to_owned()));
             }
             let number = next_number.fetch_add(1, Ordering::Relaxed);
+            let message = encode(&Envelope::Request(number, encode(&request)));
+            let read = |bytes: &[u8]| Response::decode(bytes).map_err(|error| SourceError(error.to_string()));
+            if request.is_bulk()
+                && let Some(answer) = link.ask_aside(self.identity, message.clone().into()).await
+                && let Some((_, Envelope::Answer(_, bytes))) = decode((self.identity, answer))
+            {
+                return read(&bytes);
+            }
             let (sender, answer) = oneshot::channel();
             {
                 let mut asked = asked.lock();
                 asked.retain(|_, asker| !asker.is_closed());
                 asked.insert((self.identity, number), sender);
             }
-            if !link.send(self.identity, encode(&Envelope::Request(number, encode(&request))).into()) {
+            if !link.send(self.identity, message.into()) {
                 return Err(SourceError("the quota for it is spent".to_owned()));
             }
-            let bytes = answer.await.map_err(|error| SourceError(error.to_string()))?;
-            Response::decode(&bytes).map_err(|error| SourceError(error.to_string()))
+            read(&answer.await.map_err(|error| SourceError(error.to_string()))?)
         }
         .boxed()
     }

@@ -16,7 +16,7 @@ use crate::{
 use futures::{StreamExt, future::join};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_chain::{Data, Error, Peers, Result, Transfer};
+use stepwise_chain::{Data, Error, Peers, Result, Supply, Transfer};
 use stepwise_types::{Header, Height, lag::stale_after};
 
 /// The least time between two lines about a state sync's progress.
@@ -29,6 +29,42 @@ enum Stop {
     NewTerm,
     /// Taking the state at about this height is faster.
     ForState(Height),
+}
+
+/// Says how a state sync goes, now and then.
+struct SyncLog<'a> {
+    env: &'a Env,
+    logged: Mutex<Duration>,
+}
+
+impl<'a> SyncLog<'a> {
+    fn new(env: &'a Env) -> Self {
+        Self { env, logged: env.host.elapsed().into() }
+    }
+
+    fn is_due(&self) -> bool {
+        let (now, mut logged) = (self.env.host.elapsed(), self.logged.lock());
+        (now > *logged + LOG_PAUSE).then(|| *logged = now).is_some()
+    }
+
+    fn progress(&self, Transfer { done_bytes, total_bytes, height }: Transfer) {
+        if self.is_due() {
+            tracing::info!(height, done_mib = done_bytes >> 20, total_mib = total_bytes >> 20, "syncing");
+        }
+    }
+
+    /// What an attempt gave, or nothing if it is worth repeating.
+    fn unless_waiting<T>(&self, attempt: Result<T>) -> Result<Option<T>> {
+        match attempt {
+            Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
+                if self.is_due() {
+                    tracing::warn!("waiting for a state to fetch: {error}");
+                }
+                Ok(None)
+            }
+            attempt => attempt.map(Some),
+        }
+    }
 }
 
 /// Fetches the blocks, or the state, that consensus does not bring.
@@ -51,20 +87,25 @@ impl CatchUp {
     /// Applies the peers' blocks until they have no more, or takes their state if that is the only way, or the faster.
     /// It returns with a state, however long that takes.
     pub async fn fetch(self: &Arc<Self>, data: &Data, peers: &Peers) -> Result<()> {
-        let before = self.life.height();
+        let (before, log) = (self.life.height(), SyncLog::new(&self.env));
         loop {
             let header = self.life.state().map(|state| state.header().clone());
+            let mut supply = Supply::Offered;
             if let Some(header) = header {
                 peers.note_final(self.life.status().network_height());
                 match self.apply_blocks(header, data, peers).await {
                     Ok(Stop::AtEnd) => break,
                     Ok(Stop::ForState(tip)) if self.give_up_state_below(tip).await => {}
-                    // If every later state is lost, a recovery needs this one.
-                    Err(Error::Pruned(height)) if !peers.can_sync_from(height).await? => break,
-                    Err(Error::Pruned(height)) if self.give_up_state_below(height).await => {
+                    Ok(Stop::NewTerm | Stop::ForState(_)) => continue,
+                    Err(Error::Pruned(height)) => {
+                        let secured = peers.secure(data, height, &|transfer| log.progress(transfer)).await;
+                        let Some(secured) = log.unless_waiting(secured)? else { break };
+                        if !self.give_up_state_below(height).await {
+                            continue;
+                        }
                         tracing::warn!(height, "peers have pruned the next block");
+                        supply = secured;
                     }
-                    Ok(Stop::NewTerm | Stop::ForState(_)) | Err(Error::Pruned(_)) => continue,
                     Err(Error::Retry(reason)) => {
                         tracing::debug!(reason, "could not fetch blocks");
                         break;
@@ -72,7 +113,7 @@ impl CatchUp {
                     Err(error) => return Err(error),
                 }
             }
-            self.sync(data, peers).await?;
+            self.sync(data, peers, supply).await?;
         }
         if self.life.height() > before {
             self.voting.note_fetched();
@@ -126,27 +167,18 @@ impl CatchUp {
         is_forgotten
     }
 
-    async fn sync(&self, data: &Data, peers: &Peers) -> Result<()> {
+    async fn sync(&self, data: &Data, peers: &Peers, supply: Supply) -> Result<()> {
         tracing::info!("fetching the state from peers");
-        let logged = Mutex::new(self.env.host.elapsed());
-        let progress = |Transfer { done_bytes, total_bytes, height }| {
-            let mut logged = logged.lock();
-            if self.env.host.elapsed() > *logged + LOG_PAUSE {
-                *logged = self.env.host.elapsed();
-                tracing::info!(height, done_mib = done_bytes >> 20, total_mib = total_bytes >> 20, "syncing");
-            }
-        };
-        let state = loop {
-            match peers.sync(data, &progress).await {
-                Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
-                    if self.env.host.elapsed() > *logged.lock() + LOG_PAUSE {
-                        *logged.lock() = self.env.host.elapsed();
-                        tracing::warn!("waiting for a state to fetch: {error}");
-                    }
+        let log = SyncLog::new(&self.env);
+        let state = match supply {
+            Supply::Fetched(fetched) => peers.adopt(data, *fetched).await?,
+            Supply::Offered => loop {
+                let synced = peers.sync(data, &|transfer| log.progress(transfer)).await;
+                if let Some(state) = log.unless_waiting(synced)? {
+                    break state;
                 }
-                result => break result?,
-            }
-            self.env.host.sleep(self.life.retry_pause()).await;
+                self.env.host.sleep(self.life.retry_pause()).await;
+            },
         };
         tracing::info!(height = state.height(), "fetched the state");
         let data = data.clone();

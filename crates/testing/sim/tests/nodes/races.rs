@@ -29,10 +29,15 @@ const STALE_AFTER: Duration = Duration::from_secs(15);
 
 /// Starts a follower on `folders`, with one upstream node.
 fn follow(cluster: &Cluster, folders: &Folders, peer: Arc<dyn Source>) -> Node {
+    follow_all(cluster, folders, vec![peer])
+}
+
+fn follow_all(cluster: &Cluster, folders: &Folders, peers: Vec<Arc<dyn Source>>) -> Node {
+    let upstream = peers.into_iter().map(|peer| Arc::new(Ready(peer)) as _).collect();
     let host = cluster.sim.machine().boot();
     let node = Node::new(host.clone(), cluster.genesis.clone(), None, folders.storage());
     let running = node.clone();
-    host.spawn("node", async move { running.run(Role::Follower(vec![Arc::new(Ready(peer))])).await });
+    host.spawn("node", async move { running.run(Role::Follower(upstream)).await });
     node
 }
 
@@ -184,6 +189,44 @@ fn a_node_keeps_its_state_for_a_recovery_while_no_peer_offers_a_later_one() {
         cluster.pass(2 * STALE_AFTER).await;
         assert!(node.serving().is_err());
         assert!(node.testify().await.is_ok_and(|testimony| testimony.last.is_some()));
+    });
+}
+
+/// A peer that has pruned its blocks, and offers its state. It serves that only once it is mended.
+struct Withholding(Node, AtomicBool);
+
+impl Source for Withholding {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        async move {
+            Ok(match request {
+                Request::Headers { .. } => Response::Pruned,
+                _ if request.is_bulk() && !self.1.load(Ordering::Relaxed) => Response::Unavailable,
+                _ => self.0.answer(request).await,
+            })
+        }
+        .boxed()
+    }
+
+    fn name(&self) -> String {
+        "withholding".to_owned()
+    }
+}
+
+#[test]
+fn a_node_keeps_its_state_for_a_recovery_until_a_lone_peer_has_served_a_later_one() {
+    simulate(1, async |cluster| {
+        cluster.traffic(2, &[0, 1, 2, 3]).await;
+        let old = cluster.sites[0].folders.copy();
+        cluster.traffic(3, &[0, 1, 2, 3]).await;
+        let holder = Arc::new(Withholding(cluster.node(0), false.into()));
+        let [one, two] = [1, 2].map(|index| Arc::new(Emptied(cluster.node(index))));
+        let node = follow_all(cluster, &old, vec![holder.clone(), one, two]);
+        cluster.pass(2 * STALE_AFTER).await;
+        assert!(node.serving().is_err());
+        assert!(node.testify().await.is_ok_and(|testimony| testimony.last.is_some()));
+        let before = *node.heights().borrow();
+        holder.1.store(true, Ordering::Relaxed);
+        cluster.until("took the state", || *node.heights().borrow() > before).await;
     });
 }
 

@@ -1,0 +1,55 @@
+//! Freeing dead bytes at once, for a writer that replaces much of a store on a disk with no room for a second.
+
+use super::{Store, segment, space::Cleaning};
+use crate::Result;
+
+/// What the cleaner copies for each commit.
+const MOVED_BYTES: u64 = 32 << 20;
+
+impl Store {
+    /// The space left on the device.
+    pub fn free_bytes(&self) -> Result<u64> {
+        Ok(self.shared.disk.free_bytes()?)
+    }
+
+    /// Whether so little is free that the cleaner must work now, while it still has room for its copies.
+    pub fn is_short_of_room(&self) -> Result<bool> {
+        let live = self.live_bytes();
+        Ok(self.free_bytes()? < (live / 16).max(2 * u64::from(segment::full_size(live))))
+    }
+
+    /// Cleans the emptiest segments of the latest commit, until room is no longer short or little is left to gain.
+    /// Older trees must be dropped first, since they keep their files.
+    pub(crate) fn make_room(&self) -> Result<()> {
+        while self.is_short_of_room()? {
+            let (leaving, before) = (self.emptiest(self.free_bytes()? / 4 * 3), self.free_bytes()?);
+            self.write(|segments| {
+                segments.heads.retain(|_, number| !leaving.contains(number));
+                Ok(())
+            })?;
+            while leaving.iter().any(|it| self.shared.latest.read().manifest.segments.contains_key(it)) {
+                let ((tree, note), segments) = (self.latest(), leaving.clone());
+                let all = Cleaning { segments, share_per_million: 1_000_000, moved_bytes: MOVED_BYTES };
+                *tree.origin.write() = [all, Cleaning::default()];
+                self.commit(&tree.tidy()?, &note)?;
+            }
+            if self.free_bytes()? <= before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The emptiest segments whose live records fit in `room`, sorted. Emptying any takes a walk through the whole
+    /// trie, so there are none unless that frees a part of the store.
+    fn emptiest(&self, mut room: u64) -> Vec<u32> {
+        let mut segments = Vec::from_iter(self.shared.latest.read().manifest.segments.clone());
+        segments.retain(|(_, usage)| usage.size - usage.live > usage.size / 16);
+        segments.sort_by_key(|(_, usage)| (u64::from(usage.live) << 20) / u64::from(usage.size));
+        segments.retain(|(_, usage)| room.checked_sub(usage.live.into()).map(|left| room = left).is_some());
+        segments.sort_by_key(|(number, _)| *number);
+        let gain: u64 = segments.iter().map(|(_, usage)| u64::from(usage.size - usage.live)).sum();
+        let is_worthwhile = gain > self.live_bytes() / 512;
+        segments.into_iter().map(|(number, _)| number).filter(|_| is_worthwhile).collect()
+    }
+}
