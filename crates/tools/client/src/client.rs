@@ -396,6 +396,11 @@ impl Client {
             }
             body.extend_from_slice(&chunk);
         }
+        let is_page =
+            header_of::<String>(&response, "content-type").is_some_and(|it| it.starts_with("text/html"));
+        if response.status().is_success() && is_page {
+            return Err(self.unexpected("it sent a web page".to_owned()));
+        }
         if response.status().is_success() { Ok(body.into()) } else { Err(self.refusal(&response, &body)) }
     }
 
@@ -407,6 +412,7 @@ impl Client {
         let problem = match (own, status.as_u16()) {
             (Some(problem), _) => problem,
             (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
+            (None, 413) => return self.unexpected(crate::error::OVER_PROXY_LIMIT.to_owned()),
             (None, _) => return self.unexpected(format!("it said {status}")),
         };
         Error::Refused(Problem { retry_after: retry_after.or(problem.retry_after), ..problem })

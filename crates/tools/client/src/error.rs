@@ -6,6 +6,9 @@ use stepwise_types::{
     api::{Cause, Problem},
 };
 
+pub(crate) const OVER_PROXY_LIMIT: &str =
+    "it said 413, so a proxy there must allow larger requests (in nginx, by client_max_body_size)";
+
 /// Why a request gave no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
@@ -72,6 +75,11 @@ impl Error {
             || [Cause::Pruned, Cause::NotFound, Cause::WrongHost, Cause::Unauthorized, Cause::OtherHistory]
                 .into_iter()
                 .any(|cause| self.is(cause))
+    }
+
+    /// Whether a proxy found the request too large. No node has seen it.
+    pub fn is_over_proxy_limit(&self) -> bool {
+        matches!(self, Self::Unexpected { reason, .. } if reason == OVER_PROXY_LIMIT)
     }
 
     /// How long the node asked to be left alone.

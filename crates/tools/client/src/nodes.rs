@@ -102,6 +102,7 @@ impl Nodes {
     {
         let count = self.clients.len();
         let mut free_at = vec![Instant::now(); count];
+        let mut misses = vec![0; count];
         let mut index = self.preferred.load(Ordering::Relaxed);
         let (mut last, mut refusals) = (None, 0);
         loop {
@@ -123,7 +124,14 @@ impl Nodes {
                 }
             };
             let now = Instant::now();
-            let rest = if error.is_retryable() { error.retry_after().unwrap_or(REST) } else { Duration::MAX };
+            // A balancer at that URL may have another node that holds what this one lacks.
+            let is_lacking = error.is(Cause::Pruned) || error.is(Cause::NotFound);
+            misses[index] += usize::from(is_lacking);
+            let rest = match error.is_retryable() {
+                true => error.retry_after().unwrap_or(REST),
+                false if is_lacking && misses[index] < crate::source::TRIES => Duration::ZERO,
+                false => Duration::MAX,
+            };
             free_at[index] = now.checked_add(rest).unwrap_or(self.deadline);
             index =
                 (1..=count).map(|step| (index + step) % count).min_by_key(|&next| free_at[next]).unwrap_or(0);
