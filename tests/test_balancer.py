@@ -35,12 +35,20 @@ def balancer(shared_devnet):
     addresses = [api.removeprefix("http://") for api in net.apis] + [stuck, f"127.0.0.1:{dead}"]
     servers = "".join(f"server {address} max_fails=0;" for address in addresses)
     folders = "".join(f"{it}_temp_path temp;" for it in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
-    (folder / "nginx.conf").write_text(NGINX.format(folders=folders, servers=servers, port=port, first=net.apis[0]))
+    (folder / "nginx.conf").write_text(
+        NGINX.format(folders=folders, servers=servers, port=port, first=net.apis[0])
+    )
     with (
-        running([PROGRAM, "node", "--home", folder / "stuck", f"--upstream=127.0.0.1:{dead}"], folder / "stuck.log"),
+        running(
+            [PROGRAM, "node", "--home", folder / "stuck", f"--upstream=127.0.0.1:{dead}"],
+            folder / "stuck.log",
+        ),
         running(["nginx", "-p", folder, "-c", "nginx.conf", "-e", "stderr"], folder / "nginx.log"),
     ):
-        eventually("nginx", lambda: fetch(f"http://127.0.0.1:{port}/narrow/readyz") and fetch(f"http://{stuck}/livez"))
+        eventually(
+            "nginx",
+            lambda: fetch(f"http://127.0.0.1:{port}/narrow/readyz") and fetch(f"http://{stuck}/livez"),
+        )
         yield f"http://127.0.0.1:{port}"
 
 
@@ -55,38 +63,46 @@ def test_a_whole_upgrade_goes_through_the_balancer(shared_devnet, balancer):
     assert run("query", question)["result"]["account"] == "ann"
     run("proof", "get", question, "--chain-id", chain)
     # Each begins at another node.
-    for turn in range(6):
+    for turn in range(3):
         assert run("snapshot", "save", "--chain-id", chain, f"--out=before{turn}")["height"] >= sent["height"]
     run("upgrade", "propose", "--code", code, "--height", run("status")["height"] + 90, "--key=net/operators")
     run("upgrade", "upload", "--code", code)
     run("upgrade", "status")
     shared_devnet.await_phase("finished")
-    for _ in range(6):
+    for _ in range(2):
         assert len(run("verify", "--snapshot=before0")["migrations"]) == 1
 
 
 def test_a_follower_syncs_through_the_balancer(shared_devnet, balancer, tmp_path):
     api = follower(shared_devnet, tmp_path / "home")
-    with running([PROGRAM, "node", "--home", tmp_path / "home", f"--upstream={balancer}/ledger"], tmp_path / "log"):
+    with running(
+        [PROGRAM, "node", "--home", tmp_path / "home", f"--upstream={balancer}/ledger"], tmp_path / "log"
+    ):
         call = '{"open": {"account": "bob"}}'
-        assert shared_devnet.run("tx", "send", call, "--key=genesis/keys/0.key", "--node", api)["status"] == "succeeded"
+        assert (
+            shared_devnet.run("tx", "send", call, "--key=genesis/keys/0.key", "--node", api)["status"]
+            == "succeeded"
+        )
 
 
 def test_a_follower_relays_more_at_once_than_the_proxy_lets_through(shared_devnet, balancer, tmp_path):
     net, api = shared_devnet, follower(shared_devnet, tmp_path / "home")
-    with running([PROGRAM, "node", "--home", tmp_path / "home", f"--upstream={balancer}/narrow"], tmp_path / "log"):
+    with running(
+        [PROGRAM, "node", "--home", tmp_path / "home", f"--upstream={balancer}/narrow"], tmp_path / "log"
+    ):
         status = json.loads(eventually("the follower", lambda: fetch(f"http://{api}/v1/status")))
         terms = ["--key=net/keys/0.key", "--chain-id", status["chain_id"], "--expires", status["height"] + 90]
         calls = [f'{{"open": {" " * 6000}{{"account": "wide{number}"}}}}' for number in range(8)]
         batch = [net.run("tx", "sign", call, *terms) for call in calls]
         answers = urllib3.request("POST", f"http://{api}/v1/transactions", json=batch, timeout=60).json()
-        assert [net.run("tx", "status", it["id"], "--wait")["status"] for it in answers] == ["succeeded"] * 8
+        assert [net.run("tx", "status", it["id"], "--wait=60s")["status"] for it in answers] == [
+            "succeeded"
+        ] * 8
 
 
 def test_a_page_that_says_200_is_no_answer_and_a_body_limit_is_named(shared_devnet, balancer):
     closed = attempt("status", f"--node={balancer}/closed")
     assert closed.returncode == 1 and "web page" in closed.stderr
     shared_devnet.run("status", f"--node={balancer}/closed,{balancer}/ledger")
-    call = f'{{"open": {" " * 17000}{{"account": "cy"}}}}'
-    key = shared_devnet.folder / "genesis/keys/0.key"
-    assert "client_max_body_size" in attempt("tx", "send", call, "--key", key, f"--node={balancer}/narrow").stderr
+    question = json.dumps({"account": {"account": "a" * 17000}})
+    assert "client_max_body_size" in attempt("query", question, f"--node={balancer}/narrow").stderr

@@ -37,7 +37,9 @@ class Wire:
             return self.free_at
 
 
-def carry(source: socket.socket, sink: socket.socket, round_trip: float, window_bytes: int, wire: Wire) -> None:
+def carry(
+    source: socket.socket, sink: socket.socket, round_trip: float, window_bytes: int, wire: Wire
+) -> None:
     """One direction of a connection. Like TCP, it has at most a window on its way in each round trip."""
     delayed: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
 
@@ -99,7 +101,9 @@ def slow_disk(options: argparse.Namespace) -> dict[str, str]:
     if not options.disk_mib:
         return {}
     source, library = Path(__file__).with_name("slow_disk.c"), options.work.resolve() / "slow_disk.so"
-    subprocess.run(["cc", "-shared", "-fPIC", f"-DDISK_MIB={options.disk_mib}", source, "-o", library], check=True)
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", f"-DDISK_MIB={options.disk_mib}", source, "-o", library], check=True
+    )
     return {"LD_PRELOAD": str(library)}
 
 
@@ -167,7 +171,9 @@ def main() -> None:
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--round-trip-ms", type=int, default=180)
     parser.add_argument("--window-mib", type=int, default=4, help="of TCP; Linux sends 4 at most by default")
-    parser.add_argument("--link-mib", dest="wire", type=lambda it: Wire(float(it)), default="inf", help="a second")
+    parser.add_argument(
+        "--link-mib", dest="wire", type=lambda it: Wire(float(it)), default="inf", help="a second"
+    )
     parser.add_argument("--disk-mib", type=int, help="a second, by a model of a disk")
     parser.add_argument("--rate", type=int, default=0, help="transfers a second")
     parser.add_argument("--migrate", action="store_true", help="empty it as a migration starts")

@@ -2,6 +2,7 @@
 //!
 //! - [`History`] stores finalized blocks, and [`Data`] keeps it in step with a node's state.
 //! - [`Epochs`] says who may seal each height, from the genesis document and the handovers since.
+//! - A [`HistoryArchive`] keeps blocks for longer than a node does.
 //! - A [`Snapshot`] is a folder with the state at one height.
 //! - A [`Server`] answers [`Request`]s from a node's data. [`Peers`] asks them over any transport, and
 //!   believes only what it can check against the genesis document.
@@ -21,7 +22,7 @@ pub use data::{Data, Dispute, Options};
 pub use disks::{Disks, Storage};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
-pub use history_archive::Objects;
+pub use history_archive::{CheckedArchive, HistoryArchive, Objects};
 pub use snapshot::{Archived, Snapshot, Writer};
 pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};
 pub use sync::{

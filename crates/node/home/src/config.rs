@@ -39,6 +39,8 @@ pub struct Config {
     /// Whether to index every posting, for statements.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub statements: bool,
+    /// The folder or `s3://BUCKET/PREFIX` to which a follower copies every block before it prunes it.
+    pub history_archive: Option<String>,
     /// The most disk that finalized blocks take, in GiB.
     pub history_gib: u64,
     /// The threads that execute blocks. Zero means one for each core.
@@ -92,6 +94,7 @@ impl Default for Config {
             upstream: Vec::new(),
             archive: false,
             statements: false,
+            history_archive: None,
             history_gib: Retention::default().max_bytes >> 30,
             threads: 0,
             requests_per_second: None,

@@ -25,7 +25,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_chain::{Data, Disks, Options, Retention, Snapshot, Storage};
+use stepwise_chain::{Data, Disks, HistoryArchive, Options, Retention, Snapshot, Storage};
 use stepwise_engine::Runtimes;
 use stepwise_signer::Keys;
 use stepwise_state::{Disk, OsDisk};
@@ -186,6 +186,7 @@ impl Home {
 
     /// The disks that a node in this home runs on.
     pub fn storage(&self) -> Result<Storage, HomeError> {
+        let objects = self.config.history_archive.as_ref().map(|it| stepwise_objects::open(it, &self.dir));
         Ok(Storage {
             home: Arc::new(OsDisk::new(&self.dir)),
             disks: Disks::at(&self.dir).map_err(at(&self.dir))?,
@@ -196,6 +197,7 @@ impl Home {
                     ..Retention::default()
                 },
                 archive: self.config.archive.then(|| self.dir.join("archive")),
+                history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
             },
         })
     }
@@ -221,8 +223,11 @@ impl Home {
         if founder.map_or(!self.config.peers.contains_key(&own.identity), |founder| *founder != own) {
             return refuse(KEYS, "these keys are not a validator's of this chain".to_owned());
         }
-        if self.config.archive || !self.config.upstream.is_empty() {
-            return refuse(CONFIG, "`archive` and `upstream` are for followers".to_owned());
+        if self.config.archive || self.config.history_archive.is_some() || !self.config.upstream.is_empty() {
+            return refuse(
+                CONFIG,
+                "`history_archive`, `archive` and `upstream` are for followers".to_owned(),
+            );
         }
         Ok(())
     }

@@ -33,7 +33,7 @@ impl Chain {
     }
 
     pub fn history(&self) -> Result<History, Unavailable> {
-        self.data().map(Data::history).ok_or(Unavailable::Syncing)
+        self.data().map(Data::whole_history).ok_or(Unavailable::Syncing)
     }
 
     pub fn epochs(&self) -> Result<Epochs, Unavailable> {

@@ -24,6 +24,9 @@ pub enum Unavailable {
     /// It cannot know yet how far the chain got, or the chain cannot go on.
     #[error("{}", .0.naming(.1))]
     Waiting(Wait, Arc<Names>),
+    /// It has pruned a block, and its archive cannot give that now.
+    #[error("{0}")]
+    Archive(String),
     /// It stopped voting and serving.
     #[error("the node has halted: {0}")]
     Halted(Halt),
@@ -34,9 +37,15 @@ pub enum Unavailable {
 pub struct Failure {
     reason: String,
     damaged: bool,
+    is_passing: bool,
 }
 
 impl Failure {
+    /// The answer for a read that failed in an archive. No state needs that, so it is no reason to halt.
+    pub(crate) fn of_archive(&self) -> Option<Unavailable> {
+        self.is_passing.then(|| Unavailable::Archive(self.reason.clone()))
+    }
+
     pub(crate) fn at(self, height: Height) -> Halt {
         Halt::Fault { height, reason: self.reason, damaged: self.damaged }
     }
@@ -50,7 +59,11 @@ impl From<stepwise_engine::Fault> for Failure {
 
 impl From<stepwise_chain::Error> for Failure {
     fn from(error: stepwise_chain::Error) -> Self {
-        Self { damaged: matches!(error, stepwise_chain::Error::Damaged(_)), reason: error.to_string() }
+        Self {
+            damaged: matches!(error, stepwise_chain::Error::Damaged(_)),
+            is_passing: matches!(error, stepwise_chain::Error::Retry(_)),
+            reason: error.to_string(),
+        }
     }
 }
 
@@ -176,6 +189,8 @@ pub struct Health {
     pub disk_bytes: u64,
     /// The room left on its disk.
     pub free_bytes: u64,
+    /// The blocks that its archive of the history has yet to get, if it has one.
+    pub unarchived_blocks: Option<u64>,
     /// Blocks over the budget since the process started, apart from catching up.
     pub over_budget_blocks: u64,
 }

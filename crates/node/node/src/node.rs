@@ -109,13 +109,15 @@ impl Node {
             pool: pool.status(),
             disk_bytes: chain.data().map_or(0, Data::disk_bytes),
             free_bytes: env.free_bytes(),
+            unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
             over_budget_blocks: work.over_budget_blocks(),
         }
     }
 
     /// Halts the node for a fault met while reading its state or history, and gives the refusal.
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
-        self.0.life.fault(failure)
+        let failure = failure.into();
+        failure.of_archive().unwrap_or_else(|| self.0.life.fault(failure))
     }
 
     /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.

@@ -108,6 +108,7 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("peak_resident_bytes", "The most memory that it has held", node.peak_rss_bytes.and_then(count)),
         ("disk_bytes", "The size of its data", count(node.disk_bytes)),
         ("disk_free_bytes", "The room left on its disk", count(node.free_bytes)),
+        ("unarchived_blocks", "Blocks that its archive lacks", node.unarchived_blocks.and_then(count)),
     ];
     register_gauges(registry, &gauges);
     let notices = KINDS.iter().map(|kind| (kind, node.notices.iter().any(|notice| notice.kind == *kind)));

@@ -84,9 +84,12 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
             None => Condition::Serving,
             Some(Unavailable::Stale) => Condition::Stale,
             Some(Unavailable::Waiting(ref wait, _)) if wait.has_stopped() => Condition::Stale,
-            Some(Unavailable::Syncing | Unavailable::Waiting(..) | Unavailable::Disputed) => {
-                Condition::Syncing
-            }
+            Some(
+                Unavailable::Syncing
+                | Unavailable::Archive(_)
+                | Unavailable::Waiting(..)
+                | Unavailable::Disputed,
+            ) => Condition::Syncing,
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
         reason: health.unavailable.as_ref().map(|reason| reason.to_string()),
@@ -113,6 +116,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         memory_room_bytes: None,
         disk_bytes: health.disk_bytes,
         free_bytes: health.free_bytes,
+        unarchived_blocks: health.unarchived_blocks,
     };
     (node, absent)
 }

@@ -7,8 +7,8 @@ use std::{
 };
 use stepwise_chain::{Data, Disks, History, Options, Snapshot};
 use stepwise_engine::State;
-use stepwise_fixtures::chain::*;
-use stepwise_state::{Disk, OsDisk, Range};
+use stepwise_fixtures::{chain::*, objects::MemObjects};
+use stepwise_state::{Disk, MemDisk, OsDisk, Range};
 use stepwise_types::{Hash, Height, receipts_hash};
 
 const HEIGHT: Height = 5;
@@ -67,6 +67,32 @@ pub fn home(input: &[u8]) {
         && let Some(state) = data.state()
     {
         check(&state, &data.history());
+    }
+}
+
+/// An archive of the history, whose forger mends the checksums.
+pub fn archive(input: &[u8]) {
+    static WRITTEN: LazyLock<MemDisk> = LazyLock::new(|| {
+        let disk = MemDisk::new();
+        let options = Options { history_archive: Some(MemObjects::archive(&disk)), ..Options::default() };
+        Machine::at(1).open_with(options).unwrap().archive_history(true).unwrap();
+        disk
+    });
+    let (disk, name) = (WRITTEN.copy(), &WRITTEN.list().unwrap()[0]);
+    damage(&[&disk], input);
+    if let Ok(mut file) = disk.read(name) {
+        // The index ends in the hash of the only block.
+        let start =
+            44 + u32::from_le_bytes(*WRITTEN.read(name).unwrap()[8..].first_chunk().unwrap()) as usize;
+        if let Some(hash) = file.get(start..).map(Hash::of) {
+            file[start - 32..start].copy_from_slice(&hash.0);
+        }
+        MemObjects::mend_checksum(&mut file);
+        disk.replace(name, &file).unwrap();
+    }
+    if let Ok(checked) = MemObjects::archive(&disk).check(CHAIN.genesis.chain_id(), (None, None), &|_, _| {})
+    {
+        assert_eq!(checked.last_hash, CHAIN.header(1).hash());
     }
 }
 

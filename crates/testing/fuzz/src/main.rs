@@ -59,6 +59,7 @@ const TARGETS: [Target; 24] = [
     Target { name: "proof", seeds: peers::proofs, run: peers::proof, heap_mib: 2 },
     Target { name: "home", seeds: disks::damages, run: disks::home, heap_mib: 32 },
     Target { name: "snapshot", seeds: disks::damages, run: disks::snapshot, heap_mib: 32 },
+    Target { name: "archive", seeds: disks::damages, run: disks::archive, heap_mib: 64 },
     Target { name: "rows", seeds: text::files, run: text::rows, heap_mib: 4 },
     Target { name: "keys", seeds: text::key_texts, run: text::key_text, heap_mib: 2 },
     Target { name: "json", seeds: text::documents, run: text::json, heap_mib: 1 },

@@ -1,5 +1,6 @@
 //! What operators' commands decide and do. The `cli` crate only parses their options and prints their results.
 
+pub mod archive;
 pub mod blocks;
 pub mod ceremony;
 pub mod deploy;

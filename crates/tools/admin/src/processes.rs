@@ -156,7 +156,7 @@ impl Validator {
         let mut command = Command::new(program);
         command.args(["node", "--home"]).arg(&self.home);
         // These are meant for a node of the user's own.
-        for setting in ["API", "LISTEN", "ADDRESS", "UPSTREAM", "ARCHIVE"] {
+        for setting in ["API", "LISTEN", "ADDRESS", "UPSTREAM", "ARCHIVE", "HISTORY_ARCHIVE"] {
             command.env_remove(format!("STEPWISE_{setting}"));
         }
         match lifetime {

@@ -39,7 +39,7 @@ pub async fn home_on_history_of(
 }
 
 /// Replaces the data of a locked home with a checked snapshot. Unless `discard_newer`, it gives up no final block.
-pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<()> {
+pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<Data> {
     snapshot.check_restores(home.genesis())?;
 
     let storage = home.storage()?;
@@ -59,6 +59,7 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
         opened => opened,
     }?;
     let hint = "nothing was restored (--discard-newer lets a node give up final blocks)";
+    while !discard_newer && data.archive_history(true).context(hint)? {}
     if !discard_newer && !data.is_continued_by(snapshot).context(hint)? {
         let held = data.history().last().unwrap_or(0);
         let history = home.dir().join("history");
@@ -75,7 +76,7 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     drop(meter);
     // Otherwise the next start would stay halted, or drop the state.
     stepwise_node::remove_record(&*home.storage()?.home)?;
-    Ok(())
+    Ok(data)
 }
 
 /// Gives each file of a folder a second name in another, durably. It takes no room, and can be repeated.

@@ -3,6 +3,7 @@
 //! [`arguments`], [`files`] and [`output`] are shared. Each other folder is a family of commands,
 //! and those do not use each other, except that `node` lists the subcommands that write a home.
 
+mod archive;
 mod arguments;
 mod client;
 mod devnet;
@@ -56,6 +57,9 @@ enum Command {
     /// Save, check, restore and compare copies of finalized state
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    /// Check the blocks that followers have copied to a folder or a bucket
+    #[command(subcommand)]
+    Archive(archive::Command),
     /// Write, build and check the next version of the ledger's logic
     #[command(subcommand)]
     Runtime(runtime::Command),
@@ -92,6 +96,7 @@ fn run() -> ExitCode {
         Command::Offline(command) => offline::run(command, output),
         Command::Runtime(command) => block_on(runtime::run(command, output)),
         Command::Snapshot(command) => block_on(snapshot::run(command, output)),
+        Command::Archive(command) => archive::run(command, output),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {

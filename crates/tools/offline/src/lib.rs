@@ -53,7 +53,7 @@ pub use rehearse::{
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,
-    verify_to_tip,
+    verify_archive, verify_to_tip,
 };
 
 use report::{Finding, Findings};

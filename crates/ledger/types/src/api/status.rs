@@ -245,6 +245,8 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// The room left on its disk.
     pub free_bytes: u64,
+    /// The blocks that its archive of the history has yet to get, if it has one.
+    pub unarchived_blocks: Option<u64>,
 }
 
 impl NodeStatus {

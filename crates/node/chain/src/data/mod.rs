@@ -14,7 +14,7 @@ mod terms;
 pub use shown::Dispute;
 
 use crate::{
-    Disks, Epochs, Error, History, Result, Retention, Sealed,
+    Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed,
     disks::{commit_state, committed_state},
     history::window_of,
     snapshot::is_finished,
@@ -39,6 +39,8 @@ pub struct Options {
     /// Where to keep the state before each migration and the migration's blocks. The commit of block H
     /// then waits for a copy of the whole state, so this suits a follower.
     pub archive: Option<PathBuf>,
+    /// Where to copy every block before it may be pruned. See [`Data::archive_history`].
+    pub history_archive: Option<HistoryArchive>,
 }
 
 /// A state that a peer can check: one with a seal, or height 0.
@@ -61,6 +63,7 @@ struct Shared {
     /// Held for every change.
     archive: Mutex<Option<Archive>>,
     archive_dir: Option<PathBuf>,
+    history_archive: Option<HistoryArchive>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
     /// See [`Data::lead_to`].
@@ -103,6 +106,9 @@ impl Data {
         let lock = disks.lock()?;
         let has_state = install::recover(&disks)?;
         let history = History::open(disks.history.clone(), options.retention)?;
+        if options.history_archive.is_some() {
+            history.keep_from(1);
+        }
         let archive = options.archive.as_deref().map(Archive::open).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
@@ -113,12 +119,14 @@ impl Data {
             history,
             archive: Mutex::new(archive),
             archive_dir: options.archive,
+            history_archive: options.history_archive,
             current: RwLock::default(),
             leases: Mutex::default(),
             signed_end: Mutex::default(),
             dispute: Mutex::default(),
             _lock: lock,
         }));
+        data.pack_under(genesis.params.protocol.version);
         data.forget_fenced();
         data.forget_given_up()?;
         data.review(&mut data.0.archive.lock())?;
@@ -144,6 +152,7 @@ impl Data {
         if *state.chain_id() != expected {
             return Err(Error::Refused(format!("the data is of chain {}, not {expected}", state.chain_id())));
         }
+        self.pack_under(state.rules().version);
         let mut current =
             Current { store, state: state.clone(), sealed: None, offered: VecDeque::new(), beside: None };
         for height in window_of(height) {
@@ -158,6 +167,13 @@ impl Data {
         Ok(current)
     }
 
+    /// Packs later blocks if the chain has reached protocol 4. Until then a node can go back to 0.6.0, which cannot read them.
+    fn pack_under(&self, protocol: u32) {
+        if protocol >= 4 {
+            self.0.history.pack_from_now(&self.0.genesis);
+        }
+    }
+
     fn review(&self, archive: &mut Option<Archive>) -> Result<()> {
         archive.as_mut().map_or(Ok(()), |archive| archive.review(&self.0.history, &self.epochs()))
     }
@@ -165,20 +181,24 @@ impl Data {
     fn replay(&self, archive: &mut Option<Archive>) -> Result<()> {
         let history = &self.0.history;
         for height in self.current()?.state.height() + 1..=history.last().unwrap_or(0) {
-            let failed = |reason| Error::Damaged(format!("block {height} cannot be replayed: {reason}"));
-            let block = history.block(height)?.ok_or_else(|| failed("its body is missing".into()))?;
-            let Current { state, store, .. } = self.current()?;
-            let mut draft = state.draft()?;
-            if draft.is_heavy(&block.header) {
-                draft.stage_steps(block.header.sweep_steps, &store)?;
-            }
-            let applied = draft.apply(&block).map_err(|error| match error {
-                ApplyError::Fault(fault) => fault.into(),
-                error => failed(error.to_string()),
-            })?;
+            let block = history.block(height)?.ok_or_else(|| unplayable(height, "its body is missing"))?;
+            let applied = self.run(&block)?;
             self.step(archive, applied.state, history.seal(height)?, || ())?;
         }
         Ok(())
+    }
+
+    /// Runs the next final block, and commits nothing.
+    pub(crate) fn run(&self, block: &Block) -> Result<Applied> {
+        let Current { state, store, .. } = self.current()?;
+        let mut draft = state.draft()?;
+        if draft.is_heavy(&block.header) {
+            draft.stage_steps(block.header.sweep_steps, &store)?;
+        }
+        draft.apply(block).map_err(|error| match error {
+            ApplyError::Fault(fault) => fault.into(),
+            error => unplayable(block.header.height, error),
+        })
     }
 
     fn current(&self) -> Result<Current> {
@@ -233,6 +253,7 @@ impl Data {
             archive.keep_blocks(&self.0.history)?;
         }
         announce();
+        self.pack_under(state.rules().version);
         commit_state(&current.store, &state)?;
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
@@ -308,6 +329,16 @@ impl Data {
         self.0.history.clone()
     }
 
+    /// The same, and the blocks that only the node's archive still has. A read that fails there is an [`Error::Retry`].
+    pub fn whole_history(&self) -> History {
+        self.history_archive()
+            .map_or_else(|| self.history(), |it| self.0.history.backed_by(it.clone(), self.epochs()))
+    }
+
+    pub(crate) fn history_archive(&self) -> Option<&HistoryArchive> {
+        self.0.history_archive.as_ref()
+    }
+
     /// The document that founded the chain.
     pub fn genesis(&self) -> &Genesis {
         &self.0.genesis
@@ -334,4 +365,8 @@ impl Data {
     pub(crate) fn offered(&self) -> VecDeque<Version> {
         self.0.current.read().as_ref().map(|current| current.offered.clone()).unwrap_or_default()
     }
+}
+
+fn unplayable(height: Height, reason: impl std::fmt::Display) -> Error {
+    Error::Damaged(format!("block {height} cannot be replayed: {reason}"))
 }

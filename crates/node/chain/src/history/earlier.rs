@@ -105,6 +105,15 @@ impl Earlier {
         self.cache.lock().segment(&*self.disk, last.name(), last.first).ok()?.next().checked_sub(1)
     }
 
+    /// Where the next file of bodies after `height` starts.
+    pub fn next_bodies(&self, height: Height) -> Option<Height> {
+        self.files
+            .lock()
+            .keys()
+            .find(|file| file.kind == Kind::Bodies && file.first > height)
+            .map(|file| file.first)
+    }
+
     /// The payload at `height` in the latest run that has one which passes its checksum.
     pub fn read(&self, kind: Kind, height: Height) -> Result<Option<Vec<u8>>> {
         let lowest = File { first: height.saturating_sub(MAX_RECORDS as u64), run: 0, kind: Kind::Bodies };

@@ -123,6 +123,11 @@ impl Log {
         Ok(Some(Record { payload, is_doubtful: segment.was_searched_for(height) }))
     }
 
+    /// Whether the record at `height` can be seen to start with `bytes`. It reads no more than those.
+    pub fn starts_with(&self, height: Height, bytes: &[u8]) -> bool {
+        self.segment_of(height).ok().flatten().is_some_and(|segment| segment.starts_with(height, bytes))
+    }
+
     fn segment_of(&self, height: Height) -> Result<Option<Arc<Segment>>> {
         let mut files = self.files.lock();
         if let Some(newest) = files.newest.as_ref().filter(|newest| height >= newest.first()) {

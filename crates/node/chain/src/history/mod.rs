@@ -4,32 +4,37 @@
 //! without the others. A block's header is written last and is its commit point: what the other logs
 //! hold beyond it is a torn tail, and what they lack before it is damage.
 //!
+//! A node [packs](pack) each body together with what its receipts add. So it needs only recent receipts in their own log.
+//!
 //! The logs hold one unbroken run of blocks. One that cannot go on is set aside, and can still be read: blocks
 //! leave only by pruning, or when an operator restores a snapshot.
 
 mod earlier;
 mod log;
 mod mend;
+pub(crate) mod pack;
+mod pruning;
+mod reading;
 mod segment;
 mod window;
 
 pub(crate) use window::window_of;
 
 use crate::{
-    Error, Result,
+    Epochs, Error, HistoryArchive, Result,
     disks::{read_record, write_record},
 };
 use borsh::BorshDeserialize;
 use earlier::Earlier;
-use log::{Log, Record, remove_if_present};
+use log::{Log, remove_if_present};
 use parking_lot::{Mutex, RwLock};
 use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 use stepwise_state::Disk;
 use stepwise_types::{
-    Block, Hash, Header, Height, Receipts, Seal, encode, encode_large, encoded_body_hash,
+    Block, Body, Genesis, Hash, Header, Height, Receipts, Seal, encode, encode_large, encoded_body_hash,
     encoded_receipts_hash, limits::EXPIRY_WINDOW,
 };
 
@@ -41,9 +46,6 @@ const RECENT_BLOCKS: u64 = EXPIRY_WINDOW + WINDOW_SLACK;
 
 /// A file with the height from which blocks have not been synced. It exists only while there are some.
 const UNSYNCED: &str = "unsynced";
-
-/// The most files that one call prunes. A block adds at most three.
-const PRUNED_FILES: usize = 16;
 
 /// How much history a node keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,6 +94,7 @@ impl Kind {
     /// Whether `payload` is what `header` names.
     fn fits(self, header: &Header, payload: &[u8]) -> bool {
         match self {
+            Self::Bodies if payload.starts_with(&pack::MARK) => pack::fits(payload, header),
             Self::Bodies => encoded_body_hash(payload) == header.body_hash,
             Self::Receipts => encoded_receipts_hash(payload) == header.receipts_hash,
             Self::Headers => payload.starts_with(&encode(header)),
@@ -102,7 +105,7 @@ impl Kind {
 /// An unbroken run of finalized blocks, and what is left of earlier runs. The oldest blocks may lack their bodies
 /// and receipts.
 #[derive(Clone)]
-pub struct History(Arc<Shared>);
+pub struct History(Arc<Shared>, Option<(HistoryArchive, Epochs)>);
 
 struct Shared {
     disk: Arc<dyn Disk>,
@@ -118,6 +121,9 @@ struct Shared {
     has_unsynced: AtomicBool,
     /// Where reads look for what has been pruned here.
     archives: RwLock<Vec<History>>,
+    /// Blocks are packed once this is known, since their transactions' ids depend on it.
+    chain_id: OnceLock<Hash>,
+    kept_from: AtomicU64,
 }
 
 /// When a write is synced.
@@ -194,18 +200,33 @@ impl History {
         }
         let (earlier, has_unsynced) = (Earlier::open(disk.clone())?, synced.is_some().into());
         let (tail, archives) = (Mutex::new(Tail::Closed), RwLock::default());
-        Ok(Self(Arc::new(Shared {
-            disk,
-            retention,
-            writable,
-            headers,
-            receipts,
-            bodies,
-            earlier,
-            tail,
-            has_unsynced,
-            archives,
-        })))
+        Ok(Self(
+            Arc::new(Shared {
+                disk,
+                retention,
+                writable,
+                headers,
+                receipts,
+                bodies,
+                earlier,
+                tail,
+                has_unsynced,
+                archives,
+                chain_id: OnceLock::new(),
+                kept_from: Height::MAX.into(),
+            }),
+            None,
+        ))
+    }
+
+    /// Packs the blocks that are added from now on, which must be of this chain.
+    pub fn pack_from_now(&self, genesis: &Genesis) {
+        self.0.chain_id.get_or_init(|| genesis.chain_id());
+    }
+
+    /// A handle that looks in `archive` for what has been pruned. Whatever goes wrong there is an [`Error::Retry`].
+    pub(crate) fn backed_by(&self, archive: HistoryArchive, epochs: Epochs) -> Self {
+        Self(self.0.clone(), Some((archive, epochs)))
     }
 
     fn log(&self, kind: Kind) -> &Log {
@@ -244,108 +265,9 @@ impl History {
         self.logs().into_iter().map(Log::bytes).sum::<u64>() + self.0.earlier.bytes()
     }
 
-    /// The header at `height`, and its seal if it has one of its own.
-    pub fn header_and_seal(&self, height: Height) -> Result<Option<(Header, Option<Seal>)>> {
-        self.record(height, Kind::Headers)?.map(|bytes| decode(&bytes, height)).transpose()
-    }
-
-    /// The header at `height`.
-    pub fn header(&self, height: Height) -> Result<Option<Header>> {
-        Ok(self.header_and_seal(height)?.map(|(header, _)| header))
-    }
-
-    /// The seal at `height`. A block that became final through a descendant has none.
-    pub fn seal(&self, height: Height) -> Result<Option<Seal>> {
-        Ok(self.header_and_seal(height)?.and_then(|(_, seal)| seal))
-    }
-
-    /// The block at `height`. Height 0 has only a header.
-    pub fn block(&self, height: Height) -> Result<Option<Block>> {
-        let Some(header) = self.header(height)? else { return Ok(None) };
-        let Some(body) = self.encoded_body(height)? else { return Ok(None) };
-        Ok(Some(Block { header, body: decode(&body, height)? }))
-    }
-
-    /// The receipts at `height`.
-    pub fn receipts(&self, height: Height) -> Result<Option<Receipts>> {
-        self.encoded_receipts(height)?.map(|bytes| decode(&bytes, height)).transpose()
-    }
-
-    pub(crate) fn encoded_body(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        self.record(height, Kind::Bodies)
-    }
-
-    pub(crate) fn encoded_receipts(&self, height: Height) -> Result<Option<Vec<u8>>> {
-        self.record(height, Kind::Receipts)
-    }
-
-    /// The header at `height`, unless only an archive has it.
-    pub(crate) fn own_header(&self, height: Height) -> Result<Option<Header>> {
-        let decode = |bytes: Vec<u8>| decode::<(Header, Option<Seal>)>(&bytes, height);
-        Ok(self.own_record(height, Kind::Headers)?.map(decode).transpose()?.map(|(header, _)| header))
-    }
-
-    fn record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
-        if let Some(payload) = self.own_record(height, kind)? {
-            return Ok(Some(payload));
-        }
-        let archives = self.0.archives.read().clone();
-        for archive in archives {
-            match archive.present_record(height, kind) {
-                Ok(Some(payload)) if self.fits(height, kind, &payload)? => return Ok(Some(payload)),
-                Ok(_) => {}
-                // No state needs it, so no client's request may halt the node.
-                Err(Error::Damaged(reason)) => {
-                    tracing::error!(
-                        "in an archive, {reason}, so that block counts as pruned; check the disk"
-                    );
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(None)
-    }
-
-    fn own_record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
-        let is_old = || height.saturating_add(RECENT_BLOCKS) < self.heights().end;
-        match self.present_record(height, kind) {
-            Ok(None) => {}
-            // No state needs it, so it is not worth a halt.
-            Err(Error::Damaged(reason)) if self.0.writable && is_old() => {
-                tracing::error!("{reason}, so that block counts as pruned; check the disk");
-            }
-            result => return result,
-        }
-        let heights = self.heights();
-        if (heights.is_empty() || height < heights.end)
-            && let Some(payload) = self.0.earlier.read(kind, height)?
-            && self.fits(height, kind, &payload)?
-        {
-            return Ok(Some(payload));
-        }
-        Ok(None)
-    }
-
-    fn present_record(&self, height: Height, kind: Kind) -> Result<Option<Vec<u8>>> {
-        if !self.heights().contains(&height) {
-            return Ok(None);
-        }
-        match self.log(kind).read(height)? {
-            Some(Record { payload, is_doubtful: true }) if !self.fits(height, kind, &payload)? => {
-                Err(Error::Damaged(format!("the history's block {height} does not fit its header")))
-            }
-            record => Ok(record.map(|record| record.payload)),
-        }
-    }
-
-    /// Whether the header at `height` vouches for `payload`. No client chooses a header's bytes.
-    fn fits(&self, height: Height, kind: Kind, payload: &[u8]) -> Result<bool> {
-        Ok(kind == Kind::Headers || self.header(height)?.is_some_and(|header| kind.fits(&header, payload)))
-    }
-
     /// Adds the next block, durably.
     pub fn append(&self, block: &Block, receipts: &Receipts, seal: Option<&Seal>) -> Result<()> {
-        self.write(&block.header, Some(&encode_large(&block.body)), receipts, seal, Durability::Now)
+        self.write(&block.header, Some(&block.body), receipts, seal, Durability::Now)
     }
 
     /// Adds the next block without its body. Such blocks come before all whole ones.
@@ -357,7 +279,7 @@ impl History {
     pub(crate) fn append_unsynced(
         &self,
         header: &Header,
-        body: Option<&[u8]>,
+        body: Option<&Body>,
         receipts: &Receipts,
         seal: Option<&Seal>,
     ) -> Result<()> {
@@ -388,7 +310,7 @@ impl History {
     fn write(
         &self,
         header: &Header,
-        body: Option<&[u8]>,
+        body: Option<&Body>,
         receipts: &Receipts,
         seal: Option<&Seal>,
         durability: Durability,
@@ -403,6 +325,9 @@ impl History {
         {
             return Err(Error::Refused(format!("block {height} is not a child of block {last}")));
         }
+        let packed = |body| pack::pack(*self.0.chain_id.get()?, body, receipts);
+        let body = body.map(|body| packed(body).unwrap_or_else(|| encode_large(body)));
+        let body = body.as_deref();
         *tail = Tail::Closed;
         match durability {
             Durability::Now => self.sync_logs()?,
@@ -427,39 +352,6 @@ impl History {
         }
     }
 
-    /// Removes some of the oldest files if the history is over its budget. The headers and receipts of
-    /// the expiry window always stay. It syncs first, so that no crash takes away what is left.
-    pub fn prune(&self) -> Result<()> {
-        let mut tail = self.writable_tail()?;
-        let Tail::Header(last, _) = *tail else { return Ok(()) };
-        self.sync_logs().inspect_err(|_| *tail = Tail::Closed)?;
-        let Retention { max_bytes, min_blocks } = self.0.retention;
-        let budget = max_bytes.min(self.0.disk.free_bytes()?.saturating_add(self.disk_bytes()) / 4);
-        let window = min_blocks.max(RECENT_BLOCKS);
-        // Headers link an old snapshot to the tip, and are small, so they outlive the rest.
-        let header_bytes = self.0.headers.bytes() + self.0.earlier.header_bytes();
-        let spares_headers = header_bytes <= budget / 8 || !self.0.archives.read().is_empty();
-        let headers = if spares_headers { u64::MAX } else { window };
-        let kept_blocks =
-            [(&self.0.bodies, min_blocks), (&self.0.receipts, window), (&self.0.headers, headers)];
-        for _ in 0..PRUNED_FILES {
-            if self.disk_bytes() > budget && self.0.earlier.prune_oldest(!spares_headers)? {
-                continue;
-            }
-            let candidates = kept_blocks.iter().filter_map(|&(log, kept)| {
-                let first = log.first_after_pruning()?;
-                (first <= (last + 1).saturating_sub(kept)).then_some((first, log))
-            });
-            match candidates.min_by_key(|&(first, _)| first) {
-                Some((_, log)) if self.disk_bytes() > budget => {
-                    log.prune_oldest().inspect_err(|_| *tail = Tail::Closed)?;
-                }
-                _ => break,
-            }
-        }
-        Ok(())
-    }
-
     /// Ends the unbroken run, so that any block can be the next. Its blocks can still be read.
     pub(crate) fn set_aside(&self) -> Result<()> {
         if self.heights().is_empty() {
@@ -482,6 +374,9 @@ impl History {
     /// Removes every block. A crash meanwhile leaves files that must be wiped, not opened.
     pub(crate) fn clear(&self) -> Result<()> {
         self.start_again(|| {
+            if self.kept_from() < Height::MAX {
+                self.keep_from(1);
+            }
             while self.0.earlier.prune_oldest(true)? {}
             self.clear_logs().and_then(|()| self.forget_unsynced())
         })

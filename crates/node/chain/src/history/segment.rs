@@ -205,6 +205,14 @@ impl Segment {
         Ok((checksum == Some(crc32fast::hash(&payload))).then_some(payload))
     }
 
+    /// Whether the payload at `height` starts with `bytes`, whatever its checksum.
+    pub fn starts_with(&self, height: Height, bytes: &[u8]) -> bool {
+        let mut start = vec![0; bytes.len()];
+        let read =
+            self.span(height).map(|span| self.file.read_at(span.start + PREFIX_BYTES as u64, &mut start));
+        read.is_some_and(|read| read.is_ok()) && start == bytes
+    }
+
     /// The fault to report when the record at `height` should be here and is not.
     pub fn damaged(&self, height: Height) -> Error {
         Error::Damaged(format!("history file {} is damaged at height {height}", self.name))

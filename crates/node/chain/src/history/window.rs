@@ -43,7 +43,8 @@ impl History {
     /// Whether a peer that takes the state at `height` can get its window and every later block here.
     pub(crate) fn supports_state_at(&self, height: Height) -> bool {
         let heights = self.heights();
-        let held = heights.start.max(self.0.receipts.heights().start);
+        let held =
+            heights.start.max(self.0.receipts.heights().start).min(self.first().unwrap_or(Height::MAX));
         let has_successors =
             heights.end == height + 1 || self.first().is_some_and(|first| first <= height + 1);
         heights.contains(&height) && held <= *window_of(height).start() && has_successors

@@ -1,5 +1,188 @@
 //! Final blocks in sealed files, which outlast a node's own history.
+//!
+//! A file is written once, and its name says which heights it holds. So there is no catalogue to keep in step, several
+//! followers can write to one archive, and a listing shows every gap. Files may overlap.
 
+mod check;
+mod file;
 mod objects;
+mod source;
+mod write;
 
+pub use check::CheckedArchive;
 pub use objects::Objects;
+
+use crate::{Epochs, Error, Handover, Result};
+use file::{File, Span};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    sync::Arc,
+};
+use stepwise_types::{Genesis, Hash, Header, Height, Seal};
+
+/// The files whose indexes stay in memory.
+const CACHED_FILES: usize = 8;
+
+/// An archive of a chain's blocks. Calls block. A file that is missing or fails a check is an [`Error::Damaged`] that
+/// names it, and a request that fails is an [`Error::Retry`].
+#[derive(Clone)]
+pub struct HistoryArchive(Arc<Shared>);
+
+struct Shared {
+    objects: Arc<dyn Objects>,
+    /// Each file's last height by its first, without those that lie inside another. None before the first listing.
+    spans: Mutex<Option<BTreeMap<Height, Height>>>,
+    opened: Mutex<VecDeque<Arc<File>>>,
+    /// The block that was read last. A reader asks for its body and then for its receipts.
+    latest: Mutex<Option<(Hash, Vec<u8>)>>,
+}
+
+impl fmt::Debug for HistoryArchive {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.objects().location())
+    }
+}
+
+/// The name of the file with a genesis document and handovers, by the hash of its bytes.
+fn chain_file_name(hash: Hash) -> String {
+    format!("chain-{hash}")
+}
+
+impl HistoryArchive {
+    /// The archive in `objects`. Nothing is read yet.
+    pub fn new(objects: Arc<dyn Objects>) -> Self {
+        let (spans, opened, latest) = Default::default();
+        Self(Arc::new(Shared { objects, spans, opened, latest }))
+    }
+
+    fn objects(&self) -> &dyn Objects {
+        &*self.0.objects
+    }
+
+    /// The files whose names sort after `after`, in order.
+    fn list(&self, after: &str) -> Result<Vec<Span>> {
+        let names = self.objects().list(after).map_err(|error| file::unreachable(self.objects(), &error))?;
+        let mut spans = Vec::from_iter(names.iter().filter_map(|name| Span::parse(name)));
+        spans.sort_unstable();
+        Ok(spans)
+    }
+
+    /// Learns of the files after the last that it knows.
+    fn refresh(&self) -> Result<()> {
+        let known = self.0.spans.lock().as_ref().and_then(|spans| below(spans, Height::MAX));
+        self.list(&known.map(Span::name).unwrap_or_default()).map(|new| self.note(new))
+    }
+
+    fn note(&self, new: impl IntoIterator<Item = Span>) {
+        let mut spans = self.0.spans.lock();
+        let spans = spans.get_or_insert_default();
+        for Span { first, last } in new {
+            if below(spans, first).is_none_or(|known| known.last < last) {
+                spans.extract_if(first..=last, |_, inner| *inner <= last).for_each(drop);
+                spans.insert(first, last);
+            }
+        }
+    }
+
+    /// The last file that starts at or below `height`, and the first that starts above it.
+    fn around(&self, height: Height) -> Result<[Option<Span>; 2]> {
+        if let Some(spans) = &*self.0.spans.lock() {
+            let above = spans.range(height.saturating_add(1)..).next();
+            return Ok([below(spans, height), above.map(|(&first, &last)| Span { first, last })]);
+        }
+        self.refresh().and_then(|()| self.around(height))
+    }
+
+    fn open(&self, span: Span) -> Result<Arc<File>> {
+        if let Some(file) = self.0.opened.lock().iter().find(|file| file.span == span) {
+            return Ok(file.clone());
+        }
+        let file = Arc::new(File::open(self.objects(), span)?);
+        let mut opened = self.0.opened.lock();
+        opened.push_front(file.clone());
+        opened.truncate(CACHED_FILES);
+        Ok(file)
+    }
+
+    /// A file that holds the block at `height`.
+    fn file_at(&self, height: Height) -> Result<Option<Arc<File>>> {
+        self.around(height)?[0].filter(|span| span.last >= height).map(|span| self.open(span)).transpose()
+    }
+
+    /// The file that reaches furthest.
+    fn last_file(&self) -> Result<Arc<File>> {
+        let empty = || Error::Damaged(format!("the archive {self:?} holds no blocks"));
+        self.open(self.around(Height::MAX)?[0].ok_or_else(empty)?)
+    }
+
+    /// The error for a height that no file holds.
+    fn gap(&self, height: Height) -> Error {
+        let place = match self.around(height) {
+            Ok([Some(below), Some(above)]) => {
+                let (first, last) = (below.last + 1, above.first - 1);
+                format!("blocks {first} to {last}, between {} and {}", below.name(), above.name())
+            }
+            Ok([None, Some(above)]) => {
+                format!("blocks {height} to {}, before {}", above.first - 1, above.name())
+            }
+            Ok([Some(below), None]) => format!("block {height}: it ends with {}", below.name()),
+            Ok([None, None]) => "every block".to_owned(),
+            Err(error) => return error,
+        };
+        Error::Damaged(format!("the archive {self:?} lacks {place}"))
+    }
+
+    /// The handovers and the genesis document in the chain file with this hash. Nothing vouches for them yet.
+    fn chain(&self, hash: Hash) -> Result<(Vec<Handover>, Genesis)> {
+        let name = chain_file_name(hash);
+        let (bytes, _) = file::read(self.objects(), &name, 0..file::MAX_PART_BYTES.into())?;
+        let chain = (Hash::of(&bytes) == hash).then(|| borsh::from_slice(&bytes).ok()).flatten();
+        chain.ok_or_else(|| file::refuse(self.objects(), &name, "has been damaged or changed"))
+    }
+
+    /// The file at `height`, if a node's `own` header there, or else a seal, shows that it is of the node's history.
+    fn vouched(&self, height: Height, own: Option<&Header>, epochs: &Epochs) -> Result<Option<Arc<File>>> {
+        let Some(file) = self.file_at(height)? else { return Ok(None) };
+        match own {
+            None => file.check_seals(self.objects(), epochs, file.span.last)?,
+            Some(own) if *own == file.entry(height).header => {}
+            Some(_) => {
+                let reason =
+                    format!("has another block {height} than this node: it is of another chain or branch");
+                return Err(file::refuse(self.objects(), &file.span.name(), reason));
+            }
+        }
+        Ok(Some(file))
+    }
+
+    /// The header and seal at a height for which a node has none of its own.
+    pub(crate) fn header(&self, height: Height, epochs: &Epochs) -> Result<Option<(Header, Option<Seal>)>> {
+        let entry = |file: Arc<File>| (file.entry(height).header.clone(), file.entry(height).seal.clone());
+        Ok(self.vouched(height, None, epochs)?.map(entry))
+    }
+
+    /// The packed block at a height, for a node that may have its `own` header there.
+    pub(crate) fn packed(
+        &self,
+        height: Height,
+        own: Option<&Header>,
+        epochs: &Epochs,
+    ) -> Result<Option<Vec<u8>>> {
+        self.vouched(height, own, epochs)?.map(|file| self.block(&file, height)).transpose()
+    }
+
+    fn block(&self, file: &File, height: Height) -> Result<Vec<u8>> {
+        let hash = file.hash_at(height);
+        if let Some((_, packed)) = self.0.latest.lock().as_ref().filter(|(read, _)| *read == hash) {
+            return Ok(packed.clone());
+        }
+        file.block(self.objects(), height)
+            .inspect(|packed| *self.0.latest.lock() = Some((hash, packed.clone())))
+    }
+}
+
+fn below(spans: &BTreeMap<Height, Height>, height: Height) -> Option<Span> {
+    spans.range(..=height).next_back().map(|(&first, &last)| Span { first, last })
+}

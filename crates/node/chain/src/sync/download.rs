@@ -235,10 +235,8 @@ impl Peers {
     ) -> Result<()> {
         while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
             let (history, seal) = (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
-            self.blocking(move |_| {
-                history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())
-            })
-            .await?;
+            self.blocking(move |_| history.append_unsynced(&header, body.as_ref(), &receipts, seal.as_ref()))
+                .await?;
         }
         let history = history.clone();
         self.blocking(move |_| history.sync()).await

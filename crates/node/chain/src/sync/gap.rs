@@ -71,7 +71,7 @@ impl Peers {
             let (history, seal) =
                 (history.clone(), (header == target.header).then(|| target.seal.clone()).or(seal));
             let append = move |peers: &Self| {
-                history.append_unsynced(&header, body.as_deref(), &receipts, seal.as_ref())?;
+                history.append_unsynced(&header, body.as_ref(), &receipts, seal.as_ref())?;
                 if history.disk_bytes() < synced_bytes + SYNCED_BYTES {
                     return Ok(synced_bytes);
                 }

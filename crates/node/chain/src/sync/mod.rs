@@ -22,6 +22,7 @@ mod offers;
 mod peers;
 mod protocol;
 mod recall;
+mod replay;
 mod server;
 mod showing;
 mod supply;

@@ -34,7 +34,7 @@ pub enum Part {
 }
 
 impl Part {
-    pub(super) fn max_bytes(self) -> usize {
+    pub(crate) fn max_bytes(self) -> usize {
         // The least size of a transaction, and the most of a receipt.
         const TRANSACTION: usize = 124;
         const RECEIPT: usize = 45 + MAX_ERROR_BYTES;

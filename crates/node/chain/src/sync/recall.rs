@@ -7,7 +7,7 @@ use super::{Part, Peers};
 use crate::Result;
 use futures::{StreamExt, future::try_join, stream};
 use std::time::Duration;
-use stepwise_types::{Body, Header, Receipts, encode};
+use stepwise_types::{Body, Header, Receipts};
 
 /// The blocks are held in memory, and the node waits for them, so both size and time are bounded.
 const RECALL_BYTES: usize = 64 << 20;
@@ -19,8 +19,8 @@ const PARALLEL_BLOCKS: usize = 4;
 /// A finalized block and its receipts.
 pub(super) struct Recalled {
     pub header: Header,
-    /// The encoded body. Height 0 has none.
-    pub body: Option<Vec<u8>>,
+    /// The body. Height 0 has none.
+    pub body: Option<Body>,
     pub receipts: Receipts,
 }
 
@@ -46,7 +46,8 @@ impl Peers {
             let fetches = stream::iter(headers.into_iter().rev()).map(|header| self.recall_one(header));
             let mut fetched = fetches.buffered(PARALLEL_BLOCKS).boxed();
             while let Some(block) = fetched.next().await.transpose()? {
-                bytes += size_of::<Recalled>() + block.body.as_ref().map_or(0, Vec::len);
+                bytes += size_of::<Recalled>()
+                    + block.body.as_ref().map_or(0, |it| borsh::object_length(it).unwrap_or(0));
                 bytes += size_of_val(&*block.receipts) + block.receipts.postings.0.len();
                 oldest = block.header.clone();
                 blocks.push(block);
@@ -64,7 +65,6 @@ impl Peers {
         }
         let (body, receipts) =
             try_join(self.part::<Body>(Part::Body, &header), self.receipts(&header)).await?;
-        let body = self.blocking(move |_| encode(&body)).await;
         Ok(Recalled { header, body: Some(body), receipts })
     }
 }

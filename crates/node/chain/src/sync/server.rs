@@ -4,11 +4,11 @@ use super::{
     Offer, Part, Request, Response, Sealed,
     protocol::{MAX_HEADERS, MAX_SEALS, PIECE_BYTES},
 };
-use crate::{Data, Handover, History, Result, history::window_of};
+use crate::{Data, Error, Handover, History, Result, history::window_of};
 use std::time::SystemTime;
 use stepwise_state::{ChunkId, Marks};
 use stepwise_trust::Term;
-use stepwise_types::{Height, encode};
+use stepwise_types::{Header, Height, Seal, encode};
 
 /// Answers [`Request`]s.
 #[derive(Clone)]
@@ -24,11 +24,21 @@ impl Server {
 
     /// Answers one request, blocking on the disk. It fails only if this node's own disk does.
     pub fn answer(&self, request: &Request, now: SystemTime) -> Result<Response> {
-        let genesis = self.data.genesis();
+        match self.try_answer(request, now) {
+            Err(Error::Retry(reason)) => {
+                tracing::warn!(reason, "a peer was not given an archived block");
+                Ok(Response::Unavailable)
+            }
+            answer => answer,
+        }
+    }
+
+    fn try_answer(&self, request: &Request, now: SystemTime) -> Result<Response> {
+        let (genesis, history) = (self.data.genesis(), self.data.whole_history());
         let state = match (request, self.data.state()) {
             (Request::Genesis, _) => return Ok(Response::Genesis(genesis.clone().into())),
             (&Request::Handovers { epoch, recoveries }, _) => {
-                return Ok(self.handovers(Term { epoch, recoveries }));
+                return Ok(Self::handovers(self.data.epochs().handovers(), Term { epoch, recoveries }));
             }
             (_, None) => return Self::answer_from(&self.data.history(), request),
             (_, Some(state)) => state,
@@ -48,9 +58,11 @@ impl Server {
             {
                 Ok(Response::Behind)
             }
-            Request::Headers { from } => Self::headers(&self.data.history(), from, state.height()),
-            Request::Window(height) => Self::window(&self.data.history(), height),
-            Request::Piece { part, height, index } => Self::piece(&self.data.history(), part, height, index),
+            Request::Headers { from } => {
+                Self::headers(|height| history.header_and_seal(height), from, state.height())
+            }
+            Request::Window(height) => Self::window(&history, height),
+            Request::Piece { part, height, index } => Self::piece(&history, part, height, index),
             Request::Lease(height) => self.lease(height, now),
             Request::Chunk(height, ref id) => self.chunk(height, id, &Marks::default(), now),
             Request::Changes(height, ref id, ref marks) => self.chunk(height, id, marks, now),
@@ -62,7 +74,9 @@ impl Server {
     pub fn answer_from(history: &History, request: &Request) -> Result<Response> {
         let Some(last) = history.last() else { return Ok(Response::Unavailable) };
         let response = match *request {
-            Request::Headers { from } if from <= last => Self::headers(history, from, last)?,
+            Request::Headers { from } if from <= last => {
+                Self::headers(|height| history.header_and_seal(height), from, last)?
+            }
             Request::Window(height) if height <= last => Self::window(history, height)?,
             Request::Piece { part, height, index } if height <= last => {
                 Self::piece(history, part, height, index)?
@@ -81,10 +95,14 @@ impl Server {
         leases.grant_reserved(offered, now);
     }
 
-    fn headers(history: &History, from: Height, last: Height) -> Result<Response> {
+    pub(crate) fn headers(
+        read: impl Fn(Height) -> Result<Option<(Header, Option<Seal>)>>,
+        from: Height,
+        last: Height,
+    ) -> Result<Response> {
         let (mut headers, mut sealed, mut seals) = (Vec::new(), 0, 0);
         for height in from..=last.min(from + MAX_HEADERS - 1) {
-            let Some((header, seal)) = history.header_and_seal(height)? else { break };
+            let Some((header, seal)) = read(height)? else { break };
             if seal.is_some() {
                 (sealed, seals) = (headers.len() + 1, seals + 1);
             }
@@ -102,14 +120,14 @@ impl Server {
         })
     }
 
-    fn handovers(&self, after: Term) -> Response {
-        let (epochs, mut bytes) = (self.data.epochs(), 0);
+    pub(crate) fn handovers<'a>(all: impl Iterator<Item = &'a Handover>, after: Term) -> Response {
+        let mut bytes = 0;
         let fits = |handover: &&Handover| {
             let is_first = bytes == 0;
             bytes += encode(handover).len();
             is_first || bytes <= PIECE_BYTES
         };
-        let later = epochs.handovers().filter(|handover| handover.term() > after);
+        let later = all.filter(|handover| handover.term() > after);
         Response::Handovers(later.take_while(fits).cloned().collect())
     }
 
@@ -124,9 +142,13 @@ impl Server {
             Part::Body => history.encoded_body(height)?,
             Part::Receipts => history.encoded_receipts(height)?,
         };
-        Ok(bytes.map_or(Response::Pruned, |bytes| {
+        Ok(Self::piece_of(bytes, index))
+    }
+
+    pub(crate) fn piece_of(bytes: Option<Vec<u8>>, index: u32) -> Response {
+        bytes.map_or(Response::Pruned, |bytes| {
             Response::Piece(bytes.chunks(PIECE_BYTES).nth(index as usize).unwrap_or_default().to_vec())
-        }))
+        })
     }
 
     fn lease(&self, height: Option<Height>, now: SystemTime) -> Result<Response> {

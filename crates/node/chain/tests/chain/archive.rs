@@ -13,7 +13,11 @@ use stepwise_state::Disk;
 use tempfile::TempDir;
 
 fn options(dir: &Path) -> Options {
-    Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: Some(dir.to_owned()) }
+    Options {
+        retention: Retention { max_bytes: 1, min_blocks: 2 },
+        archive: Some(dir.to_owned()),
+        history_archive: None,
+    }
 }
 
 fn assert_archived(data: &Data, dir: &Path) {

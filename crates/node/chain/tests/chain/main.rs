@@ -8,6 +8,7 @@ mod epochs;
 mod golden;
 mod histories;
 mod history;
+mod history_archive;
 mod mending;
 mod room;
 mod snapshot;

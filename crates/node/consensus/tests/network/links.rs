@@ -119,6 +119,7 @@ fn large_answers_come_over_side_connections_that_only_peers_can_open() {
         let ask = |asker: usize, number: u8| links[asker].ask_aside(server, vec![number].into());
         // In the second round they have fallen silent, and are dialed again.
         for _ in 0..2 {
+            sim.host().sleep(Duration::from_secs(60)).await;
             assert_eq!((ask(1, 0).await, ask(2, 0).await), (None, None));
             sim.host().sleep(Duration::from_secs(1)).await;
             let answers = futures::future::join_all((0..24).map(|number| ask(1, number))).await;
@@ -126,7 +127,6 @@ fn large_answers_come_over_side_connections_that_only_peers_can_open() {
                 answers.into_iter().zip(0..).all(|(answer, number)| answer.unwrap() == vec![number; 1 << 20])
             );
             assert_eq!(ask(2, 0).await, None, "it is no peer");
-            sim.host().sleep(Duration::from_secs(60)).await;
         }
     });
 }

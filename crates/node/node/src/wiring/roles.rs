@@ -64,6 +64,7 @@ async fn run_follower(parts: &Parts, upstream: &[Arc<dyn Upstream>]) -> Halt {
             parts.seals.show_upstream(&data, &peers),
             parts.tips.survey_upstream(&peers, upstream.len()),
             peers.reserve_archives(&data),
+            peers.archive_history(&data),
             parts.sweeper.sweep_ahead(),
             parts.relay.relay(&for_relay),
             parts.preparation.prepare_upgrades(None),

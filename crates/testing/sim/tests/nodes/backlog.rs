@@ -3,6 +3,7 @@
 use std::time::Duration;
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
+use stepwise_state::Disk;
 use stepwise_types::{Height, Protocol};
 
 /// Puts a node back by 90 blocks, which cost it `each`. Gives the blocks that it ran, and those until it was level.
@@ -52,20 +53,31 @@ fn a_follower_runs_every_block() {
 
 #[test]
 fn a_state_that_is_given_up_for_lack_of_room_is_not_kept_open_and_the_blocks_stay() {
+    lose_power_in_a_download(false);
+}
+
+#[test]
+fn a_state_stays_for_the_download_on_a_disk_of_two_states_and_so_do_the_blocks() {
+    lose_power_in_a_download(true);
+}
+
+fn lose_power_in_a_download(has_room: bool) {
     simulate_from(genesis_of(20_000, 6_000_000, 1_000_000), Protocol::newest(), 4, 43, async |cluster| {
         let backup = cluster.sites[3].folders.copy();
         cluster.traffic(90, &[0, 1, 2]).await;
         cluster.crash(3).await;
-        let disk = backup.state.clone();
+        let (disk, history) = (backup.state.clone(), backup.history.clone());
         cluster.sites[3].folders = backup;
         cluster.start(3).await;
         let cost = |effort| if let Effort::Commit { .. } = effort { BLOCK_TIME / 4 } else { Duration::ZERO };
         cluster.node(3).model_costs(cost);
         cluster.until("opened", || cluster.node(3).health().header.is_some()).await;
         let size = disk.used_bytes();
-        disk.set_capacity(Some(size * 2));
+        disk.set_capacity(Some(if has_room { size * 2 } else { size * 21 / 20 }));
         cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));
-        cluster.until("gave up its state", || disk.used_bytes() < size / 2).await;
+        let is_downloading = || history.read("installing").is_ok_and(|marker| marker == b"2 download\n");
+        cluster.until("gave up its state", is_downloading).await;
+        assert_eq!(disk.used_bytes() >= size / 2, has_room);
         assert_eq!(disk.removed_but_open_bytes(), 0);
 
         // The power fails in the middle of the download.

@@ -104,6 +104,9 @@ pub struct Follow {
     /// Keep the state before each migration, and its blocks, for an audit
     #[arg(long)]
     archive: bool,
+    /// Copy every block to this folder or s3://BUCKET/PREFIX before pruning it
+    #[arg(long, value_name = "LOCATION", value_parser = stepwise_admin::archive::absolute)]
+    history_archive: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -194,7 +197,13 @@ async fn follow(arguments: Follow) -> anyhow::Result<Home> {
     let nodes = NodeUrls { clients: arguments.upstream.clone() }.for_reading(None)?;
     let genesis = served_genesis(&nodes, Some(arguments.chain_id)).await?;
     let upstream = arguments.upstream.iter().map(|client| client.url_with_token().to_owned()).collect();
-    let config = Config { api: arguments.api, upstream, archive: arguments.archive, ..Config::default() };
+    let config = Config {
+        api: arguments.api,
+        upstream,
+        archive: arguments.archive,
+        history_archive: arguments.history_archive,
+        ..Config::default()
+    };
     let create = || {
         let home = Home::create(&arguments.home, &config, &genesis, None)?;
         stepwise_client::Certificates::from_env().keep_in(home.dir())?;

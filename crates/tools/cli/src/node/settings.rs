@@ -33,6 +33,9 @@ pub struct Settings {
     /// Index every posting on a follower, for statements, past balances and the search for payments
     #[arg(long, env = "STEPWISE_STATEMENTS", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     statements: Option<bool>,
+    /// Copy every block to this folder or s3://BUCKET/PREFIX before pruning it, on a follower
+    #[arg(long, env = "STEPWISE_HISTORY_ARCHIVE", value_name = "LOCATION", value_parser = stepwise_admin::archive::absolute)]
+    history_archive: Option<String>,
     /// The most disk that finalized blocks take
     #[arg(long, env = "STEPWISE_HISTORY_GIB", value_name = "GIB")]
     history_gib: Option<u64>,
@@ -64,6 +67,7 @@ impl Settings {
             upstream: self.upstream.unwrap_or(file.upstream),
             archive: self.archive.unwrap_or(file.archive),
             statements: self.statements.unwrap_or(file.statements),
+            history_archive: self.history_archive.or(file.history_archive),
             history_gib: self.history_gib.unwrap_or(file.history_gib),
             threads: self.threads.unwrap_or(file.threads),
             requests_per_second: self.requests_per_second.or(file.requests_per_second),

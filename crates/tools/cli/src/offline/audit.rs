@@ -45,6 +45,9 @@ pub struct Verify {
     snapshot: PathBuf,
     #[command(flatten)]
     nodes: NodeUrls,
+    /// Read the blocks from the archive in this folder or at s3://BUCKET/PREFIX, and ask no node
+    #[arg(long, value_name = "LOCATION")]
+    archive: Option<String>,
     #[command(flatten)]
     options: VerifyOptions,
 }
@@ -65,9 +68,20 @@ pub fn calibrate(options: &CalibrateOptions, output: Output) -> anyhow::Result<(
     conclude(output, &report, report.problems.is_empty(), &report.problems)
 }
 
-pub async fn verify(Verify { snapshot, nodes, options }: Verify, output: Output) -> anyhow::Result<()> {
-    let asked = (&nodes.for_reading(None)?, nodes.sources());
-    let report = stepwise_offline::verify_to_tip(&snapshot, asked, &options).await?;
+pub async fn verify(
+    Verify { snapshot, nodes, archive, options }: Verify,
+    output: Output,
+) -> anyhow::Result<()> {
+    let report = match archive {
+        Some(location) => {
+            stepwise_offline::verify_archive(&snapshot, &stepwise_admin::archive::open(&location)?, &options)
+                .await?
+        }
+        None => {
+            stepwise_offline::verify_to_tip(&snapshot, (&nodes.for_reading(None)?, nodes.sources()), &options)
+                .await?
+        }
+    };
     conclude(output, &report, report.passed, &report.problems)
 }
 

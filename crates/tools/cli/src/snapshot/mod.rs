@@ -27,7 +27,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     let result = match command {
         Command::Save(save) => save.run(output).await,
         Command::Status(status) => status.run(output),
-        Command::Restore(restore) => restore.run(output),
+        Command::Restore(restore) => restore.run(output).await,
         Command::Balances(balances) => balances.run(output),
         Command::Diff(diff) => diff.run(output).await,
     };

@@ -80,6 +80,22 @@ pub async fn verify_to_tip(
     Ok(report)
 }
 
+/// As [`verify`], on the blocks of an archive.
+pub async fn verify_archive(
+    snapshot: &Path,
+    archive: &stepwise_chain::HistoryArchive,
+    options: &VerifyOptions,
+) -> Result<Audit, Error> {
+    let mut report = verify(snapshot, vec![archive.source(stepwise_host::Host::current())], options).await?;
+    if options.until.is_none() {
+        let end = report.tip_height;
+        report
+            .warnings
+            .push(format!("the archive ends at height {end}, and the chain may have had later upgrades"));
+    }
+    Ok(report)
+}
+
 /// Audits every upgrade after a snapshot. A failed check is in the report, and an error means that the
 /// audit could not run. It needs a tokio runtime.
 pub async fn verify(

@@ -1,0 +1,139 @@
+//! A block's body and receipts in under half of their bytes.
+//!
+//! Signatures and nonces are random, so no time is spent on them. A signer's key is stored once. A receipt's id and
+//! expiry follow from its transaction, and are left out. All else is compressed with Zstandard.
+
+use crate::Part;
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::HashMap;
+use stepwise_types::{
+    Body, Hash, Header, Receipt, Receipts, Transaction, encode, encoded_body_hash, receipts_hash,
+};
+
+/// Starts a packed block, and ends in the format's version. No plain body starts so, since none has that many messages.
+pub const MARK: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 1];
+
+/// Where an encoded transaction has its nonce. The signer is at its start, and the signature at its end.
+const NONCE: std::ops::Range<usize> = 40..56;
+const SIGNER_BYTES: usize = 32;
+const SIGNATURE_BYTES: usize = 64;
+const RANDOM_BYTES: usize = NONCE.end - NONCE.start + SIGNATURE_BYTES;
+
+/// Calls shrink no further at the next levels, which take longer.
+const LEVEL: i32 = 1;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Packed {
+    chain_id: Hash,
+    /// Each signer's key.
+    signers: Vec<u8>,
+    /// Each transaction's nonce and signature.
+    random: Vec<u8>,
+    /// Each one's place among the signers.
+    places: Compressed,
+    /// The length of each one's other bytes, and those bytes.
+    lengths: Compressed,
+    texts: Compressed,
+    governance: Compressed,
+    /// The encoded receipts, with zeros for each id and expiry.
+    receipts: Compressed,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Compressed(Vec<u8>);
+
+impl Compressed {
+    fn of(bytes: &[u8]) -> Self {
+        Self(zstd::bulk::compress(bytes, LEVEL).expect("the buffer has room for any bytes"))
+    }
+
+    fn open(&self, part: Part) -> Option<Vec<u8>> {
+        let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(&self.0).ok()??).ok()?;
+        (size <= part.max_bytes()).then(|| zstd::bulk::decompress(&self.0, size).ok())?
+    }
+}
+
+/// Packs a block of this chain, unless the receipts are not those of its transactions.
+pub fn pack(chain_id: Hash, body: &Body, receipts: &Receipts) -> Option<Vec<u8>> {
+    let mut pairs = body.transactions.iter().zip(receipts);
+    let is_own = |(sent, receipt): (&Transaction, &Receipt)| sent.id(&chain_id) == receipt.id;
+    if receipts.len() != body.transactions.len()
+        || !pairs.clone().take(1).all(is_own)
+        || pairs.any(|(sent, receipt)| sent.expires != receipt.expires)
+    {
+        return None;
+    }
+    let [mut signers, mut places, mut lengths, mut texts, mut bytes] = <[Vec<u8>; 5]>::default();
+    let (mut known, mut random) = (HashMap::new(), Vec::with_capacity(RANDOM_BYTES * receipts.len()));
+    for transaction in &body.transactions {
+        bytes.clear();
+        transaction.serialize(&mut bytes).ok()?;
+        let (unsigned, signature) = bytes.split_at(bytes.len() - SIGNATURE_BYTES);
+        let place = known.entry(*bytes.first_chunk::<SIGNER_BYTES>()?).or_insert_with_key(|signer| {
+            signers.extend(signer);
+            (signers.len() / SIGNER_BYTES - 1) as u32
+        });
+        places.extend(place.to_le_bytes());
+        lengths.extend(((unsigned.len() - NONCE.end) as u32).to_le_bytes());
+        random.extend_from_slice(&unsigned[NONCE]);
+        random.extend_from_slice(signature);
+        texts.extend_from_slice(&unsigned[SIGNER_BYTES..NONCE.start]);
+        texts.extend_from_slice(&unsigned[NONCE.end..]);
+    }
+    let mut blank = receipts.clone();
+    blank.list.iter_mut().for_each(|receipt| (receipt.id, receipt.expires) = (Hash([0; 32]), 0));
+    let [places, lengths, texts, governance, receipts] =
+        [places, lengths, texts, encode(&body.governance), encode(&blank)].map(|it| Compressed::of(&it));
+    Some(encode(&(MARK, Packed { chain_id, signers, random, places, lengths, texts, governance, receipts })))
+}
+
+impl Packed {
+    fn read(record: &[u8]) -> Option<Self> {
+        borsh::from_slice(record.strip_prefix(&MARK)?).ok()
+    }
+
+    fn body(&self) -> Option<Vec<u8>> {
+        let open = |column: &Compressed| column.open(Part::Body);
+        let (places, lengths, texts) = (open(&self.places)?, open(&self.lengths)?, open(&self.texts)?);
+        let (mut body, mut texts) = (open(&self.governance)?, &texts[..]);
+        let (signers, random) =
+            (self.signers.as_chunks::<SIGNER_BYTES>().0, self.random.as_chunks::<RANDOM_BYTES>().0);
+        body.reserve(4 + texts.len() + (SIGNER_BYTES + RANDOM_BYTES) * random.len());
+        body.extend(u32::try_from(random.len()).ok()?.to_le_bytes());
+        for ((random, place), length) in random.iter().zip(places.as_chunks().0).zip(lengths.as_chunks().0) {
+            let (nonce, signature) = random.split_at(NONCE.len());
+            body.extend_from_slice(signers.get(u32::from_le_bytes(*place) as usize)?);
+            body.extend_from_slice(texts.split_off(..NONCE.start - SIGNER_BYTES)?);
+            body.extend_from_slice(nonce);
+            body.extend_from_slice(texts.split_off(..u32::from_le_bytes(*length) as usize)?);
+            body.extend_from_slice(signature);
+        }
+        Some(body)
+    }
+
+    fn receipts(&self, body: &[u8]) -> Option<Receipts> {
+        let body: Body = borsh::from_slice(body).ok()?;
+        let mut receipts: Receipts = borsh::from_slice(&self.receipts.open(Part::Receipts)?).ok()?;
+        for (receipt, transaction) in receipts.list.iter_mut().zip(&body.transactions) {
+            (receipt.id, receipt.expires) = (transaction.id(&self.chain_id), transaction.expires);
+        }
+        Some(receipts)
+    }
+}
+
+/// The encoding of one part of a packed block, unless that is malformed.
+pub fn unpack(record: &[u8], part: Part) -> Option<Vec<u8>> {
+    let packed = Packed::read(record)?;
+    match part {
+        Part::Body => packed.body(),
+        Part::Receipts => Some(encode(&packed.receipts(&packed.body()?)?)),
+    }
+}
+
+/// Whether `record` is the packed block that `header` names.
+pub fn fits(record: &[u8], header: &Header) -> bool {
+    let receipts = Packed::read(record).and_then(|packed| {
+        packed.receipts(&packed.body().filter(|body| encoded_body_hash(body) == header.body_hash)?)
+    });
+    receipts.is_some_and(|receipts| receipts_hash(&receipts) == header.receipts_hash)
+}

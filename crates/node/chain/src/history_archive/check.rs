@@ -1,0 +1,102 @@
+//! Checking an archive against nothing but the chain's id.
+
+use super::{
+    HistoryArchive,
+    file::{self, File},
+};
+use crate::{Epochs, Result};
+use rayon::prelude::*;
+use serde::Serialize;
+use std::collections::BTreeSet;
+use stepwise_types::{Hash, Height};
+
+/// The files that are checked at once.
+const PARALLEL_FILES: usize = 64;
+
+/// An unbroken run of final blocks that an archive holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct CheckedArchive {
+    /// Their chain.
+    pub chain_id: Hash,
+    /// The first height.
+    pub first_height: Height,
+    /// The last height. Nothing in an archive shows whether the chain went on.
+    pub last_height: Height,
+    /// That block's hash.
+    pub last_hash: Hash,
+    /// That block's timestamp, in Unix milliseconds.
+    pub last_time_ms: u64,
+    /// The files that hold them.
+    pub files: usize,
+}
+
+impl HistoryArchive {
+    /// Checks every byte of the files with the blocks `from` one height `until` another, by default all that the archive
+    /// has ever had. `progress` is told how many files are done, and of how many.
+    pub fn check(
+        &self,
+        chain_id: Hash,
+        (from, until): (Option<Height>, Option<Height>),
+        progress: &dyn Fn(usize, usize),
+    ) -> Result<CheckedArchive> {
+        let mut spans = self.list("")?;
+        self.note(spans.iter().copied());
+        let last = self.last_file()?;
+        let epochs = self.epochs(&last, chain_id)?;
+        let lowest = spans.first().map_or(1, |span| span.first.min(last.index.archive_first));
+        let from = from.unwrap_or(lowest.min(until.unwrap_or(lowest))).max(1);
+        let until = until.unwrap_or(last.span.last).max(from);
+        spans.retain(|span| span.last >= from && span.first <= until);
+        let missing =
+            spans.iter().fold(from, |next, it| if it.first <= next { next.max(it.last + 1) } else { next });
+        if missing <= until {
+            return Err(self.gap(missing));
+        }
+
+        let (mut furthest, mut chain_files) = (None::<File>, BTreeSet::new());
+        for (round, some) in spans.chunks(PARALLEL_FILES).enumerate() {
+            progress(round * PARALLEL_FILES, spans.len());
+            let files = some.par_iter().map(|&span| {
+                let file = File::open(self.objects(), span)?;
+                file.check_seals(self.objects(), &epochs, span.first)?;
+                (span.first..=span.last)
+                    .try_for_each(|height| file.block(self.objects(), height).map(drop))?;
+                Ok(file)
+            });
+            for file in files.collect::<Vec<Result<_>>>() {
+                let file = file?;
+                if chain_files.insert(file.index.chain_file) {
+                    self.chain(file.index.chain_file)?;
+                }
+                if let Some(earlier) = &furthest {
+                    let shared = earlier.span.last.min(file.span.last);
+                    if earlier.hash_at(shared) != file.hash_at(shared) {
+                        let reason = format!("is of another history than {}", earlier.span.name());
+                        return Err(file::refuse(self.objects(), &file.span.name(), reason));
+                    }
+                }
+                furthest = furthest.into_iter().chain([file]).max_by_key(|file| file.span.last);
+            }
+        }
+        let header = furthest.expect("some file holds `until`").entry(until).header.clone();
+        Ok(CheckedArchive {
+            chain_id,
+            first_height: from,
+            last_height: until,
+            last_hash: header.hash(),
+            last_time_ms: header.time_ms,
+            files: spans.len(),
+        })
+    }
+
+    /// The validators of every height up to the end of `file`, from the chain's id.
+    fn epochs(&self, file: &File, chain_id: Hash) -> Result<Epochs> {
+        let (handovers, genesis) = self.chain(file.index.chain_file)?;
+        let refuse = |reason| file::refuse(self.objects(), &file.span.name(), reason);
+        if genesis.chain_id() != chain_id {
+            return Err(refuse(format!("is of chain {}, not {chain_id}", genesis.chain_id())));
+        }
+        let epochs = Epochs::new(&genesis).and_then(|first| first.extended(&handovers));
+        epochs.map_err(|error| refuse(format!("names false validators: {error}")))
+    }
+}

@@ -1,0 +1,224 @@
+//! Packed blocks, and the archive of the history.
+
+use stepwise_chain::{Data, Error, History, HistoryArchive, Options, Retention};
+use stepwise_fixtures::{
+    chain::{CHAIN, LAST, Machine, advance, assert_state, honest, peers, saved, simulate},
+    objects::MemObjects,
+};
+use stepwise_state::{Disk, MemDisk};
+use stepwise_types::{Hash, Height};
+
+const FIRST_FILE: &str = "00000000000000000001-00000000000000000100.blocks";
+const SECOND_FILE: &str = "00000000000000000101-00000000000000000130.blocks";
+
+/// A node that prunes all it may.
+fn follower(machine: &Machine, disk: &MemDisk) -> Data {
+    let retention = Retention { max_bytes: 0, min_blocks: 2 };
+    let history_archive = Some(MemObjects::archive(disk));
+    machine.open_with(Options { retention, history_archive, ..Options::default() }).unwrap()
+}
+
+fn archive_and_prune(data: &Data, all: bool) -> Result<(), Error> {
+    let archived = std::iter::repeat_with(|| data.archive_history(all)).find(|step| *step != Ok(true));
+    (0..20).try_for_each(|_| data.prune())?;
+    archived.unwrap().map(drop)
+}
+
+/// An archive whose files end at these heights.
+fn archived(ends: &[Height]) -> (Data, MemDisk) {
+    let disk = MemDisk::new();
+    let data = follower(&Machine::at(0), &disk);
+    ends.iter().for_each(|&end| advance(&data, end).and_then(|()| archive_and_prune(&data, true)).unwrap());
+    (data, disk)
+}
+
+fn check(disk: &MemDisk) -> Result<(Height, Height), Error> {
+    check_between(&MemObjects::archive(disk), None, None)
+}
+
+fn check_between(
+    archive: &HistoryArchive,
+    from: Option<Height>,
+    until: Option<Height>,
+) -> Result<(Height, Height), Error> {
+    archive
+        .check(CHAIN.genesis.chain_id(), (from, until), &|_, _| {})
+        .map(|it| (it.first_height, it.last_height))
+}
+
+#[track_caller]
+fn assert_names<T: std::fmt::Debug>(result: Result<T, Error>, name: &str) {
+    assert!(matches!(&result, Err(Error::Damaged(reason)) if reason.contains(name)), "{result:?}");
+}
+
+fn assert_whole(history: &History, last: Height) {
+    let plain = Machine::at(LAST).open().unwrap().history();
+    for height in 1..=last {
+        assert_eq!(
+            history.block(height).unwrap().zip(history.seal(height).ok()).as_ref(),
+            Some(CHAIN.block(height))
+        );
+        assert_eq!(history.receipts(height).unwrap().unwrap(), plain.receipts(height).unwrap().unwrap());
+    }
+}
+
+#[test]
+fn old_receipts_are_dropped_only_if_packed_blocks_can_make_them() {
+    assert_eq!([0, 5].map(files_of_receipts), [116, 130]);
+}
+
+/// Counts those that stay in a history whose first blocks are `plain`, and checks that every block can be read.
+fn files_of_receipts(plain: Height) -> usize {
+    let machine = Machine::at(0);
+    let open = |max_bytes, min_blocks| {
+        machine
+            .open_with(Options { retention: Retention { max_bytes, min_blocks }, ..Options::default() })
+            .unwrap()
+    };
+    // Each block gets files of its own, and none is pruned yet.
+    let data = open(0, LAST + 1);
+    advance(&data, plain).unwrap();
+    data.history().pack_from_now(&CHAIN.genesis);
+    advance(&data, LAST).unwrap();
+    drop(data);
+    let data = open(1 << 20, 16);
+    (0..LAST).for_each(|_| data.prune().unwrap());
+    assert_whole(&data.history(), LAST);
+    machine.history.list().unwrap().iter().filter(|name| name.starts_with("receipts")).count()
+}
+
+#[test]
+fn no_block_is_pruned_before_it_is_archived_whichever_write_fails() {
+    let start = Machine::at(0);
+    advance(&follower(&start, &MemDisk::new()), 110).unwrap();
+    for writes in 0.. {
+        let (machine, disk) = (start.copy(), MemDisk::new());
+        disk.fail_after(Some(writes));
+        let has_succeeded = archive_and_prune(&follower(&machine, &disk), false).is_ok();
+        [&disk, &machine.state, &machine.history].into_iter().for_each(|disk| disk.crash(writes));
+        let data = follower(&machine, &disk);
+        assert_eq!(data.history().first(), Some(if has_succeeded { 101 } else { 1 }));
+        archive_and_prune(&data, false).unwrap();
+        assert_eq!((data.history().first(), check(&disk)), (Some(101), Ok((1, 100))));
+        if has_succeeded {
+            return assert_whole(&data.whole_history(), 110);
+        }
+    }
+}
+
+#[test]
+fn peers_get_pruned_blocks_through_a_follower_and_a_restore_from_the_archive_alone() {
+    let (data, disk) = archived(&[100, LAST]);
+    assert_eq!(data.history().header(5), Ok(None));
+    simulate(0, async |host| {
+        for source in [honest(host, &data), MemObjects::archive(&disk).source(host.clone())] {
+            let restored = Machine::at(4).open().unwrap();
+            peers(host, [source]).replay(&restored, &|_| {}).await.unwrap();
+            assert_state(&restored.state().unwrap(), LAST);
+        }
+    });
+}
+
+#[test]
+fn a_change_to_any_byte_is_refused_by_its_files_name() {
+    let (_, disk) = archived(&[2]);
+    for name in disk.list().unwrap() {
+        let bytes = disk.read(&name).unwrap();
+        let flipped = (0..bytes.len()).map(|at| [&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat());
+        let cut = [0, 20, 50, bytes.len() - 1].map(|length| bytes[..length].to_vec());
+        for changed in flipped.chain(cut).chain([[&bytes[..], &[0]].concat()]) {
+            disk.replace(&name, &changed).unwrap();
+            assert_names(check(&disk), &name);
+        }
+        disk.replace(&name, &bytes).unwrap();
+    }
+    assert_eq!(check(&disk), Ok((1, 2)));
+    assert_names(MemObjects::archive(&disk).check(Hash([1; 32]), (None, None), &|_, _| {}), "is of chain");
+}
+
+/// Gives the block at `height`, which ends a file, another timestamp, and mends the file's checksum.
+fn forge(disk: &MemDisk, name: &str, height: Height) {
+    let (mut bytes, header) = (disk.read(name).unwrap(), stepwise_types::encode(CHAIN.header(height)));
+    let at = bytes.windows(header.len()).position(|it| it == header).unwrap();
+    bytes[at + 40] ^= 1;
+    MemObjects::mend_checksum(&mut bytes);
+    disk.replace(name, &bytes).unwrap();
+}
+
+#[test]
+fn a_forged_file_is_neither_passed_nor_served_nor_a_reason_to_prune() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    let data = follower(&machine, &disk);
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, false)).unwrap();
+    drop(data);
+    forge(&disk, FIRST_FILE, 100);
+    assert_names(check(&disk), FIRST_FILE);
+    for height in [5, 100] {
+        let read = follower(&machine, &disk).whole_history().block(height);
+        assert!(matches!(read, Err(Error::Retry(reason)) if reason.contains(FIRST_FILE)));
+    }
+    let second = follower(&Machine::at(0), &disk);
+    advance(&second, LAST).unwrap();
+    assert_names(archive_and_prune(&second, true), FIRST_FILE);
+    assert_eq!(second.history().first(), Some(1));
+}
+
+#[test]
+fn a_missing_file_is_refused_by_its_heights_and_its_neighbours() {
+    let (_, whole) = archived(&[100, 110, LAST]);
+    let without = |place: usize| {
+        let disk = whole.copy();
+        disk.remove(&disk.list().unwrap()[place]).map(|()| MemObjects::archive(&disk)).unwrap()
+    };
+    assert_names(check_between(&without(0), None, None), "lacks blocks 1 to 100");
+    assert_eq!(check_between(&without(0), Some(101), None), Ok((101, LAST)));
+    assert_names(check_between(&without(1), None, None), &format!("101 to 110, between {FIRST_FILE}"));
+    assert_names(check_between(&without(2), None, Some(LAST)), "lacks block 111");
+    assert_names(check_between(&without(3), None, None), "chain-");
+    simulate(0, async |host| {
+        let (reader, data) =
+            (peers(host, [without(1).source(host.clone())]), Machine::at(100).open().unwrap());
+        assert!(reader.replay(&data, &|_| {}).await.is_err());
+        assert!(reader.first_lie().unwrap().contains("101 to 110"));
+    });
+}
+
+#[test]
+fn a_second_follower_fills_the_gap_that_a_restore_left() {
+    let (data, disk) = archived(&[4]);
+    data.restore(&saved(100).1, false).unwrap();
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    assert_names(check(&disk), SECOND_FILE);
+    archive_and_prune(&follower(&Machine::at(LAST), &disk), true).unwrap();
+    assert_eq!(check(&disk), Ok((1, LAST)));
+}
+
+#[test]
+fn blocks_that_a_state_sync_set_aside_are_archived_before_they_are_pruned() {
+    let (source, disk) = (archived(&[]).0, MemDisk::new());
+    source.restore(&saved(100).1, false).unwrap();
+    let data = follower(&Machine::at(4), &disk);
+    simulate(0, async |host| peers(host, [honest(host, &source)]).sync(&data, &|_| {}).await).unwrap();
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    assert_eq!(data.history().block(2), Ok(None));
+    assert_whole(&data.whole_history(), 4);
+    assert_names(check(&disk), "lacks blocks 5 to 100");
+}
+
+#[test]
+fn an_archive_of_the_first_format_is_pinned() {
+    let (chain, blocks) = (include_bytes!("archive-1/chain.bin"), include_bytes!("archive-1/blocks.bin"));
+    if blocks.is_empty() {
+        let d = archived(&[2]).1;
+        for (n, f) in d.list().unwrap().iter().zip(["blocks", "chain"]) {
+            std::fs::write(format!("crates/node/chain/tests/chain/archive-1/{f}.bin"), d.read(n).unwrap())
+                .unwrap();
+        }
+        panic!("{}", CHAIN.genesis.chain_id());
+    }
+    let disk = MemDisk::new();
+    disk.replace(&format!("chain-{}", Hash::of(chain)), chain).unwrap();
+    disk.replace("00000000000000000001-00000000000000000002.blocks", blocks).unwrap();
+    let chain_id = "CHAINID".parse().unwrap();
+    assert_eq!(MemObjects::archive(&disk).check(chain_id, (None, None), &|_, _| {}).unwrap().last_height, 2);
+}

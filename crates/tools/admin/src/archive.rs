@@ -1,0 +1,46 @@
+//! Checks an archive of the history, and brings a restored node up to its end.
+
+use crate::{Exit, snapshot::persevere};
+use anyhow::Result;
+use std::path::Path;
+use stepwise_chain::{CheckedArchive, Data, Error, HistoryArchive, Peers};
+use stepwise_host::Host;
+use stepwise_offline::Meter;
+use stepwise_types::{Hash, Header, Height};
+
+/// The archive in a folder, or at `s3://BUCKET/PREFIX`.
+pub fn open(location: &str) -> Result<HistoryArchive> {
+    Ok(HistoryArchive::new(stepwise_objects::open(location, Path::new(""))?))
+}
+
+/// The same location for a node, which has another working folder than the command that is given it.
+pub fn absolute(location: &str) -> std::io::Result<String> {
+    match location.contains("://") {
+        true => Ok(location.to_owned()),
+        false => Ok(std::path::absolute(location)?.display().to_string()),
+    }
+}
+
+/// [`HistoryArchive::check`], with a meter. A gap or a bad file is a failed check.
+pub fn check(
+    archive: &HistoryArchive,
+    chain_id: Hash,
+    heights: (Option<Height>, Option<Height>),
+) -> Result<CheckedArchive> {
+    let meter = Meter::new("checking the archive", 0, "files");
+    let progress = |done: usize, total: usize| {
+        meter.set_total(total as u64);
+        meter.set(done as u64);
+    };
+    archive.check(chain_id, heights, &progress).map_err(|error| match error {
+        Error::Damaged(reason) => Exit::CheckFailed(reason).into(),
+        error => error.into(),
+    })
+}
+
+/// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Gives the last header.
+pub async fn replay(archive: &HistoryArchive, checked: &CheckedArchive, data: &Data) -> Result<Header> {
+    let peers = Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?;
+    let meter = Meter::replaying(checked.last_height + 1 - checked.first_height);
+    Ok(persevere(async || peers.replay(data, &|_| meter.add(1)).await).await?)
+}

@@ -1,0 +1,158 @@
+"""A follower copies its blocks to a folder or to a real S3 server, and the tools read them from there."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+from contextlib import nullcontext
+
+import pytest
+import urllib3
+from harness import PROGRAM, ROOT, attempt, eventually, fetch, follower, frozen, own_ports, running, stepwise
+
+# No test may use the credentials of whoever runs it.
+BARE = {name: value for name, value in os.environ.items() if not re.match("AWS_|.*_PROXY", name.upper())}
+KEYS = {"AWS_ACCESS_KEY_ID": "tester", "AWS_SECRET_ACCESS_KEY": "not-a-secret"}
+
+
+class Folder:
+    def __init__(self, path):
+        path.mkdir()
+        self.location, self.env, self.outage = path, BARE, nullcontext
+
+    def read(self, name):
+        return (self.location / name).read_bytes()
+
+    def write(self, name, content):
+        (self.location / name).write_bytes(content)
+
+    def remove(self, name):
+        (self.location / name).unlink()
+
+
+class Bucket:
+    """Its files are changed behind the back of S3, through the server's own interface."""
+
+    def __init__(self, server, s3_port, filer_port):
+        self.location, self.files = (
+            "s3://ledger/blocks",
+            f"http://127.0.0.1:{filer_port}/buckets/ledger/blocks",
+        )
+        self.env = BARE | KEYS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{s3_port}", "AWS_ALLOW_HTTP": "true"}
+        self.outage = lambda: frozen(server.pid)
+
+    def read(self, name):
+        return urllib3.request("GET", f"{self.files}/{name}").data
+
+    def write(self, name, content):
+        return urllib3.request("PUT", f"{self.files}/{name}", body=content, timeout=60).status == 201
+
+    def remove(self, name):
+        urllib3.request("DELETE", f"{self.files}/{name}")
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def archive(request, tmp_path):
+    if request.param == "folder":
+        yield Folder(tmp_path / "blocks")
+        return
+    weed = subprocess.check_output([ROOT / "scripts/object-server"], text=True).strip()
+    keys = dict(zip(["accessKey", "secretKey"], KEYS.values()))
+    users = {"identities": [{"name": "tester", "credentials": [keys], "actions": ["Read", "Write", "List"]}]}
+    (tmp_path / "weed").mkdir()
+    (tmp_path / "weed/users.json").write_text(json.dumps(users))
+    names = [f"{part}.port{kind}" for part in ["master", "volume", "filer", "s3"] for kind in ["", ".grpc"]]
+    ports = dict(zip(names, own_ports(len(names))))
+    command = [
+        weed,
+        "server",
+        "-dir=.",
+        "-ip=127.0.0.1",
+        "-ip.bind=127.0.0.1",
+        "-s3",
+        "-s3.config=users.json",
+    ]
+    command += ["-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.preStopSeconds=0"]
+    command += [
+        "-master.telemetry=false",
+        "-s3.port.iceberg=0",
+        "-filer.localSocket=f.sock",
+        "-s3.localSocket=s.sock",
+    ]
+    command += [f"-{name}={port}" for name, port in ports.items()]
+    with running(command, tmp_path / "weed.log", signal.SIGKILL, cwd=tmp_path / "weed", env=BARE) as server:
+        bucket = Bucket(server, ports["s3.port"], ports["filer.port"])
+        eventually("S3", lambda: fetch(f"{bucket.env['AWS_ENDPOINT_URL']}/status") is not None)
+        eventually("the bucket", lambda: bucket.write("README", b"Other files do no harm."))
+        yield bucket
+
+
+@pytest.mark.parametrize("devnet", [{"block_time": "100ms", "accounts": 200}], indirect=True)
+def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(archive, devnet, tmp_path):
+    def tool(*arguments, **env):
+        return attempt("--json", *arguments, cwd=tmp_path, env=archive.env | env)
+
+    def passes(*arguments):
+        return stepwise(*arguments, cwd=tmp_path, env=archive.env)
+
+    def archived():
+        spans = re.findall(r"archived blocks first=(\d+) last=(\d+)", (tmp_path / "log").read_text())
+        return [f"{int(first):020}-{int(last):020}.blocks" for first, last in spans]
+
+    def feed(api):
+        answer = urllib3.request("GET", f"{api}/v1/feed?from=1", retries=False, timeout=60)
+        return answer.status, answer.json()
+
+    chain = devnet.run("status")["chain_id"]
+    api, second = (f"http://{follower(devnet, tmp_path / home)}" for home in ["follower", "second"])
+    passes("snapshot", "restore", "genesis", "--home=follower")
+    check = ["archive", "check", archive.location, "--chain-id", chain]
+    verify = ["verify", "--snapshot=genesis", "--chain-id", chain, "--archive", archive.location]
+    restore = ["snapshot", "restore", "genesis", "--home=second", "--archive", archive.location]
+    node = [PROGRAM, "node", "--home=follower", "--history-gib=0", "--history-archive", archive.location]
+    with running(node, tmp_path / "log", cwd=tmp_path, env=archive.env):
+        # Its verdict is not wanted, since it also judges the time that blocks take.
+        tool("load", "--dir=net", "--rate=20", "--duration=2s")
+        devnet.run("devnet", "upgrade", "--dir=net")
+        with archive.outage():
+            end = max(120, devnet.await_phase("finished")["height"])
+            eventually("blocks", lambda: fetch(f"{api}/v1/blocks/{end}"))
+        eventually("files", lambda: len(archived()) > 1 and int(archived()[-1][21:41]) >= end)
+        eventually("pruning", lambda: not (tmp_path / f"follower/history/bodies-{end:020}.log").exists())
+        calls = feed(api)[1]["calls"]
+        assert calls == feed(devnet.apis[0])[1]["calls"]
+        results = [fetch(f"{it}/v1/blocks/{calls[0]['height']}/results") for it in [api, devnet.apis[0]]]
+        assert results[0] == results[1] and json.loads(results[0])["postings"]
+
+        name = archived()[0]
+        original = archive.read(name)
+        middle = 44 + int.from_bytes(original[8:12], "little") + 9
+        archive.write(name, original[:middle] + bytes([original[middle] ^ 1]) + original[middle + 1 :])
+        status, problem = feed(api)
+        assert status == 503 and name in problem["detail"] and fetch(f"{api}/readyz")
+    for command in [check, verify, restore]:
+        refused = tool(*command)
+        assert (refused.returncode, name in refused.stderr) == (3, True), refused.stderr
+    archive.remove(name)
+    for command in [check, verify, restore]:
+        refused = tool(*command)
+        assert (refused.returncode, "lacks blocks 1 to" in refused.stderr) == (3, True), refused.stderr
+
+    archive.write(name, original)
+    last = passes(*check)["last_height"]
+    assert len(passes(*verify)["migrations"]) == 1
+    assert passes(*restore)["archive"]["last_height"] == last
+    assert list((tmp_path / "second/history").glob("bodies-*"))
+    with running([PROGRAM, "node", "--home", tmp_path / "second"], tmp_path / "second.log"):
+        eventually("the restored node", lambda: fetch(f"{second}/readyz"))
+        assert feed(second)[1]["calls"] == calls
+    if isinstance(archive, Bucket):
+        assert "403" in tool(*check, AWS_SECRET_ACCESS_KEY="wrong").stderr
+
+
+def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
+    nowhere = f"http://127.0.0.1:{own_ports(1)[0]}"
+    env = BARE | {"AWS_ENDPOINT_URL": nowhere, "AWS_METADATA_ENDPOINT": nowhere, "AWS_ALLOW_HTTP": "true"}
+    refused = attempt("archive", "check", "s3://ledger", "--chain-id", "00" * 32, env=env)
+    assert (refused.returncode, "Set AWS_ACCESS_KEY_ID" in refused.stderr) == (1, True)
