@@ -125,6 +125,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
 | [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
 | [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
+| [replaced-tests-sync.md](decisions/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
 
 ## Bugs
 
@@ -256,6 +257,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [huge-hold-traps.md](bugs/clients/huge-hold-traps.md) | A hold that was too large trapped |
 | [openapi-empty-objects.md](bugs/clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
 | [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
+| [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
 
 ### Clocks
 

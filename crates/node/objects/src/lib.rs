@@ -114,11 +114,11 @@ impl Store {
 
 impl Objects for Store {
     fn list(&self, after: &str) -> io::Result<Vec<String>> {
-        let after = Name::from(after);
         self.run(|store| {
-            Box::pin(
-                store.list_with_offset(None, &after).map_ok(|it| String::from(it.location)).try_collect(),
-            )
+            // SeaweedFS lists nothing after a name that lies before the prefix.
+            let files =
+                if after.is_empty() { store.list(None) } else { store.list_with_offset(None, &after.into()) };
+            Box::pin(files.map_ok(|file| String::from(file.location)).try_collect())
         })
     }
 

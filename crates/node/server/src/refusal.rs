@@ -50,7 +50,7 @@ impl From<Unavailable> for Refusal {
                 Problem::new(Cause::Stale, unavailable)
             }
             Unavailable::Waiting(..) | Unavailable::Disputed => Problem::new(Cause::Syncing, unavailable),
-            Unavailable::Archive(reason) => Problem::new(Cause::Busy, reason),
+            Unavailable::Archive(reason) => Problem::new(Cause::Archive, reason),
             Unavailable::Halted(halt) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }
             }

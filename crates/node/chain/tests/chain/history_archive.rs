@@ -208,17 +208,9 @@ fn blocks_that_a_state_sync_set_aside_are_archived_before_they_are_pruned() {
 #[test]
 fn an_archive_of_the_first_format_is_pinned() {
     let (chain, blocks) = (include_bytes!("archive-1/chain.bin"), include_bytes!("archive-1/blocks.bin"));
-    if blocks.is_empty() {
-        let d = archived(&[2]).1;
-        for (n, f) in d.list().unwrap().iter().zip(["blocks", "chain"]) {
-            std::fs::write(format!("crates/node/chain/tests/chain/archive-1/{f}.bin"), d.read(n).unwrap())
-                .unwrap();
-        }
-        panic!("{}", CHAIN.genesis.chain_id());
-    }
     let disk = MemDisk::new();
     disk.replace(&format!("chain-{}", Hash::of(chain)), chain).unwrap();
     disk.replace("00000000000000000001-00000000000000000002.blocks", blocks).unwrap();
-    let chain_id = "CHAINID".parse().unwrap();
+    let chain_id = "15ceca2612a7da2e621a8dc9ed9170e30e2be9a26d503c01661c060840b53863".parse().unwrap();
     assert_eq!(MemObjects::archive(&disk).check(chain_id, (None, None), &|_, _| {}).unwrap().last_height, 2);
 }
