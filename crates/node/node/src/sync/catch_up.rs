@@ -232,6 +232,10 @@ impl CatchUp {
             while is_behind() {
                 self.fetch(data, peers).await?;
                 self.env.host.sleep(self.env.tick()).await;
+                // An accepted loss may have given that tip up.
+                if self.life.status().network_height() < tip {
+                    continue 'asking;
+                }
                 if self.env.host.elapsed() - asked > stale_after(self.env.block_time()) {
                     if self.life.height() == fetched {
                         tracing::warn!(
