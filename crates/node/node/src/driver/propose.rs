@@ -49,7 +49,8 @@ impl Leader {
             let calls = self.pool.waiting().min(self.jobs.most_calls()) as u64;
             self.jobs.producer(|it| it.pace().building_time(calls, enacts))
         };
-        self.env.wait_out(|| until_slot().saturating_sub(building_time(enacts))).await;
+        let ordering_time = || self.pool.ordering.time(self.pool.waiting()).min(params.budget());
+        self.env.wait_out(|| until_slot().saturating_sub(building_time(enacts) + ordering_time())).await;
 
         let start = self.env.host.elapsed();
         let Built { block, state, set_aside } = self.build(parent, building_time(false)).await?;
@@ -71,7 +72,9 @@ impl Leader {
         let void = self.chain.void_at(parent.height() + 1, time_ms);
         // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
         let cursor = Cursor::new(parent.clone(), void, self.jobs.most_calls() * 5 / 4);
+        let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());
         let (transactions, cursor) = self.pool.offer(cursor).await;
+        self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);
         let branch = self.chain.bound_branch(&parent);
         let governance = self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
         // Running the calls takes about half of the time, and others arrive as these have.

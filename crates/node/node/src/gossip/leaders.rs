@@ -6,14 +6,14 @@ use crate::{
     env::Env,
     links::decode,
     membership::Coverages,
-    pool::{BATCHES_PER_TICK, MESSAGE_BATCH, Messages, Owner, Pool, can_follow},
+    pool::{BATCHES_PER_TICK, MESSAGE_BATCH, Messages, Owner, Pool},
     protocols::Protocols,
     voting::Voting,
 };
 use borsh::BorshDeserialize;
 use std::{collections::BTreeMap, convert::Infallible, io, iter, sync::Arc};
 use stepwise_consensus::Link;
-use stepwise_pool::{BATCH_COUNT, Queue, Recipient};
+use stepwise_pool::{BATCH_COUNT, Recipient};
 use stepwise_producer::Producer;
 use stepwise_types::{PublicKey, Transaction, encode, governance::Message};
 
@@ -66,7 +66,7 @@ impl Forwarder {
                     let (head, link) = (head.clone(), transactions.clone());
                     let forward = move |owner: &mut Owner| {
                         owner.queue.turn_to(current);
-                        leader.inspect(|leader| send(&mut owner.queue, &head, view, *leader, &link));
+                        leader.inspect(|leader| send(owner, &head, view, *leader, &link));
                     };
                     self.pool.ask(forward).await;
                 }
@@ -105,8 +105,8 @@ impl Forwarder {
 }
 
 /// Sends the leader of `view` what it lacks, until the link takes no more.
-fn send(queue: &mut Queue, head: &Head, view: u64, leader: PublicKey, link: &Link) {
-    let can_run = &|checked: &_| can_follow(checked, &head.state);
+fn send(owner: &mut Owner, head: &Head, view: u64, leader: PublicKey, link: &Link) {
+    let (can_run, queue) = (&owner.follows(&head.state), &mut owner.queue);
     for _ in 0..BATCHES_PER_TICK {
         let batch = queue.outgoing(Recipient { number: view, head: head.hash, can_run });
         let transactions =

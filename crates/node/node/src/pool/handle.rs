@@ -3,7 +3,7 @@
 use super::{
     intake::Intake,
     messages::Messages,
-    offer::Cursor,
+    offer::{Cursor, OrderingCost},
     outcomes::{OUTCOME_BYTES, Outcomes},
     owner::{Gauges, Owner},
     statuses::{Progress, Statuses},
@@ -34,6 +34,7 @@ pub type Job = Box<dyn FnOnce(&mut Owner) + Send>;
 /// state that the node has served, although a commit never calls the pool.
 pub struct Pool {
     pub intake: Intake,
+    pub ordering: OrderingCost,
     messages: Arc<Messages>,
     news: Arc<NewsFeed>,
     /// Unbounded, but short: each loop waits for its job's answer before it sends another, and a block brings two.
@@ -50,6 +51,7 @@ impl Pool {
     pub fn new(messages: Arc<Messages>, news: Arc<NewsFeed>, salt: [u8; 16]) -> Self {
         Self {
             intake: Intake::default(),
+            ordering: OrderingCost::default(),
             messages,
             news,
             jobs: Mutex::default(),

@@ -26,7 +26,7 @@ pub use keeper::Keeper;
 pub use messages::{MESSAGE_BATCH, Messages};
 pub use offer::Cursor;
 pub use outcomes::{OUTCOME_BYTES, OUTCOME_COUNT, Outcomes};
-pub use owner::{Owner, can_follow};
+pub use owner::Owner;
 pub use recall::recall_volumes;
 
 /// The most batches that one recipient is sent at a time: 120,000 small transactions a second, within a link's quota.

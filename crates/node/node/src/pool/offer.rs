@@ -1,6 +1,8 @@
 //! What a leader is given for its block.
 
-use super::owner::{Owner, can_follow};
+use super::owner::Owner;
+use parking_lot::Mutex;
+use std::time::Duration;
 use stepwise_engine::State;
 use stepwise_types::{Transaction, Void};
 
@@ -23,14 +25,44 @@ impl Cursor {
     }
 }
 
+/// What a waiting transaction has added to the last two offers. In a long backlog an offer takes longer than a proposal
+/// may be late, so a leader starts that much earlier.
+pub struct OrderingCost(Mutex<[Duration; 2]>);
+
+/// The time of an offer from fewer transactions is mostly fixed.
+const TIMED_FROM: usize = 4096;
+
+impl Default for OrderingCost {
+    fn default() -> Self {
+        Self(Mutex::new([Duration::from_micros(2); 2]))
+    }
+}
+
+impl OrderingCost {
+    /// How long an offer should take, when so many are `waiting`.
+    pub fn time(&self, waiting: usize) -> Duration {
+        let [last, earlier] = *self.0.lock();
+        if waiting < TIMED_FROM { Duration::ZERO } else { last.max(earlier).saturating_mul(waiting as u32) }
+    }
+
+    pub fn observe(&self, waiting: usize, time: Duration) {
+        if waiting >= TIMED_FROM {
+            let mut costs = self.0.lock();
+            *costs = [time / waiting as u32, costs[0]];
+        }
+    }
+}
+
 impl Owner {
     pub(super) fn offer(&mut self, mut cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
         while self.forwarded.count() > 0 {
             self.check_forwarded();
         }
+        let can_follow = self.follows(&cursor.parent);
         let order = self.queue.in_block_order(cursor.after, cursor.calls + 1, &|checked| {
-            can_follow(checked, &cursor.parent) && !cursor.void.is_some_and(|void| void.covers(checked))
+            can_follow(checked) && !cursor.void.is_some_and(|void| void.covers(checked))
         });
+        drop(can_follow);
         let mut offered = Vec::with_capacity(order.len().min(cursor.calls));
         for checked in order {
             if cursor.calls == 0 || cursor.bytes < checked.encoded_size() {

@@ -122,6 +122,13 @@ impl Owner {
         Ok(())
     }
 
+    /// [`can_follow`] for the queue's own transactions. None of those has run by the state that it is level with,
+    /// so on that state no id is looked up.
+    pub fn follows<'s>(&self, state: &'s State) -> impl Fn(&Checked) -> bool + use<'s> {
+        let is_level = self.state.as_ref().is_some_and(|level| level.header() == state.header());
+        move |checked| if is_level { checked.expires > state.height() } else { can_follow(checked, state) }
+    }
+
     pub(super) fn empty(&mut self) {
         let gone = self.queue.remove(self.state.as_ref().map_or(0, State::height), |_| true);
         self.statuses.lock().settled(&gone, &[]);
