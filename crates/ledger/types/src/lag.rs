@@ -26,5 +26,5 @@ pub fn tip_lifetime(block_time: Duration) -> Duration {
 
 /// How often a validator asks each other one how far it is. All ask all, so that time grows with their number.
 pub fn peer_period(block_time: Duration, validators: usize) -> Duration {
-    tip_period(block_time).max(Duration::from_millis(20) * validators as u32)
+    tip_period(block_time).max(Duration::from_millis(100) * validators as u32)
 }

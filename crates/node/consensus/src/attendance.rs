@@ -1,6 +1,6 @@
 //! Who is connected, who votes, and who says that it cannot. Nothing here decides what may be signed.
 
-use crate::{network::Link, pacer::Pacer, protocol::Committee};
+use crate::{audience::round_of_views, network::Link, pacer::Pacer, protocol::Committee};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -91,7 +91,9 @@ impl Attendance {
 
     /// The connected validators that have voted lately, and have not left or said that they abstain since.
     pub fn voters(&self) -> BTreeSet<PublicKey> {
-        let since = self.host.elapsed().saturating_sub(self.pacer.timeouts().skip());
+        let timeouts = self.pacer.timeouts();
+        let unheard = timeouts.block_time * (round_of_views(&self.committee) as u32 - 1);
+        let since = self.host.elapsed().saturating_sub(timeouts.skip() + unheard);
         self.of_connected(|signs| signs.voted_at.filter(|at| *at >= since)).into_keys().collect()
     }
 

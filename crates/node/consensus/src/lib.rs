@@ -22,6 +22,7 @@
 
 mod app;
 mod attendance;
+mod audience;
 mod certificates;
 mod engine;
 mod gate;

@@ -21,15 +21,16 @@
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
-/// Runs loops side by side until the first one ends. The others cannot.
+/// Runs loops side by side until the first one ends. The others cannot, and a message for one does not poll them all.
 macro_rules! together {
-    ($first:expr, $($endless:expr),+ $(,)?) => {
+    ($first:expr, $($endless:expr),+ $(,)?) => {{
+        let mut endless = futures::stream::FuturesUnordered::from_iter([$(futures::FutureExt::boxed($endless)),+]);
         tokio::select! {
             biased;
             result = $first => result,
-            $(never = $endless => match never {},)+
+            Some(never) = futures::StreamExt::next(&mut endless) => match never {},
         }
-    };
+    }};
 }
 
 mod blocks;

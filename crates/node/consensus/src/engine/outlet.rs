@@ -2,6 +2,7 @@
 
 use crate::{
     attendance::Attendance,
+    audience::audience,
     gate::Gate,
     network::{Inbox, Sender},
     progress::Progress,
@@ -9,54 +10,59 @@ use crate::{
 };
 use commonware_actor::{Feedback, Unreliable};
 use commonware_codec::{DecodeExt, Encode};
-use commonware_consensus::Viewable;
-use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients};
+use commonware_consensus::{Viewable, simplex::types::Attributable};
+use commonware_p2p::{CheckedSender, LimitedSender, Message, Receiver, Recipients, Sender as _};
 use commonware_runtime::IoBufs;
 use std::{convert::Infallible, fmt, num::NonZeroUsize, sync::Arc, time::SystemTime};
 use stepwise_host::sim::{Boot, Choice, SignedVote};
 use stepwise_types::{Hash, PublicKey};
 
 #[derive(Clone)]
-pub struct Outlet<S> {
-    pub inner: S,
+pub(crate) struct Outlet {
+    pub inner: Sender,
     pub gate: Gate,
     pub committee: Committee,
     /// A simulated machine, and our identity.
     pub observer: Option<(Arc<Boot>, PublicKey)>,
 }
 
-impl LimitedSender for Outlet<Sender> {
+impl LimitedSender for Outlet {
     type PublicKey = Peer;
-    type Checked<'a> = Outlet<Option<<Sender as LimitedSender>::Checked<'a>>>;
+    type Checked<'a> = &'a mut Self;
 
-    fn check(&mut self, recipients: Recipients<Peer>) -> Result<Self::Checked<'_>, SystemTime> {
-        let (gate, committee, observer) = (self.gate.clone(), self.committee.clone(), self.observer.clone());
-        Ok(Outlet { inner: self.inner.check(recipients).ok(), gate, committee, observer })
+    /// The library only ever broadcasts here.
+    fn check(&mut self, _: Recipients<Peer>) -> Result<&mut Self, SystemTime> {
+        Ok(self)
     }
 }
 
-impl<S: CheckedSender<PublicKey = Peer>> CheckedSender for Outlet<Option<S>> {
+impl CheckedSender for &mut Outlet {
     type PublicKey = Peer;
 
+    /// They depend on the vote, and the library does not use them.
     fn recipients(&self) -> Vec<Peer> {
-        self.inner.as_ref().map(S::recipients).unwrap_or_default()
+        Vec::new()
     }
 
     fn send(self, message: impl Into<IoBufs> + Send, priority: bool) -> Unreliable<Feedback> {
-        let message = message.into();
+        let (message, committee) = (message.into(), &self.committee);
         let is_stored = self.gate.read(|signer| Some(signer.has_stored_votes()));
         assert!(is_stored != Some(false), "the library sent a vote without waiting for the witness");
+        let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
+        let view = vote.view().get();
         if let Some((boot, signer)) = &self.observer {
-            let vote = Vote::decode(message.clone()).expect("the library sends only votes here");
-            let view = self.committee.chain_view(vote.view().get());
-            boot.observe(SignedVote {
-                signer: *signer,
-                view,
-                term: self.committee.id(),
-                choice: choice(&vote),
-            });
+            let (view, term) = (committee.chain_view(view), committee.id());
+            boot.observe(SignedVote { signer: *signer, view, term, choice: choice(&vote) });
         }
-        self.inner.map_or(Unreliable::new(Feedback::Ok), |inner| inner.send(message, priority))
+        let peer = |place: usize| committee.peers()[place].clone();
+        let hearers = |voter| Recipients::Some(audience(committee, voter, view).map(peer).collect());
+        let recipients = match vote {
+            Vote::Notarize(vote) => hearers(vote.signer().into()),
+            Vote::Finalize(vote) => hearers(vote.signer().into()),
+            Vote::Nullify(_) => Recipients::All,
+        };
+        self.inner.send(recipients, message, priority);
+        Unreliable::new(Feedback::Ok)
     }
 }
 

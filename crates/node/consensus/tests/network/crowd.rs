@@ -45,3 +45,21 @@ fn a_needed_validator_that_missed_a_certificate_gets_it() {
         cluster.until("it has the block", || cluster.nodes[15].height() > height).await;
     });
 }
+
+#[test]
+fn validators_that_collect_no_votes_keep_up_while_a_third_are_away() {
+    run_started(3, 130, async |cluster| {
+        spread_out(cluster);
+        // It hears half of the others at most, and of the collectors only 21 will be left.
+        let leader = cluster.view() as usize;
+        let (outsider, away) =
+            (leader + 100, (leader + 1..leader + 65).filter(|it| !(it - leader).is_multiple_of(3)));
+        assert_eq!(cluster.nodes[outsider].status().unwrap().voters.len(), 129);
+        let height = cluster.nodes[outsider].height();
+        cluster.crash(away).await;
+        cluster.until("four blocks", || cluster.nodes[outsider].height() >= height + 4).await;
+        let delay = cluster.longest_interval(outsider, height) - BLOCK_TIME;
+        assert!(delay <= SECOND, "{delay:?}");
+        assert_eq!(cluster.nodes[outsider].status().unwrap().voters.len(), 86);
+    });
+}
