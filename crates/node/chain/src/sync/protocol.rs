@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots, empty_root};
 use stepwise_trust::{Relation, Sealed};
 use stepwise_types::{
-    Genesis, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
+    Genesis, Hash, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_POSTINGS_BYTES, MAX_TRANSACTIONS_BYTES},
 };
 
@@ -127,6 +127,9 @@ pub enum Request {
     Show(Box<Sealed>),
     /// The asker has just got leave to stop. It wants no answer, and every peer refuses it.
     Leaving,
+    /// Whether the peer stays, and its links and its own key, in order, have this hash. In a large network that spares
+    /// the long answer to [`Request::Stays`]. A peer of 0.6.0 refuses it.
+    StaysLike(Hash),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -166,6 +169,8 @@ pub enum Response {
     Stays(Vec<PublicKey>),
     /// Answers [`Request::Show`] with where the peer's history stands against the block.
     Shown(Relation),
+    /// Says yes to [`Request::StaysLike`].
+    Alike,
 }
 
 impl Request {

@@ -46,9 +46,11 @@ impl Server {
         match *request {
             Request::Genesis | Request::Handovers { .. } => unreachable!("these need no state"),
             // A node answers these by itself.
-            Request::Proposal(..) | Request::Stays | Request::Leaving | Request::Show(_) => {
-                Ok(Response::Unavailable)
-            }
+            Request::Proposal(..)
+            | Request::Stays
+            | Request::StaysLike(_)
+            | Request::Leaving
+            | Request::Show(_) => Ok(Response::Unavailable),
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),

@@ -29,7 +29,7 @@ use std::{
 use stepwise_chain::{Request, Response};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::{Epoch, PublicKey, api::LEAVE_SECONDS, lag::peer_period, quorum};
+use stepwise_types::{Epoch, Hash, PublicKey, api::LEAVE_SECONDS, encode, lag::peer_period, quorum};
 use tokio::sync::Notify;
 
 /// The time that a peer has for a question.
@@ -228,15 +228,25 @@ impl Leave {
 
     /// Asks these peers whether they stay.
     async fn answers(&self, peers: &BTreeSet<PublicKey>) -> Answers {
+        let own = Arc::new(self.reach(self.links_that_count(false)));
+        let hash = Hash::of(&encode(&*own));
         let ask = async |&peer: &PublicKey| {
             let source = self.exchange.get()?.source(peer);
-            match self.env.host.timeout(PATIENCE, source.ask(Request::Stays)).await?.ok()? {
-                Response::Stays(links) if !links.is_empty() => {
-                    let links = Arc::new(BTreeSet::from_iter(links));
+            let links = async {
+                if let Response::Alike = source.ask(Request::StaysLike(hash)).await? {
+                    return Ok(Some(own.clone()));
+                }
+                source.ask(Request::Stays).await.map(|answer| match answer {
+                    Response::Stays(links) if !links.is_empty() => Some(Arc::new(BTreeSet::from_iter(links))),
+                    _ => None,
+                })
+            };
+            match self.env.host.timeout(PATIENCE, links).await?.ok()? {
+                Some(links) => {
                     self.latest.lock().insert(peer, links.clone());
                     Some((peer, links))
                 }
-                _ => self.latest.lock().remove(&peer).and(None),
+                None => self.latest.lock().remove(&peer).and(None),
             }
         };
         join_all(peers.iter().map(ask)).await.into_iter().flatten().collect()
@@ -292,18 +302,37 @@ impl Leave {
     /// The answer to [`Request::Stays`]. One that has no seat stays if it keeps up.
     pub fn stays(&self) -> Vec<PublicKey> {
         let (voting, unavailable) = (self.voting.is_voting(), self.life.serving().err());
-        let epoch =
-            self.life.state().map_or_else(|| Epoch::first(&self.env.genesis).into(), |it| it.epoch().clone());
         let stands_by =
             matches!(unavailable, Some(Unavailable::Waiting(Wait::NoSeat, _))) && self.life.keeps_up();
         if !(voting || stands_by) || self.leaving().is_some() {
             return Vec::new();
         }
-        // Consensus knows only of the links within its epoch.
-        let mut links = self.voting.connected();
-        links.extend(self.links().into_iter().filter(|peer| stands_by || !epoch.has_validator(peer)));
-        Vec::from_iter(links)
+        Vec::from_iter(self.links_that_count(stands_by))
     }
+
+    /// The answer to [`Request::StaysLike`].
+    pub fn stays_like(&self, hash: Hash) -> bool {
+        let links = self.stays();
+        !links.is_empty() && Hash::of(&encode(&self.reach(links))) == hash
+    }
+
+    /// Its links and itself. That is one set for all who are fully connected.
+    fn reach(&self, links: impl IntoIterator<Item = PublicKey>) -> BTreeSet<PublicKey> {
+        links.into_iter().chain(self.env.identity).collect()
+    }
+
+    fn links_that_count(&self, stands_by: bool) -> BTreeSet<PublicKey> {
+        let epoch =
+            self.life.state().map_or_else(|| Epoch::first(&self.env.genesis).into(), |it| it.epoch().clone());
+        // Consensus knows only of the links within its epoch.
+        let (mut links, members) = (self.voting.connected(), identities(&epoch));
+        links.extend(self.links().into_iter().filter(|peer| stands_by || !members.contains(peer)));
+        links
+    }
+}
+
+fn identities(epoch: &Epoch) -> BTreeSet<PublicKey> {
+    epoch.validators.iter().map(|it| it.identity).collect()
 }
 
 /// The validators of `epoch` that stay, and would still hear a quorum of it.
