@@ -81,6 +81,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [real-migrations.md](decisions/real-migrations.md) | Which of 34 real migrations fit |
 | [scheduled-calls.md](decisions/scheduled-calls.md) | Scheduled calls, and a changeover made of calls |
 | [capacity.md](decisions/capacity.md) | Twice the payments |
+| [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
 
 | File | Findings of |
 |---|---|

@@ -61,7 +61,7 @@ impl Host {
         // Connections have their own timeouts, which count silence rather than whole messages.
         let settings = commonware_runtime::tokio::Config::new()
             .with_storage_directory(&config.directory)
-            .with_worker_threads(config.threads.max(2))
+            .with_worker_threads(config.threads)
             .with_connect_timeout(Duration::from_secs(2))
             .with_read_write_timeout(Duration::from_secs(3600));
         commonware_runtime::tokio::Runner::new(settings).start(|context| async {

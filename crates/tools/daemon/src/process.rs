@@ -23,6 +23,10 @@ use tokio::{
 /// The most threads for sockets, votes and erasure coding.
 const ASYNC_THREADS: usize = 8;
 
+/// With more validators than this, a small machine handles messages on one thread. Two would spend a fifth of
+/// their time waking each other. See `journal/decisions/cost-of-a-peer.md`.
+const CROWD: usize = 100;
+
 /// Says at which height the node has stopped.
 type Farewell<'a> = &'a dyn Fn(Height) -> anyhow::Result<()>;
 
@@ -50,6 +54,8 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         .build()?;
     // Dropping it would wait for requests under way, and the process is about to end anyway.
     let api_threads = ManuallyDrop::new(api_threads);
+    let is_crowded = threads <= 2 && home.genesis().validators.len() > CROWD;
+    let threads = if is_crowded { 1 } else { threads.max(2) };
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
         let node = Node::with_names(
             host.clone(),

@@ -55,7 +55,8 @@ impl Timeouts {
             certify: 2 * (build + grace) + 2 * crowd,
             retry: (5 * repeat).max(Duration::from_secs(1)),
             fetch: Duration::from_secs(5),
-            silence: (30 * repeat).max(Duration::from_secs(6)),
+            // Each peer is pinged three times in this time, so up to 300 peers cost no more pings than 60.
+            silence: (100 * crowd).clamp(Duration::from_secs(6), Duration::from_secs(30)).max(30 * repeat),
             ban: (5 * block_time).max(Duration::from_secs(10)),
             roll_call,
             last_roll_call: roll_call * (validators / 125).max(1),
