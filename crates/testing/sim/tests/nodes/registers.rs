@@ -160,9 +160,12 @@ fn play(seed: u64) -> [u32; 2] {
         }
 
         // A recovery and a new validator must have the cells too.
-        cluster.crash_all(&[1, 2, 3]).await;
-        cluster.wipe(3);
-        cluster.start_all(&[1, 2, 3]).await;
+        cluster.crash_all(&[2, 3]).await;
+        for index in [2, 3] {
+            cluster.wipe(index);
+            cluster.lose_mark(index);
+        }
+        cluster.start_all(&[2, 3]).await;
         apply(cluster, &cluster.draft(ALL).await, ALL).await;
         cluster.all_vote(ALL).await;
         let added = cluster.newcomers(1, ALL).await;
