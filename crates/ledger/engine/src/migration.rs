@@ -104,9 +104,9 @@ impl Migration {
         self.finished_at.is_none()
     }
 
-    /// Whether its next steps are of a kind that can be staged. The retry of parked items is not, and nor is filing.
+    /// Whether its next steps are of a kind that can be staged. The retry of parked items is not, and nor is deleting cells.
     pub fn can_be_staged(&self) -> bool {
-        self.retry.is_none() && !self.is_filing()
+        self.retry.is_none() && (!self.is_filing() || self.merging().is_some())
     }
 
     /// Whether it undoes a provisional upgrade.

@@ -6,7 +6,7 @@ use crate::{
     item::{Item, account_key},
     migration::Count,
     records::{self, Changes},
-    registers::{CellList, Cells, Filed},
+    registers::{Entering, Filed},
     stager::{Adopted, Table},
     unit::{Left, Sums, Unit, Units, stored},
     weight,
@@ -116,7 +116,7 @@ impl Stage {
     }
 
     /// Stores the cells of units that have left the old layout.
-    fn enter(&mut self, cells: impl Into<Cells>) -> Result<(), Fault> {
+    fn enter(&mut self, cells: impl Into<Entering>) -> Result<(), Fault> {
         self.bytes += open(&mut self.system).enter(&mut self.tree, cells.into())?;
         Ok(())
     }
@@ -150,9 +150,10 @@ impl Sweep<'_> {
             } else if let Some(from) = migration.retry.take() {
                 self.retry_parked(&mut stage, &from, limit)?;
             } else if migration.is_filing() {
-                let Stage { tree, system, .. } = &mut stage;
-                let Filed { weight, visited, bytes } =
-                    open(system).file(&self.units.conversion.plan(), tree, limit)?;
+                let Stage { tree, system, adopted, .. } = &mut stage;
+                let staged = self.staged.merge(tree, open(system), limit, adopted);
+                let Filed { weight, visited, bytes } = staged
+                    .map_or_else(|| open(system).file(&self.units.conversion.plan(), tree, limit), Ok)?;
                 (stage.weight, stage.visited, stage.bytes) =
                     (stage.weight + weight, stage.visited + visited, stage.bytes + bytes);
             } else {
@@ -225,7 +226,7 @@ impl Sweep<'_> {
     /// Gives parked items to the converters again, one by one: they are few and scattered.
     fn retry_parked(&self, stage: &mut Stage, from: &[u8], limit: Limit) -> Result<(), Fault> {
         let (tree, weight, visited) = (stage.tree.clone(), stage.weight, stage.visited);
-        let (mut changes, mut cells) = (Changes::default(), CellList::default());
+        let (mut changes, mut cells) = (Changes::default(), Entering::default());
         for record in records::parked(&tree, from) {
             let (key, parked) = record?;
             if stage.weight - weight >= limit.weight || stage.visited - visited >= limit.items {
@@ -262,7 +263,7 @@ impl Sweep<'_> {
                 (one.sums.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.units.step_weight);
             stage.visited += 1;
             stage.bytes += one.bytes;
-            cells.add(&one.cells.list);
+            cells.add(one.cells);
         }
         stage.enter(cells)?;
         stage.record(changes)

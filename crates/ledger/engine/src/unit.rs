@@ -7,7 +7,7 @@ use crate::{
     Conversion, Converter, Cursor, Fault, Unfolded,
     fold::{FoldedRun, InOrder, Placed},
     item::Item,
-    registers::{CellList, Cells},
+    registers::{CellList, Cells, Entering},
     weight,
 };
 use std::{
@@ -68,7 +68,7 @@ pub(crate) struct Pass {
     /// If they were asked for: some of the units' keys, each with the sums over those before it.
     pub marks: Vec<(Vec<u8>, Sums)>,
     /// What they add to the registers that are being built, each tagged with the number of the last mark up to its unit.
-    pub cells: Cells,
+    pub cells: Entering,
 }
 
 /// A unit that a pass left in the old layout.
@@ -169,7 +169,7 @@ impl<'a> Units<'a> {
             tree: rewritten.tree.replace_under(Range::Entries, &entries)?,
             left,
             marks,
-            cells,
+            cells: Entering { staged: Vec::new(), loose: cells },
         })
     }
 

@@ -97,8 +97,8 @@ impl System {
         let next = std::mem::take(if upgrade.mode == Mode::Return { previous } else { pending });
         *previous = std::mem::replace(current, next);
         let Plan { built, retired, .. } = Plan::between(&previous.registers, &current.registers);
-        let awaits_entries = built.iter().any(Register::is_of_entries);
-        (built.len() + retired.len() > 0).then_some(Filing { awaits_entries, ..Filing::default() })
+
+        (built.len() + retired.len() > 0).then(Filing::default)
     }
 
     /// Whether a module of the layout in force, which converts from that one, would join those that define its cells.

@@ -1,7 +1,9 @@
 //! Cells in memory: lists of additions, and how they are sorted, added up and packed.
 
+use super::Tagged;
 use crate::weight;
 use rayon::prelude::*;
+use std::sync::Arc;
 use stepwise_vm::abi::{read_short, write_short};
 
 /// What a cell holds. No ledger has enough records to overflow it.
@@ -16,7 +18,8 @@ const LEAD_BYTES: usize = 7;
 /// Appends a stored amount: two's complement, little-endian, and as short as can be.
 #[inline]
 pub fn encode_amount(amount: Amount, out: &mut Vec<u8>) {
-    let end = out.len() + 32 - ((amount ^ (amount >> 255u32)).leading_zeros() as usize - 1) / 8;
+    let magnitude = if amount.is_negative() { !amount } else { amount };
+    let end = out.len() + 32 - (magnitude.leading_zeros() as usize - 1) / 8;
     out.extend_from_slice(&amount.to_le_bytes());
     out.truncate(end);
 }
@@ -24,6 +27,11 @@ pub fn encode_amount(amount: Amount, out: &mut Vec<u8>) {
 /// Reads a stored amount.
 #[inline]
 pub fn decode_amount(bytes: &[u8]) -> Amount {
+    if let [ref low @ .., top] = *bytes
+        && low.len() < 8
+    {
+        return low.iter().rfold(i64::from(top as i8), |high, byte| high << 8 | i64::from(*byte)).into();
+    }
     let mut whole = [if bytes.last().is_some_and(|top| *top >= 0x80) { 0xff } else { 0 }; 32];
     whole.iter_mut().zip(bytes).for_each(|(to, from)| *to = *from);
     Amount::from_le_bytes(whole)
@@ -126,9 +134,25 @@ impl Cells {
     }
 
     /// Shows `visit` each key and tag in order, with its stored total unless that is zero.
-    pub fn add_up(&mut self, mut visit: impl FnMut(&[u8], u32, &[u8])) {
+    pub fn add_up(&mut self, visit: impl FnMut(&[u8], u32, &[u8])) {
         self.tag(0);
-        let (Self { list, order, .. }, mut total) = (self, Vec::new());
+        Self::add_up_some(&self.list, &mut self.order, visit);
+    }
+
+    /// Sorts and packs the cells of each `width` tags apart, on all cores. The tags must ascend.
+    pub fn into_parts(mut self, width: u32) -> Vec<Arc<Tagged>> {
+        self.tag(0);
+        let parts = Vec::from_iter(self.order.chunk_by_mut(|a, b| a.tag / width == b.tag / width));
+        let pack = |part: &mut [Place]| {
+            let mut tagged = Tagged::new(part[0].tag..=part[part.len() - 1].tag, part.len());
+            Self::add_up_some(&self.list, part, |key, tag, amount| tagged.push(key, tag, amount));
+            Arc::new(tagged.shrunk())
+        };
+        parts.into_par_iter().map(pack).collect()
+    }
+
+    fn add_up_some(list: &CellList, order: &mut [Place], mut visit: impl FnMut(&[u8], u32, &[u8])) {
+        let mut total = Vec::new();
         sort(list, order, 0);
         let is_same = |a: &Place, b: &Place| {
             (a.lead, a.tag) == (b.lead, b.tag) && list.key_at(a.start) == list.key_at(b.start)
@@ -192,46 +216,14 @@ fn sort(list: &CellList, places: &mut [Place], depth: usize) {
 }
 
 #[inline]
-fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+pub(super) fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
     let words = 8 * a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).take_while(|(a, b)| a == b).count();
     words + a[words..].iter().zip(&b[words..]).take_while(|(a, b)| a == b).count()
 }
 
-/// Cells in key order. Each is how many bytes its key shares with the one before, and then the rest of the key and the
-/// amount, both after a byte of length.
-#[derive(Default)]
-pub(crate) struct Packed {
-    pub bytes: Vec<u8>,
-    last: Vec<u8>,
-}
-
-impl Packed {
-    #[inline]
-    pub fn push(&mut self, key: &[u8], amount: &[u8]) {
-        let shared = shared_bytes(&self.last, key);
-        self.bytes.push(shared as u8);
-        write_short(&key[shared..], &mut self.bytes);
-        write_short(amount, &mut self.bytes);
-        key.clone_into(&mut self.last);
-    }
-
-    /// Shows `visit` each key and amount in such `bytes`. It stops early at malformed ones.
-    #[inline]
-    pub fn unpack(mut bytes: &[u8], mut visit: impl FnMut(&[u8], &[u8])) {
-        let mut key = Vec::with_capacity(stepwise_state::MAX_KEY_BYTES);
-        while let Some(shared) = bytes.split_off_first()
-            && let Some((rest, amount)) = read_short(&mut bytes).zip(read_short(&mut bytes))
-        {
-            key.truncate((*shared).into());
-            key.extend_from_slice(rest);
-            visit(&key, amount);
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::Entering, *};
     use proptest::{collection::vec, prelude::*};
     use std::collections::BTreeMap;
 
@@ -253,17 +245,17 @@ mod tests {
 
     proptest! {
         #[test]
-        fn cells_add_up_and_pack_as_a_map_does(additions in vec((0..20usize, vec(0..2u8, 0..10), 0..2u32, -2..3i128), 0..200)) {
-            let (mut cells, mut map) = (Cells::default(), BTreeMap::<_, Amount>::new());
+        fn cells_add_up_and_pack_as_a_map_does(additions in vec((0..20usize, vec(0..2u8, 0..10), 0..5u32, -2..3i128), 0..200)) {
+            let (mut cells, mut loose, mut map) = (Cells::default(), CellList::default(), BTreeMap::<_, Amount>::new());
             for (zeros, end, tag, amount) in additions {
                 let key = [vec![0; zeros], end].concat();
-                cells.list.push(&[&key], amount.into());
+                if tag == 4 { &mut loose } else { &mut cells.list }.push(&[&key], amount.into());
                 cells.tag(tag);
-                *map.entry((key, tag)).or_default() += amount;
+                *map.entry(key).or_default() += if tag % 3 == 0 { 0 } else { amount };
             }
-            let (mut packed, mut tags, mut found) = (Packed::default(), Vec::new(), Vec::new());
-            cells.add_up(|key, tag, amount| { packed.push(key, amount); tags.push(tag) });
-            Packed::unpack(&packed.bytes, |key, amount| found.push(((key.to_vec(), tags[found.len()]), decode_amount(amount))));
+            let (mut entering, mut found) = (Entering::from(loose), Vec::new());
+            entering.staged.extend(cells.into_parts(9).into_iter().map(|part| (part, 1..=2)));
+            entering.add_up(|key, amount| found.push((key.to_vec(), decode_amount(amount))));
             prop_assert_eq!(found, Vec::from_iter(map.into_iter().filter(|(_, amount)| *amount != 0)));
         }
     }

@@ -1,7 +1,7 @@
 //! Builds new registers by a merge sort whose runs are replicated state.
 //!
 //! The sweep meets accounts in the order of their hashes, so their cells land all over a register, and storing each in
-//! its place would rewrite a page for it. Instead every step stores its cells as one sorted *run*. Once no more can come,
+//! its place would rewrite a page for it. Instead every step stores its cells as one sorted *run*. Once every item is converted,
 //! further steps merge the runs, and append to the registers in key order.
 //!
 //! | Key | Value |
@@ -10,28 +10,32 @@
 //! | 0, 0, 1, the run's number, a chunk's number | The start of the next chunk's first key, and packed cells |
 
 use super::{
-    CellList, Cells, Packed, Plan,
+    CellList, Cells, Entering, Plan,
     books::sum,
     decode_amount,
     gifts::{GIFTS, is_gift_record},
+    packed::{Packed, Unpacker},
     read::{Stored, under},
 };
-use crate::{Cursor, Fault, Migration, weight};
+use crate::{Fault, Migration, weight};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use std::collections::BTreeMap;
-use stepwise_state::{Batch, Limit, Range, Tree};
+use stepwise_state::{Batch, Limit, Range, Spans, Tree};
 use stepwise_vm::abi::{read_short, write_short};
 
-const RUNS: [u8; 2] = [0, 0];
+pub(crate) const RUNS: [u8; 2] = [0, 0];
 const HEADS: [u8; 3] = [0, 0, 0];
 const CHUNKS: [u8; 3] = [0, 0, 1];
 
 /// The cells in a chunk. A step of the merge reads past its end by up to one chunk of each run.
-const CHUNK_CELLS: usize = 64;
+const CHUNK_CELLS: usize = 32;
 
 /// A head is ordered by this much of its key, padded with zeros.
 const START_BYTES: usize = 112;
+
+/// Under a lower ceiling on items, blocks merge so little that they need no stager.
+const AMPLE_CEILING: u64 = 10_000;
 
 /// A migration's work on registers, while there is any.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,12 +44,10 @@ pub struct Filing {
     pub runs: u64,
     /// The cells that wait in them.
     pub waiting: u64,
-    /// Whether entries feed a register that is being built.
-    pub awaits_entries: bool,
 }
 
 /// What one step of that work did.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Filed {
     pub weight: u64,
     /// It counts against a ceiling on items: one for each chunk or deletion.
@@ -54,19 +56,22 @@ pub(crate) struct Filed {
 }
 
 impl Migration {
-    /// Whether the next step merges runs or deletes cells. No stager can do either ahead.
+    /// Whether the next step merges runs or deletes cells.
     pub fn is_filing(&self) -> bool {
-        self.filing.as_ref().is_some_and(|filing| {
-            // The stager can then convert the entries meanwhile.
-            let has_all = !filing.awaits_entries && matches!(self.cursor, Cursor::Entries(_));
-            self.progress.remaining + self.progress.parked == 0 || has_all && filing.waiting > 0
-        })
+        self.filing.is_some() && self.progress.remaining + self.progress.parked == 0
+    }
+
+    /// The filing, if the next step merges, and no ceiling is likely to cut that short. A stager can then take it ahead.
+    pub(crate) fn merging(&self) -> Option<&Filing> {
+        let is_whole =
+            |filing: &Filing| self.ceiling.items.is_none_or(|most| most >= filing.waiting.min(AMPLE_CEILING));
+        self.filing.as_ref().filter(|filing| self.is_filing() && filing.waiting > 0 && is_whole(filing))
     }
 
     /// Takes such a step. It ends the filing once nothing is left to merge or delete.
     pub(crate) fn file(&mut self, plan: &Plan, tree: &mut Tree, limit: Limit) -> Result<Filed, Fault> {
         if let Some(filing) = self.filing.as_mut().filter(|filing| filing.waiting > 0) {
-            return filing.merge(tree, limit);
+            return Ok(filing.merge(tree, limit)?.0);
         }
         let (retired, mut filed) = (plan.retired.iter().map(|it| it.number), Filed::default());
         for prefix in
@@ -85,14 +90,14 @@ impl Migration {
     }
 
     /// Stores cells that enter the registers which are being built. Gives about how many bytes that writes.
-    pub(crate) fn enter(&mut self, tree: &mut Tree, mut cells: Cells) -> Result<u64, Fault> {
-        if cells.list.is_empty() {
+    pub(crate) fn enter(&mut self, tree: &mut Tree, cells: Entering) -> Result<u64, Fault> {
+        if cells.is_empty() {
             return Ok(0);
         }
         let filing = self.filing.as_mut().ok_or_else(|| broken("cells enter a complete register"))?;
         let (mut run, mut gifts) = (Run::new(filing), Batch::default());
         cells.add_up(
-            |key, _, amount| {
+            |key, amount| {
                 if is_gift_record(key) { gifts.push(key, amount) } else { run.push(key, amount) }
             },
         );
@@ -105,13 +110,16 @@ impl Migration {
 impl Filing {
     /// Takes the chunks with the lowest keys. Their cells go to the registers, except for those that lie beyond a chunk
     /// which is left: these make a new run. So with very many runs the merge takes more passes, by itself.
-    fn merge(&mut self, tree: &mut Tree, limit: Limit) -> Result<Filed, Fault> {
+    /// It also gives spans that cover all that it changed.
+    pub(crate) fn merge(&mut self, tree: &mut Tree, limit: Limit) -> Result<(Filed, Spans), Fault> {
+        let mut runs = BTreeMap::new();
         let (mut heads, mut cells, mut filed) = (Heads::new(tree)?, Cells::default(), Filed::default());
         while !limit.after(filed.weight, filed.visited).is_spent()
             && let Some((run, chunk)) = heads.take()?
         {
-            let value = tree.get(Range::Cells, &chunk_key(run, chunk))?;
-            let (count, next) = unpack(value.as_deref().unwrap_or_default(), &mut cells.list)?;
+            let chunks = runs.entry(run).or_insert_with(|| under(tree, &run_key(run), &chunk.to_be_bytes()));
+            let (_, value) = chunks.next().transpose()?.unwrap_or_default();
+            let (count, next) = unpack(&value, &mut cells.list)?;
             heads.known.extend((!next.is_empty()).then(|| (head_key(next, run), chunk + 1)));
             self.waiting = self.waiting.saturating_sub(count);
             filed.weight += weight::RANDOM_READ + weight::MERGED_CELL * count;
@@ -120,7 +128,7 @@ impl Filing {
         if filed.visited == 0 {
             return Err(broken("cells wait in no run"));
         }
-        let bound = heads.store(tree)?;
+        let (bound, mut changed) = (heads.store(tree)?, Spans::under([&HEADS[..], &run_key(self.runs)]));
         let (mut run, mut merged) = (Run::new(self), Batch::with_capacity(cells.list.0.len()));
         cells.add_up(|key, _, amount| match &bound {
             Some(bound) if start(key) > &bound[..] => run.push(key, amount),
@@ -129,7 +137,10 @@ impl Filing {
         // A page holds the shared starts of keys only once.
         filed.bytes = run.store(tree)? + merged.totals(0..merged.len()).bytes / 2;
         *tree = add_sorted(tree, &merged)?;
-        Ok(filed)
+        if !merged.is_empty() {
+            changed = changed.or(&Spans::between(merged.key(0), Some(&[merged.last_key(), &[0]].concat())));
+        }
+        Ok((filed, changed))
     }
 }
 
@@ -152,10 +163,11 @@ pub(super) fn visit_waiting<E: From<Fault>>(
 /// Adds a chunk's cells to `out`. Gives their number, and the start of the next chunk's first key.
 fn unpack<'c>(mut chunk: &'c [u8], out: &mut CellList) -> Result<(u64, &'c [u8]), Fault> {
     let (mut count, next) = (0, read_short(&mut chunk).ok_or_else(|| broken("a run lacks a chunk"))?);
-    Packed::unpack(chunk, |key, amount| {
-        out.push_stored(key, amount);
+    let mut cells = Unpacker::new(chunk);
+    while cells.advance().is_some() {
+        out.push_stored(cells.key(), cells.amount);
         count += 1;
-    });
+    }
     Ok((count, next))
 }
 
@@ -224,7 +236,7 @@ impl Heads {
             .map(|(start, _)| start.to_vec());
         let mut changes = BTreeMap::from_iter(self.read.into_iter().map(|key| (key, None)));
         changes.extend(self.known.into_iter().map(|(key, chunk)| (key, Some(chunk.to_be_bytes().to_vec()))));
-        *tree = tree.apply(Range::Cells, changes.into_iter().collect())?;
+        *tree = tree.apply_bulk(Range::Cells, changes.into_iter().collect())?;
         Ok(lowest)
     }
 }
@@ -255,9 +267,10 @@ impl<'f> Run<'f> {
     }
 
     fn end_chunk(&mut self, next: &[u8]) {
-        let (key, mut link) = (chunk_key(self.filing.runs, self.chunks.len() as u32), Vec::new());
+        let (number, mut link) = ((self.chunks.len() as u32).to_be_bytes(), Vec::new());
         write_short(next, &mut link);
-        self.chunks.push_parts([&key, &[]], [&link, &std::mem::take(&mut self.chunk).bytes]);
+        self.chunks.push_parts([&run_key(self.filing.runs), &number], [&link, &self.chunk.bytes]);
+        self.chunk.clear();
     }
 
     /// Gives its size.
@@ -265,7 +278,7 @@ impl<'f> Run<'f> {
         if self.cells > 0 {
             self.end_chunk(&[]);
             let head = (self.head, Some(0u32.to_be_bytes().to_vec()));
-            *tree = tree.insert_bulk(Range::Cells, &self.chunks)?.apply(Range::Cells, vec![head])?;
+            *tree = tree.insert_bulk(Range::Cells, &self.chunks)?.apply_bulk(Range::Cells, vec![head])?;
             self.filing.runs += 1;
             self.filing.waiting += self.cells as u64;
         }
@@ -300,8 +313,8 @@ fn head_key(start: &[u8], run: u64) -> Vec<u8> {
     [&HEADS, start, &[0; START_BYTES][start.len()..], &run.to_be_bytes()].concat()
 }
 
-fn chunk_key(run: u64, chunk: u32) -> Vec<u8> {
-    [&CHUNKS[..], &run.to_be_bytes(), &chunk.to_be_bytes()].concat()
+fn run_key(run: u64) -> Vec<u8> {
+    [&CHUNKS[..], &run.to_be_bytes()].concat()
 }
 
 fn broken(reason: &str) -> Fault {

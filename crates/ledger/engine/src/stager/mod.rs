@@ -8,6 +8,7 @@
 
 mod census;
 mod job;
+mod merge;
 mod outlook;
 mod stretch;
 mod table;

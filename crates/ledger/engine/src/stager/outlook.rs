@@ -36,6 +36,8 @@ pub(super) enum Gap {
         from: Bookmark,
     },
     Stretch(Cursor),
+    /// A step of the merge of runs.
+    Merge(crate::registers::Filing),
 }
 
 impl Gap {
@@ -90,6 +92,13 @@ impl Outlook {
             return Ok(gap);
         }
 
+        if let Some(filing) = migration.merging() {
+            let staged = table.merges_from(filing);
+            self.steps += staged.len() as u32;
+            self.bytes += staged.iter().map(|merge| merge.bytes).sum::<u64>();
+            let next = staged.last().map_or(filing, |last| &last.to);
+            return Ok((next.waiting > 0).then(|| Gap::Merge(next.clone())));
+        }
         let Some((range, from)) = migration.cursor.position() else { return Ok(None) };
         let mut cursor = migration.cursor.clone();
         for (index, stretch) in table.stretches_from(range, from).iter().enumerate() {

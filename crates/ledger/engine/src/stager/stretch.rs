@@ -2,7 +2,7 @@
 
 use crate::{
     Fault, Unfolded,
-    registers::{CellList, Cells, Packed},
+    registers::{CellList, Entering, Tagged},
     unit::{Left, Note, Pass, Sums, Unit, Units},
 };
 use std::{collections::BTreeMap, ops::Range as Span, sync::Arc};
@@ -28,9 +28,8 @@ pub(super) struct Stretch {
     /// Where it ends, unless with its range.
     pub until: Option<Vec<u8>>,
     pub left: Vec<Left>,
-    /// The cells of the groups as they were staged, in key order, and the tag of each.
-    cells: Arc<[u8]>,
-    tags: Arc<[u32]>,
+    /// The cells of the groups as they were staged, in sorted parts of about a step each.
+    pub cells: Vec<Arc<Tagged>>,
     /// That version.
     base: Tree,
     pub excerpt: Excerpt,
@@ -74,11 +73,7 @@ impl Converted {
 
 impl Stretch {
     /// What was made of `base`, still in memory.
-    pub fn new(
-        unit: Unit,
-        base: &Tree,
-        Converted { range, from, mut pass }: Converted,
-    ) -> Result<Self, Fault> {
+    pub fn new(unit: Unit, base: &Tree, Converted { range, from, pass }: Converted) -> Result<Self, Fault> {
         let (mut groups, mut start) = (Vec::with_capacity(pass.marks.len()), (from.clone(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
             let sums = end.1 - start.1;
@@ -98,20 +93,13 @@ impl Stretch {
             spans[Range::Entries as usize] = keys.without(&Spans::under(large.map(|left| &left.key[..])));
         }
         spans[range as usize] = keys;
-        let (mut packed, mut tags) = (Packed::default(), Vec::new());
-        pass.cells.add_up(|key, tag, amount| {
-            packed.push(key, amount);
-            tags.push(tag);
-        });
-
         let (excerpt, seal) = (pass.tree.excerpt(spans)?, Seal::default());
         Ok(Self {
             range,
             groups,
             until: pass.next,
             left: pass.left,
-            cells: packed.bytes.into(),
-            tags: tags.into(),
+            cells: pass.cells.loose.into_parts(GROUPS_PER_STEP as u32),
             base: base.clone(),
             excerpt,
             seal,
@@ -137,24 +125,16 @@ impl Stretch {
         sum(&self.groups)
     }
 
-    /// The memory that its cells take.
-    pub fn cell_bytes(&self) -> u64 {
-        (self.cells.len() + size_of_val(&*self.tags)) as u64
-    }
-
     /// The cells of its first `count` groups.
-    fn cells_of(&self, count: usize) -> CellList {
-        let (groups, mut cells) = (&self.groups[..count], CellList::default());
-        let wanted = groups.iter().filter_map(|group| group.tag);
-        if let Some((first, last)) = wanted.clone().min().zip(wanted.max()) {
-            let mut tags = self.tags.iter();
-            Packed::unpack(&self.cells, |key, amount| {
-                if tags.next().is_some_and(|tag| (first..=last).contains(tag)) {
-                    cells.push_stored(key, amount);
-                }
-            });
+    fn cells_of(&self, count: usize) -> Entering {
+        let (groups, mut cells) = (&self.groups[..count], Entering::default());
+        let tags = groups.iter().filter_map(|group| group.tag);
+        if let Some((first, last)) = tags.clone().min().zip(tags.max()) {
+            let parts =
+                self.cells.iter().filter(|part| *part.span.start() <= last && first <= *part.span.end());
+            cells.staged.extend(parts.map(|part| (part.clone(), first..=last)));
         }
-        groups.iter().for_each(|group| cells.add(&group.amends));
+        groups.iter().for_each(|group| cells.loose.list.add(&group.amends));
         cells
     }
 
@@ -193,7 +173,7 @@ impl Stretch {
             let extent = Extent { until: part.edge(whole + 1), ..Extent::from(self.range, &group.from) };
             let (cut, its_cells);
             (cut, its_cells, next) = units.weigh(tree, extent, sums.leave(limit))?;
-            cells.add(&its_cells);
+            cells.loose.list.add(&its_cells);
             sums = sums + cut;
         }
         let keys = Spans::between(from, next.as_deref());
@@ -203,7 +183,7 @@ impl Stretch {
             bytes: part.groups[..whole].iter().map(|group| group.redone.min(GROUP_BRANCHES)).sum::<u64>()
                 * REDONE_BYTES,
             marks: Vec::new(),
-            cells: Cells::from(cells),
+            cells,
             sums,
             next,
         }))
@@ -228,7 +208,7 @@ impl Stretch {
             left: self.left.iter().filter(|left| keys.contains(&left.key)).cloned().collect(),
             base: self.base.clone(),
             cells: self.cells.clone(),
-            tags: self.tags.clone(),
+
             excerpt: self.excerpt.within(&keys),
             seal: self.seal.clone(),
             bytes: self.bytes * groups.len() as u64 / self.groups.len() as u64,

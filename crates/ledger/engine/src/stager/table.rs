@@ -1,9 +1,10 @@
 //! All that is staged at one moment, and how a step adopts from it.
 
-use super::{job::Turns, stretch::Stretch};
+use super::{job::Turns, merge::StagedMerge, stretch::Stretch};
 use crate::{
-    Fault, System,
+    Fault, Migration, System,
     fold::{Bookmark, Turn},
+    registers::{Filed, Filing},
     unit::{Pass, Sums, Units},
 };
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,6 +29,8 @@ pub(crate) struct Table {
     pub(super) stretches: Vec<Arc<Stretch>>,
     /// By the key of the account's header.
     pub(super) jobs: BTreeMap<Vec<u8>, Turns>,
+    /// Each starts where the one before ends.
+    pub(super) merges: Vec<Arc<StagedMerge>>,
 }
 
 /// What a block's steps have taken from the stager. No result depends on it.
@@ -90,7 +93,7 @@ impl Table {
             };
             (all.tree, all.next, all.sums) = (pass.tree, pass.next, all.sums + pass.sums);
             all.left.extend(pass.left);
-            all.cells.list.add(&pass.cells.list);
+            all.cells.add(pass.cells);
             all.bytes += pass.bytes;
         }
         Ok(all)
@@ -112,6 +115,31 @@ impl Table {
         Some(turn)
     }
 
+    /// Takes the next step of the merge of runs, if it is staged.
+    pub fn merge(
+        &self,
+        tree: &mut Tree,
+        migration: &mut Migration,
+        limit: Limit,
+        adopted: &mut Adopted,
+    ) -> Option<Filed> {
+        let is_whole = self.terms.as_ref()?.step_weight == limit.weight;
+        let staged = self
+            .merges_from(migration.merging()?)
+            .first()
+            .filter(|it| is_whole && it.filed.visited <= limit.items)?;
+        *tree = adopted.from(&staged.seal, || staged.on(tree))?;
+        migration.filing = Some(staged.to.clone());
+        adopted.weight += staged.filed.weight;
+        Some(Filed { bytes: 0, ..staged.filed })
+    }
+
+    /// The steps of the merge from this point on.
+    pub(super) fn merges_from(&self, filing: &Filing) -> &[Arc<StagedMerge>] {
+        &self.merges
+            [self.merges.iter().position(|merge| merge.from == *filing).unwrap_or(self.merges.len())..]
+    }
+
     /// The stretches from the one that has this position on.
     pub(super) fn stretches_from(&self, range: Range, key: &[u8]) -> &[Arc<Stretch>] {
         let started = self.stretches.partition_point(|it| (it.range, it.from()) <= (range, key));
@@ -127,7 +155,7 @@ impl Table {
 
     /// The memory that its cells take.
     pub(super) fn cell_bytes(&self) -> u64 {
-        self.stretches.iter().map(|stretch| stretch.cell_bytes()).sum()
+        self.stretches.iter().flat_map(|stretch| &stretch.cells).map(|part| part.bytes()).sum()
     }
 
     /// All its files.
@@ -139,7 +167,11 @@ impl Table {
 
     fn written(&self) -> impl Iterator<Item = (u64, &Seal)> {
         let turns = self.jobs.values().flat_map(|turns| &turns.0).map(|turn| (turn.bytes, &turn.seal));
-        self.stretches.iter().map(|stretch| (stretch.bytes, &stretch.seal)).chain(turns)
+        self.stretches
+            .iter()
+            .map(|stretch| (stretch.bytes, &stretch.seal))
+            .chain(turns)
+            .chain(self.merges.iter().map(|merge| (merge.bytes, &merge.seal)))
     }
 
     fn stretch_at(&self, range: Range, key: &[u8]) -> Option<&Stretch> {

@@ -3,6 +3,7 @@
 use super::{
     Worked,
     job::{Lead, StagedTurn, Turns},
+    merge::StagedMerge,
     outlook::{Gap, Outlook},
     stretch::{Converted, Stretch},
     table::{Table, Terms},
@@ -12,6 +13,7 @@ use crate::{
     fold::Bookmark,
     item::{Item, account_key},
     records,
+    registers::Filing,
     unit::{Unit, Units, stored},
     weight,
 };
@@ -74,6 +76,8 @@ pub(super) struct Work {
     /// For a job, the base with its staged turns.
     shadows: BTreeMap<Vec<u8>, Tree>,
     lead: Lead,
+    /// The base with the staged steps of the merge.
+    merged: Option<Tree>,
 }
 
 impl Work {
@@ -93,6 +97,7 @@ impl Work {
             giants: Vec::new(),
             shadows: BTreeMap::new(),
             lead: Lead::default(),
+            merged: None,
         })
     }
 
@@ -137,6 +142,9 @@ impl Work {
             jobs.insert(key, turns);
         }
         (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
+        self.table.merges =
+            migration.merging().map_or(&[][..], |filing| self.table.merges_from(filing)).to_vec();
+        self.merged = None;
         self.shadows.clear();
         self.lead = Lead::default();
         self.following = None;
@@ -207,6 +215,7 @@ impl Piece<'_> {
                         if urgent.is_some() { self.units.step_weight } else { most_weight },
                     )?;
                 }
+                Some(Gap::Merge(from)) => self.merge(from)?,
                 Some(Gap::Turn { key, staged, from }) => {
                     let shadow = self.work.shadows.remove(&key);
                     let replay =
@@ -267,6 +276,27 @@ impl Piece<'_> {
         let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
         self.work.piece_weight = Some((stretch.range, piece_weight));
         self.work.table.stretches.push(Arc::new(stretch));
+        Ok(())
+    }
+
+    fn merge(&mut self, from: Filing) -> Result<(), Fault> {
+        let mut shadow = self.work.merged.take();
+        if shadow.is_none() {
+            shadow = Some(self.base.clone());
+            for staged in &self.work.table.merges {
+                (self.units.give_way)();
+                shadow = shadow.map(|tree| staged.on(&tree)).transpose()?.flatten();
+            }
+        }
+        let Some(shadow) = shadow else {
+            // Blocks have come to the same counts by other steps.
+            self.work.table.merges.clear();
+            return Ok(());
+        };
+        let mut staged = StagedMerge::take(&shadow, from, self.units.step_weight)?;
+        (staged.bytes, staged.seal) = self.write(&staged.excerpt, staged.filed.weight)?;
+        self.work.merged = Some(shadow.overlaid(&staged.excerpt)?);
+        self.work.table.merges.push(Arc::new(staged));
         Ok(())
     }
 

@@ -63,6 +63,11 @@ impl Spans {
         self.combine(other, |ours, theirs| ours && theirs)
     }
 
+    /// The keys that are in either.
+    pub fn or(&self, other: &Self) -> Self {
+        self.combine(other, |ours, theirs| ours || theirs)
+    }
+
     /// The keys that `other` lacks.
     pub fn without(&self, other: &Self) -> Self {
         self.combine(other, |ours, theirs| ours && !theirs)

@@ -2,7 +2,7 @@
 
 use super::*;
 use std::sync::Arc;
-use stepwise_engine::{Ending, Runtimes, check_query};
+use stepwise_engine::{Ending, Runtimes, Worked, check_query};
 use stepwise_types::reason::in_words;
 use stepwise_vm::{abi::Register, decode_holdings};
 
@@ -227,12 +227,22 @@ fn a_merge_ends_however_many_runs_it_has_and_however_little_a_step_may_take() {
             run.block(1, &[]);
         }
         assert!(layout == 3 || filing(&run).unwrap().runs > 40);
-        assert!(!run.stager.can_stage(&run.chain.state));
+        assert_eq!(run.stager.can_stage(&run.chain.state), layout == 2);
         run.block(1, &[]);
         assert!(
             run.chain.state.header().weight < 2 * run.chain.state.params().step_weight
                 && filing(&run).is_some()
         );
+        while filing(&run).is_some_and(|it| it.waiting > 0) {
+            while run.stager.work(&run.chain.state, &|| ()).unwrap() != Worked::Idle {}
+            // These change cells that the staged steps have merged already.
+            let edit = |it| json!({"edit": {"account": format!("b{}", run.chain.state.height() * it % 2100), "owner": it * 9}});
+            run.block(0, &Vec::from_iter((1..20).map(edit)));
+            let mut draft = run.chain.state.draft().unwrap().adopting(&run.stager);
+            draft.step().unwrap();
+            assert_eq!(draft.unstaged_weight(), 0);
+            run.block(20, &[]);
+        }
         assert_eq!(run.sweep(), Phase::Finished);
     }
 }
