@@ -82,6 +82,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [scheduled-calls.md](decisions/scheduled-calls.md) | Scheduled calls, and a changeover made of calls |
 | [capacity.md](decisions/capacity.md) | Twice the payments |
 | [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
+| [changing-the-block-time.md](decisions/changing-the-block-time.md) | The block time changes by a motion, and a transaction can outlive 100 blocks |
+| [fewer-syncs.md](decisions/fewer-syncs.md) | A block makes about a dozen syncs, and waits for three |
 
 | File | Findings of |
 |---|---|

@@ -164,12 +164,28 @@ class Day:
                     return
                 wait(f"{self.urls[0]}/v1/blocks/{status['height'] + 1}?wait=20")
 
-    def client(self) -> bool:
-        (self.folder / "faults.jsonl").touch()
+    def prepare(self, hosts: list[str], block_time: str) -> None:
+        (self.folder / "hosts.txt").write_text("\n".join(hosts))
+        self.call(f"genesis generate --profile standin --accounts {self.options.accounts} --out genesis")
+        self.call("keys new --count 4 --out operators")
+        founders = "--hosts hosts.txt --genesis genesis --operators operators/public.txt"
+        self.call(
+            f"deploy init {founders} --out hosts --notice-blocks {NOTICE_BLOCKS} --block-time {block_time}"
+        )
+
+    def found(self) -> None:
         for url in self.urls:
             wait(f"{url}/v1/node")
         self.call("deploy found --dir hosts")
         self.await_votes()
+
+    def audit(self) -> Any:
+        chain = wait(f"{self.urls[0]}/v1/status")["chain_id"]
+        return self.call(f"verify --snapshot genesis --chain-id {chain} --node", self.urls[0])
+
+    def client(self) -> bool:
+        (self.folder / "faults.jsonl").touch()
+        self.found()
         for fate in ("away", "crash"):
             threading.Thread(target=self.list_faults, args=(fate,), daemon=True).start()
         load = self.load(1, 86_400)
@@ -185,18 +201,13 @@ class Day:
         report = self.call("load --snapshot genesis --faults faults.jsonl --judge", *records)
         (self.folder / "report.json").write_text(json.dumps(report))
         print(*figures(report), *(it["detail"] for it in report["problems"]), sep="\n", flush=True)
-        chain = wait(f"{self.urls[0]}/v1/status")["chain_id"]
-        audit = self.call(f"verify --snapshot genesis --chain-id {chain} --node", self.urls[0])
+        audit = self.audit()
         print(*audit["problems"] or ["verify passed"], sep="\n")
         return not report["problems"] and not audit["problems"]
 
     def local(self) -> bool:
         validators = self.options.validators
-        (self.folder / "hosts.txt").write_text(f"127.0.0.1 {validators}")
-        self.call(f"genesis generate --profile standin --accounts {self.options.accounts} --out genesis")
-        self.call("keys new --count 4 --out operators")
-        founders = "--hosts hosts.txt --genesis genesis --operators operators/public.txt"
-        self.call(f"deploy init {founders} --out hosts --notice-blocks {NOTICE_BLOCKS} --block-time 2s")
+        self.prepare([f"127.0.0.1 {validators}"], "2s")
         self.call("deploy up --dir hosts/127.0.0.1 --genesis genesis --no-start")
         for number in range(validators):
             common = ["--dir", self.folder, "--binary", self.options.binary.resolve()]

@@ -129,10 +129,7 @@ def run(options: argparse.Namespace, network: Migrations) -> bool:
         elif (options.case, distance) == ("bad", 0):
             network.faults.keep_down([2], 30)
 
-    if options.genesis:
-        (network.folder / "genesis").symlink_to(options.genesis.resolve())
-    else:
-        network.call(f"genesis generate --profile standin --accounts {options.accounts} --out genesis")
+    network.take_genesis(options.genesis, options.accounts)
     report, has_finished = network.measure(codes, options.rate, strike, options.cut)
     print(*figures(report), sep="\n", flush=True)
     print(f"staging took the first validator {network.staging_seconds():.0f} core-s")

@@ -34,6 +34,7 @@ class Network:
         self.binary, self.folder, self.cleanup = binary, folder, cleanup
         # What sends and judges the load. It may be a later release than the validators.
         self.client = binary
+        self.block_time = "6s"
         cores = sorted(os.sched_getaffinity(0))
         self.validator_cores = [cores[index * each : (index + 1) * each] for index in range(validators)]
         self.client_cores = cores[validators * each :] or cores
@@ -91,12 +92,21 @@ class Network:
     def call(self, line: str, *more: object, cores: Iterable[int] | None = None) -> Any:
         return self.finish(self.start(line, *more, cores=cores or os.sched_getaffinity(0)))
 
+    def take_genesis(self, folder: Path | None, accounts: int) -> None:
+        """Uses a genesis folder, or else makes one with so many accounts."""
+        if folder:
+            (self.folder / "genesis").symlink_to(folder.resolve())
+        else:
+            self.call(f"genesis generate --profile standin --accounts {accounts} --out genesis")
+
     def found(self) -> None:
         """Writes the validators' homes."""
         # A devnet sizes its threads and its block weight by the cores that it sees.
         cores = [core for own in self.validator_cores for core in own]
         nodes = self.call(
-            "devnet up --dir net --genesis genesis --validators", len(self.validator_cores), cores=cores
+            f"devnet up --dir net --genesis genesis --block-time {self.block_time} --validators",
+            len(self.validator_cores),
+            cores=cores,
         )["nodes"]
         self.call("devnet down --dir net")
         os.sync()
@@ -171,9 +181,9 @@ def peak_disk(samples: list[dict[str, int]], enactment_height: int) -> int:
     return max(sample["disk"] for sample in samples) - before["history"]
 
 
-def get(url: str) -> Any:
+def get(url: str, body: bytes | None = None) -> Any:
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(url, timeout=30) as answer:
+    with direct.open(url, body, timeout=30) as answer:
         return json.load(answer)
 
 

@@ -114,10 +114,7 @@ def uneven(options: argparse.Namespace, scratch: Path) -> bool:
     """the same on two cores each, with one validator stopped for 10 ms in every 20"""
     with contextlib.ExitStack() as cleanup:
         network = Uneven(Path(program(options)), options.cores or 2, scratch, cleanup)
-        if options.genesis:
-            (scratch / "genesis").symlink_to(options.genesis.resolve())
-        else:
-            network.call(f"genesis generate --profile standin --accounts {options.accounts} --out genesis")
+        network.take_genesis(options.genesis, options.accounts)
         report, figures = network.measure(options.code.resolve(), options.rate, options.stopped_ms)
     shutil.copytree(scratch / "logs", options.out / "uneven-logs", dirs_exist_ok=True)
     return show_run(options.out / "uneven.json", report, figures, scratch / "logs")

@@ -34,8 +34,36 @@ const RECORD: &str = "-record";
 const JOINS: &str = "-joins";
 const JOURNAL: &str = "-votes";
 
+/// Is in the name of each pack.
+const PACKED: &str = "-packed";
+
 pub fn journal_partition(prefix: &str) -> String {
     format!("{prefix}{JOURNAL}")
+}
+
+/// A context for the journal of the term whose partitions have this `prefix`.
+pub async fn for_votes(context: Context, prefix: &str) -> Context {
+    let (pack, journal) = (format!("{prefix}{PACKED}{JOURNAL}"), journal_partition(prefix));
+    context.with_pack(&pack, |name| name == journal).await.expect("cannot open the vote journal")
+}
+
+/// The same for its blocks and certificates. They have a pack of their own, since they can be discarded alone.
+pub async fn for_blocks(context: Context, prefix: &str) -> Context {
+    let starts = ["marshal", "seals", "blocks"].map(|part| format!("{prefix}-{part}-"));
+    let is_its_own = |name: &str| starts.iter().any(|start| name.starts_with(start));
+    context.with_pack(&format!("{prefix}{PACKED}-blocks"), is_its_own).await.expect("cannot open the blocks")
+}
+
+/// Leaves a stopped validator's votes and blocks in the folders in which 0.6.0 looks for them.
+pub async fn unpack(host: &Host) -> Result<(), Error> {
+    let context = host.context().expect("the host has storage");
+    let refusal = |error: &dyn Display| Error(format!("cannot unpack consensus storage: {error}"));
+    for name in
+        context.partitions().map_err(|error| refusal(&error))?.iter().filter(|name| name.contains(PACKED))
+    {
+        context.unpack(name).await.map_err(|error| refusal(&error))?;
+    }
+    Ok(())
 }
 
 /// What [`crate::Network::discard`] removes.
@@ -158,15 +186,16 @@ impl Store {
 
     /// Reads the record's journal before the library opens it, and gives its certificates and votes to `seen`.
     pub async fn read(&self, record: &Record, seen: &mut Certificates) -> Recorded {
+        let prefix = self.term_prefix(record.term());
+        let context = for_votes(self.context.child("journal"), &prefix).await;
         let config = Config {
-            partition: journal_partition(&self.term_prefix(record.term())),
+            partition: journal_partition(&prefix),
             compression: None,
             codec_config: Scheme::certificate_codec_config_unbounded(),
             page_cache: page_cache(),
             write_buffer: BUFFER_BYTES,
         };
-        let journal =
-            Journal::<_, Artifact<Scheme, Commitment>>::init(self.context.child("journal"), config).await;
+        let journal = Journal::<_, Artifact<Scheme, Commitment>>::init(context, config).await;
         let replay =
             journal.expect("cannot open the vote journal").replay(0, 0, BUFFER_BYTES, ReadOptions::default());
         let mut replay = replay.await.expect("cannot read the vote journal");

@@ -1,5 +1,6 @@
 //! Damaged files. They are refused, or give what was written.
 
+use commonware_runtime::{Blob, ReadOptions, Storage, Supervisor, WriteOptions};
 use std::{
     fs,
     path::Path,
@@ -94,6 +95,33 @@ pub fn archive(input: &[u8]) {
     {
         assert_eq!(checked.last_hash, CHAIN.header(1).hash());
     }
+}
+
+/// A pack of consensus, in which one file was written over and over.
+pub fn pack(input: &[u8]) {
+    stepwise_host::sim::run(0, |sim| async move {
+        let host = sim.machine().boot();
+        let plain = host.context().unwrap();
+        let open =
+            async || plain.child("fuzz").with_pack("pack", |_| false).await?.open("files", b"one").await;
+        let (file, _) = open().await.unwrap();
+        for byte in 1..6 {
+            file.write_at(0, vec![byte; 100], WriteOptions::SYNC).await.unwrap();
+        }
+        for &[slot, kind, a, b, c, ref bytes @ ..] in input.as_chunks::<EDIT_BYTES>().0.iter().take(4) {
+            let (slot, size) = plain.open("pack", &[0, 0, 0, slot % 2]).await.unwrap();
+            let offset = u64::from(u16::from_le_bytes([a, b])) % (size + 1);
+            match kind % 4 {
+                0 => slot.resize(offset).await,
+                _ => slot.write_at(offset, bytes[..=usize::from(c % 8)].to_vec(), WriteOptions::SYNC).await,
+            }
+            .unwrap();
+        }
+        if let Ok((file, size)) = open().await {
+            let read = file.read_at(0, size as usize, ReadOptions::default()).await.unwrap().coalesce();
+            assert!((1..6).any(|byte| read.as_ref() == [byte; 100]));
+        }
+    });
 }
 
 fn copy(from: &Path, to: &Path) {

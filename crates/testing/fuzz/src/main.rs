@@ -58,6 +58,7 @@ const TARGETS: [Target; 24] = [
     Target { name: "chunk", seeds: peers::chunks, run: peers::chunk, heap_mib: 4 },
     Target { name: "proof", seeds: peers::proofs, run: peers::proof, heap_mib: 2 },
     Target { name: "home", seeds: disks::damages, run: disks::home, heap_mib: 32 },
+    Target { name: "pack", seeds: disks::damages, run: disks::pack, heap_mib: 32 },
     Target { name: "snapshot", seeds: disks::damages, run: disks::snapshot, heap_mib: 32 },
     Target { name: "archive", seeds: disks::damages, run: disks::archive, heap_mib: 64 },
     Target { name: "rows", seeds: text::files, run: text::rows, heap_mib: 4 },

@@ -3,7 +3,7 @@
 use crate::{may_stop::own_node, processes::local_client};
 use anyhow::{Context, Result, anyhow, bail};
 use std::time::{Duration, Instant};
-use stepwise_consensus::check_word;
+use stepwise_consensus::{check_word, unpack};
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
 use stepwise_signer::{Mark, Past, Witness, WitnessError};
@@ -109,6 +109,18 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
     if last.receipt.is_some() || last.last_witness_is_gone {
         return Ok(custody.note_released(last.receipt.as_deref()).await.map(|()| None)?);
     }
-    let _lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
+    let lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
+    if lock.is_some() && home.consensus_dir().is_dir() {
+        let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
+        // The mark of a damaged home must be erased all the same.
+        if let Err(error) =
+            spawn_blocking(|| Host::run(config, async |host: Host| unpack(&host).await)).await?
+        {
+            eprintln!(
+                "warning: {error}. Remove {} before 0.6.0 runs on this home",
+                home.consensus_dir().display()
+            );
+        }
+    }
     Ok(Some(custody.release().await?))
 }

@@ -54,6 +54,11 @@ pub trait Disk: Send + Sync {
     /// Makes earlier creations, renames and removals durable.
     fn sync(&self) -> io::Result<()>;
 
+    /// Syncs several of its files. A real device is given all of them at once.
+    fn sync_files(&self, files: &[Arc<dyn DiskFile>]) -> io::Result<()> {
+        files.iter().try_for_each(|file| file.sync())
+    }
+
     /// The space left on the device.
     fn free_bytes(&self) -> io::Result<u64>;
 

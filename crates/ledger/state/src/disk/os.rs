@@ -24,6 +24,9 @@ use super::{Disk, DiskFile, DiskLock, Unreadable};
 /// Freeing a removed file of this size takes about a millisecond.
 const SLOW_CLOSE_BYTES: u64 = 8 << 20;
 
+/// The most syncs that are under way for one caller.
+const SYNCING_THREADS: usize = 8;
+
 /// A write of this size is sent to the device at once.
 #[cfg(target_os = "linux")]
 const EARLY_WRITE_BYTES: usize = 256 << 10;
@@ -115,6 +118,17 @@ impl Disk for OsDisk {
 
     fn sync(&self) -> io::Result<()> {
         self.open_folder()?.sync_all()
+    }
+
+    fn sync_files(&self, files: &[Arc<dyn DiskFile>]) -> io::Result<()> {
+        let sync = |files: &[Arc<dyn DiskFile>]| files.iter().try_for_each(|file| file.sync());
+        let mut shares = files.chunks(files.len().div_ceil(SYNCING_THREADS).max(1));
+        // These threads only wait, so they must not be those that run a block.
+        thread::scope(|scope| {
+            let own = shares.next().unwrap_or_default();
+            let others = Vec::from_iter(shares.map(|share| scope.spawn(move || sync(share))));
+            others.into_iter().fold(sync(own), |all, it| all.and(it.join().expect("a sync does not panic")))
+        })
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

@@ -1,10 +1,10 @@
 //! Writing a fork to disk.
 //!
-//! The order is what makes a commit atomic: append the new records, sync them, replace the
-//! manifest, and only then remove the segments that nothing uses. A crash before the manifest's
-//! rename leaves the old commit whole, with some bytes after it that the next open drops.
+//! The order is what makes a commit atomic. It appends the new records. A checkpoint then syncs them, replaces the
+//! manifest, and only then removes the segments that nothing uses. A crash before the manifest's rename leaves the old
+//! commit whole.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use rayon::prelude::*;
 
@@ -59,9 +59,10 @@ pub(super) struct Placed {
 impl Store {
     /// The steps of [`Store::commit`]. After a failure `segments` no longer matches the disk.
     pub(super) fn write_commit(&self, segments: &mut Segments, tree: &Tree, note: &[u8]) -> Result<()> {
-        let disk = &*self.shared.disk;
         let pinned = self.shared.spooled.offer_to(segments);
         let written = self.count_stored_records(segments, tree, &pinned)?;
+        // A build has no checksums, so it cannot be left to a checkpoint.
+        segments.sync(&*self.shared.disk)?;
         let full_size = segment::full_size(Range::ALL.map(|range| tree.totals(range).bytes).iter().sum());
         let Placed { plan, bulk, page_bytes } = self.place_new_records(segments, &written, full_size)?;
         let (waiting, unused): (Vec<_>, Vec<_>) = (segments.all)
@@ -73,9 +74,12 @@ impl Store {
             &bulk,
             |few| self.expect(few),
             |slot, buffer| slot.put(buffer, &self.shared.cache),
-            |_, _| (),
+            |start, bytes| {
+                let run = (Location { size: bytes.len() as u32, ..start }, crc32fast::hash(bytes));
+                self.shared.unsynced.lock().note(&segments.all[&start.segment].file, run)
+            },
         )?;
-        segments.sync(disk)?;
+        segments.count_as_synced();
 
         let [page_cursor, branch_cursor] = tree.cursors.clone();
         let manifest = Manifest {
@@ -96,7 +100,6 @@ impl Store {
                 .map(|(&number, _)| number)
                 .collect(),
         };
-        manifest.save(disk)?;
 
         let files = segments.files(&self.shared.cache);
         settle(plan, tree, &manifest, &files);
@@ -105,14 +108,15 @@ impl Store {
         super::scratch::discount(&mut cleanable, segments);
         *tree.origin.write() = Cleaning::after(&cleanable, page_bytes);
         let spooled_bytes = waiting.iter().map(|(_, segment)| u64::from(segment.usage.size)).sum();
+        self.note_commit(
+            manifest.clone(),
+            unused.iter().map(|(number, it)| (*number, it.usage.size)).collect(),
+        );
         let _previous = std::mem::replace(
             &mut *self.shared.latest.write(),
             super::Commit { tree: tree.clone(), manifest, files, spooled_bytes },
         );
-        unused.iter().try_for_each(|(number, _)| match disk.remove(&segment::file_name(*number)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => Ok(removed?),
-        })
+        Ok(())
     }
 
     /// Updates the live counts for the records of `tree` that are already on disk, and returns the

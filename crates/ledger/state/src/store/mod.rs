@@ -1,6 +1,7 @@
 //! Trees on disk: a manifest, and the segment files that it names.
 
 pub mod cache;
+mod checkpoint;
 mod commit;
 mod copy;
 pub mod delta;
@@ -35,6 +36,7 @@ use crate::{
     trie::link::{Heat, Link, Node, Stored},
 };
 use cache::Cache;
+use checkpoint::{Unsynced, latest_manifest};
 use files::Files;
 use manifest::Manifest;
 use record::Location;
@@ -60,6 +62,9 @@ struct Shared {
     segments: Mutex<Result<Segments>>,
     next_segment: AtomicU32,
     spooled: Register,
+    unsynced: Mutex<Unsynced>,
+    /// Held throughout a checkpoint.
+    checkpointing: Mutex<()>,
     lock: Option<DiskLock>,
 }
 
@@ -96,11 +101,11 @@ impl Store {
 
     /// Opens the latest commit without changing the folder, even while a writer is at work.
     pub fn open_read_only(disk: Arc<dyn Disk>) -> Result<Self> {
-        let mut manifest = Manifest::load(&*disk)?;
+        let mut manifest = latest_manifest(&*disk, false)?;
         let mut segments = open_segments(&*disk, &manifest, false);
         for _ in 1..OPEN_ATTEMPTS {
             if segments.is_err() {
-                manifest = Manifest::load(&*disk)?;
+                manifest = latest_manifest(&*disk, false)?;
                 segments = open_segments(&*disk, &manifest, false);
             }
         }
@@ -108,7 +113,7 @@ impl Store {
     }
 
     fn recover(disk: Arc<dyn Disk>, lock: DiskLock) -> Result<Self> {
-        let manifest = Manifest::load(&*disk)?;
+        let manifest = latest_manifest(&*disk, true)?;
         let segments = open_segments(&*disk, &manifest, true)?;
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
@@ -139,6 +144,8 @@ impl Store {
             cache,
             segments: Mutex::new(lock.is_some().then_some(segments).ok_or_else(read_only)),
             next_segment: AtomicU32::new(manifest.next_segment),
+            unsynced: Mutex::new(Unsynced::after(&manifest)),
+            checkpointing: Mutex::default(),
             latest: RwLock::new(Commit { tree, manifest, files, spooled_bytes: 0 }),
             spooled: Register::default(),
             lock,
@@ -163,12 +170,25 @@ impl Store {
     /// other trees stay valid. After a failure the store takes no more writes, and opening it again
     /// gives either this commit or the one before.
     pub fn commit(&self, tree: &Tree, note: &[u8]) -> Result<()> {
+        self.check_is_own(tree)?;
+        self.write(|segments| self.write_commit(segments, tree, note))?;
+        self.checkpoint()
+    }
+
+    /// The same, but it waits for no sync. Until a [checkpoint](Self::checkpoint), a power cut may take the store back
+    /// to the last one.
+    pub fn commit_unsynced(&self, tree: &Tree, note: &[u8]) -> Result<()> {
+        self.check_is_own(tree)?;
+        self.write(|segments| self.write_commit(segments, tree, note).and_then(|()| self.publish_commit()))
+    }
+
+    fn check_is_own(&self, tree: &Tree) -> Result<()> {
         if !Arc::ptr_eq(&tree.origin, &self.shared.latest.read().tree.origin) {
             return Err(Fault::Misuse(
                 "a tree can be committed only to the open store that it came from".into(),
             ));
         }
-        self.write(|segments| self.write_commit(segments, tree, note))
+        Ok(())
     }
 
     /// Starts a tree from scratch.

@@ -14,7 +14,7 @@ pub const RUN_BYTES: u32 = 2 << 20;
 /// How many runs of bulk records the device may have before it.
 const RUNS_UNDER_WAY: usize = 12;
 
-/// Less than this is written and synced by one thread, in one fixed order.
+/// Less than this is written by one thread, in one fixed order.
 const PARALLEL_BYTES: u64 = 2 << 20;
 
 /// Records that tend to die at the same time. Each stream appends to segments of its own.
@@ -62,7 +62,7 @@ pub struct Segment {
     pub file: Arc<dyn DiskFile>,
     /// Its counts.
     pub usage: Usage,
-    /// How much of it is known to be durable.
+    /// How much of it is durable, or left to a checkpoint.
     pub synced: u32,
     /// Whether it is known to hold no pages.
     pub has_only_branches: bool,
@@ -181,16 +181,26 @@ impl Segments {
     pub fn sync(&mut self, disk: &dyn Disk) -> Result<()> {
         let unsynced = |segment: &Segment| u64::from(segment.usage.size - segment.synced);
         let dirty: Vec<_> = self.all.values().filter(|segment| unsynced(segment) > 0).collect();
-        if dirty.iter().copied().map(unsynced).sum::<u64>() < PARALLEL_BYTES {
-            dirty.iter().try_for_each(|segment| segment.file.sync())?;
-        } else {
-            dirty.par_iter().try_for_each(|segment| segment.file.sync())?;
-        }
+        disk.sync_files(&Vec::from_iter(dirty.iter().map(|segment| segment.file.clone())))?;
         if dirty.iter().any(|segment| segment.synced == 0) {
             disk.sync()?;
         }
-        self.all.values_mut().for_each(|segment| segment.synced = segment.usage.size);
+        self.count_as_synced();
         Ok(())
+    }
+
+    /// Waits until the device has taken everything written so far. It becomes durable with a checkpoint.
+    pub fn drain(&mut self) -> Result<()> {
+        for Segment { file, usage, synced, .. } in self.all.values().filter(|it| it.synced < it.usage.size) {
+            file.drain((*synced).into(), (usage.size - synced).into())?;
+        }
+        self.count_as_synced();
+        Ok(())
+    }
+
+    /// Notes that everything written so far is durable, or left to a checkpoint.
+    pub fn count_as_synced(&mut self) {
+        self.all.values_mut().for_each(|segment| segment.synced = segment.usage.size);
     }
 
     /// The length of all files.

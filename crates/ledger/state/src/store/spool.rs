@@ -162,6 +162,8 @@ impl Spool {
         let sum = |start: Location, bytes: &[u8]| {
             let mut hasher = Hasher::new();
             hasher.update(bytes);
+            let run = (Location { size: bytes.len() as u32, ..start }, hasher.clone().finalize());
+            self.store.shared.unsynced.lock().note(&self.open.all[&start.segment].file, run);
             runs.lock().insert((start.segment, start.offset), (bytes.len() as u32, hasher));
         };
         let no_cache = Cache::off();
@@ -190,9 +192,9 @@ impl Spool {
         Ok((self.open.size() - before, seal))
     }
 
-    /// Makes all that was written durable, and lets commits use it.
+    /// Waits until the device has taken all that was written, so that no commit queues behind it, and lets commits use it.
     pub fn sync(&mut self) -> Result<()> {
-        self.open.sync(&*self.store.shared.disk)?;
+        self.open.drain()?;
         for (number, segment) in &self.open.all {
             self.pins[number].synced.store(segment.synced, SeqCst);
         }

@@ -4,7 +4,7 @@
 use std::{io, sync::Arc};
 
 use rand::RngExt;
-use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, OsDisk, Range, Result, Store};
+use stepwise_state::{Disk, Extent, Fault, Limit, MemDisk, OsDisk, Range, Result, Store, Tree};
 
 use crate::model::{Resize, Version, new_store, random};
 
@@ -19,13 +19,22 @@ fn is_disk_error<T>(result: Result<T>, kind: io::ErrorKind) -> bool {
 /// Commits eight versions, which fill, clean and remove segments. Returns all that were tried, and
 /// how many were acknowledged.
 fn commit_until_failure(store: &Store, seed: u64) -> (Vec<Version>, usize) {
+    commit_each(store, seed, |tree, note| store.commit(tree, note).map(drop))
+}
+
+/// The same with another way to `commit`. A note is as long as its version's number.
+pub fn commit_each(
+    store: &Store,
+    seed: u64,
+    mut commit: impl FnMut(&Tree, &[u8]) -> Result<()>,
+) -> (Vec<Version>, usize) {
     let random = &mut random(seed);
     let mut versions = vec![Version::empty(store)];
     for number in 1..=8 {
         let last = &versions[number - 1];
         let nudged = last.tidy().nudge(random, Range::Headers).nudge(random, Range::Entries);
         let next = nudged.churn(random, Range::Headers, 300).churn(random, Range::Entries, 40);
-        let result = store.commit(&next.tree, &vec![0; number]);
+        let result = commit(&next.tree, &vec![0; number]);
         versions.push(next);
         if result.is_err() {
             return (versions, number - 1);
@@ -35,7 +44,7 @@ fn commit_until_failure(store: &Store, seed: u64) -> (Vec<Version>, usize) {
 }
 
 /// Opens the store, which must be at the last acknowledged commit or the one that was under way.
-fn recover(disk: &MemDisk, versions: &[Version], acknowledged: usize) -> Store {
+pub fn recover(disk: &MemDisk, versions: &[Version], acknowledged: usize) -> Store {
     let store = open(disk).unwrap();
     let (tree, note) = store.latest();
     assert!(note.len() >= acknowledged, "commit {acknowledged} was lost");

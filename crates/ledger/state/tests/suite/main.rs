@@ -1,5 +1,6 @@
 //! The store, judged through its public interface against a plain map.
 
+mod checkpoints;
 mod deltas;
 mod disk;
 mod edits;

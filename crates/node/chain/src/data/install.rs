@@ -11,7 +11,10 @@ use crate::{
     epochs,
 };
 use parking_lot::Mutex;
-use std::{io::ErrorKind, sync::Arc};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 use stepwise_engine::State;
 use stepwise_state::{Beside, Disk, Store};
 use stepwise_types::Height;
@@ -74,12 +77,14 @@ impl Data {
 
     /// Marks the disks as having no state, and lets go of everything that could keep its files.
     fn withdraw(&self, marker: &[u8]) -> Result<()> {
+        let _turn = self.0.checkpointing.lock();
         if self.has_begun() {
             let reached = self.0.disks.keep_reached()?;
             *self.0.discarded.lock() = reached;
         }
         self.0.disks.history.replace(MARKER, marker)?;
         let _previous = self.0.current.write().take();
+        self.0.durable.store(Height::MAX, Relaxed);
         *self.leases() = Leases::default();
         Ok(())
     }
@@ -206,6 +211,7 @@ impl Data {
     pub(crate) fn give_up_state(&self) -> Result<Store> {
         let _writing = self.0.archive.lock();
         let store = self.current()?.store;
+        store.checkpoint()?;
         self.withdraw(DOWNLOAD).map(|()| store)
     }
 

@@ -1,9 +1,10 @@
 //! A node's state and history, kept in step.
 //!
-//! A block goes into the history first and into the state store second, each durably. So after a crash
+//! A block goes into the history first, durably, and into the state store second. So after a crash
 //! the history is level with the state or ahead of it, and opening replays the difference.
 
 mod archive;
+mod checkpoint;
 mod install;
 mod leases;
 mod mend;
@@ -14,19 +15,24 @@ mod terms;
 pub use shown::Dispute;
 
 use crate::{
-    Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed,
-    disks::{commit_state, committed_state},
-    history::window_of,
-    snapshot::is_finished,
+    Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, disks::committed_state,
+    history::window_of, snapshot::is_finished,
 };
 use archive::Archive;
 use leases::Leases;
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use std::{collections::VecDeque, path::PathBuf, sync::Arc};
+use std::{
+    collections::VecDeque,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
 use stepwise_state::{Beside, DiskLock, Store, Tree};
 use stepwise_trust::Relation;
-use stepwise_types::{Block, Genesis, Header, Height, Seal};
+use stepwise_types::{Block, Genesis, Header, Height, Seal, encode};
 
 /// The sealed states that stay on offer to peers. With two, peers that are a block apart share one.
 const OFFERED_VERSIONS: usize = 2;
@@ -66,6 +72,10 @@ struct Shared {
     history_archive: Option<HistoryArchive>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
+    /// Held throughout a checkpoint, and while the state is given up.
+    checkpointing: Mutex<()>,
+    /// No power cut takes the state below this height.
+    durable: AtomicU64,
     /// See [`Data::lead_to`].
     signed_end: Mutex<Option<Header>>,
     /// The highest sealed block that the node held before a restore or a state sync replaced its history.
@@ -122,6 +132,8 @@ impl Data {
             history_archive: options.history_archive,
             current: RwLock::default(),
             leases: Mutex::default(),
+            checkpointing: Mutex::default(),
+            durable: AtomicU64::new(Height::MAX),
             signed_end: Mutex::default(),
             dispute: Mutex::default(),
             _lock: lock,
@@ -163,6 +175,7 @@ impl Data {
         let seal = self.0.history.seal(height)?;
         let epochs = crate::epochs::through(&self.epochs(), &state, seal.as_ref());
         self.keep_epochs(epochs.map_err(Error::into_damage)?)?;
+        self.0.durable.store(height, Relaxed);
         current.advance(state, seal);
         Ok(current)
     }
@@ -207,10 +220,12 @@ impl Data {
 
     /// Makes the next finalized block durable. A repeat of a block that is held does nothing.
     pub fn commit(&self, block: &Block, applied: &Applied, seal: Option<&Seal>) -> Result<()> {
-        self.commit_announcing(block, applied, seal, || ())
+        self.commit_announcing(block, applied, seal, || ())?;
+        self.checkpoint_if_due()
     }
 
-    /// The same, and calls `announce` once no crash can lose a new block. The state is stored after that.
+    /// The same, and calls `announce` once no crash can lose a new block. The state is stored after that, and
+    /// [checkpoints](Self::checkpoint_if_due) are left to the caller.
     pub fn commit_announcing(
         &self,
         block: &Block,
@@ -254,7 +269,7 @@ impl Data {
         }
         announce();
         self.pack_under(state.rules().version);
-        commit_state(&current.store, &state)?;
+        current.store.commit_unsynced(state.tree(), &encode(state.header()))?;
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
         let _previous = self.0.current.write().replace(current);
@@ -292,7 +307,7 @@ impl Data {
     pub fn prune(&self) -> Result<()> {
         let mut archive = self.0.archive.lock();
         archive.iter_mut().try_for_each(|archive| archive.keep_blocks(&self.0.history))?;
-        self.0.history.prune()
+        self.0.history.prune_after(self.0.durable.load(Relaxed))
     }
 
     /// The latest durable state, if there is one.

@@ -11,7 +11,7 @@ use std::{
     io,
     sync::Arc,
 };
-use stepwise_state::Disk;
+use stepwise_state::{Disk, DiskFile};
 use stepwise_types::Height;
 
 /// The full files that stay open and indexed.
@@ -156,13 +156,15 @@ impl Log {
     }
 
     /// Adds the record at `height`. It starts a new file once the newest has `file_bytes`.
+    ///
+    /// Only a header is synced here, since it shows its block to readers. The caller syncs the file of any other record.
     pub fn append(
         &self,
         height: Height,
         payload: &[u8],
         file_bytes: u64,
         durability: Durability,
-    ) -> Result<()> {
+    ) -> Result<Arc<dyn DiskFile>> {
         let newest = self.newest();
         assert!(newest.as_ref().is_none_or(|newest| newest.next() == height), "a gap in {:?}", self.kind);
         let has_room = |segment: &Segment| {
@@ -177,14 +179,15 @@ impl Log {
                 Segment::create(&*self.disk, self.file_name(height), height)?
             }
         };
-        segment.append(payload, durability)?;
+        segment.append(payload, if self.kind == Kind::Headers { durability } else { Durability::Later })?;
+        let file = segment.file();
 
         let mut files = self.files.lock();
         if let Some(filled) = newest.filter(|newest| newest.first() != segment.first()) {
             files.full.insert(filled.first(), filled.end());
         }
         files.newest = Some(Arc::new(segment));
-        Ok(())
+        Ok(file)
     }
 
     /// Makes every record durable. Full files are already.

@@ -335,10 +335,13 @@ impl History {
             Durability::Later => write_record(&*self.0.disk, UNSYNCED, &height)?,
         }
         let file_bytes = self.0.retention.file_bytes();
-        if let Some(body) = body {
-            self.0.bodies.append(height, body, file_bytes, durability)?;
+        let mut written = Vec::from_iter(
+            body.map(|it| self.0.bodies.append(height, it, file_bytes, durability)).transpose()?,
+        );
+        written.push(self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability)?);
+        if durability == Durability::Now {
+            self.0.disk.sync_files(&written)?;
         }
-        self.0.receipts.append(height, &encode_large(&receipts), file_bytes, durability)?;
         self.0.headers.append(height, &encode(&(header, seal)), file_bytes, durability)?;
         *tail = Tail::Header(height, header.hash());
         Ok(())

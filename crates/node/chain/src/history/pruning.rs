@@ -3,7 +3,7 @@
 use super::{History, RECENT_BLOCKS, Retention, Tail, pack};
 use crate::Result;
 use std::sync::atomic::Ordering::Relaxed;
-use stepwise_types::Height;
+use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
 /// The most files that one call prunes. A block adds at most three.
 const PRUNED_FILES: usize = 16;
@@ -16,12 +16,24 @@ impl History {
     /// Removes some of the oldest files if the history is over its budget. The headers and receipts of
     /// the expiry window always stay. It syncs first, so that no crash takes away what is left.
     pub fn prune(&self) -> Result<()> {
+        self.prune_after(Height::MAX)
+    }
+
+    /// How much it keeps.
+    pub(crate) fn retention(&self) -> Retention {
+        self.0.retention
+    }
+
+    /// The same as [`Self::prune`] for a node that a power cut may take back to the state at `durable`.
+    pub(crate) fn prune_after(&self, durable: Height) -> Result<()> {
         let mut tail = self.writable_tail()?;
         let Tail::Header(last, _) = *tail else { return Ok(()) };
         self.sync_logs().inspect_err(|_| *tail = Tail::Closed)?;
         let Retention { max_bytes, min_blocks } = self.0.retention;
         let budget = max_bytes.min(self.0.disk.free_bytes()?.saturating_add(self.disk_bytes()) / 4);
-        let window = min_blocks.max(RECENT_BLOCKS);
+        let replayed = last.saturating_sub(durable);
+        let (min_blocks, window) =
+            (min_blocks.max(replayed), min_blocks.max(RECENT_BLOCKS).max(replayed + EXPIRY_WINDOW));
         // Headers link an old snapshot to the tip, and are small, so they outlive the rest.
         let header_bytes = self.0.headers.bytes() + self.0.earlier.header_bytes();
         let spares_headers = header_bytes <= budget / 8 || !self.0.archives.read().is_empty();

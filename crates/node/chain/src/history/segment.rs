@@ -159,6 +159,11 @@ impl Segment {
         Ok(None)
     }
 
+    /// The open file.
+    pub fn file(&self) -> Arc<dyn DiskFile> {
+        self.file.clone()
+    }
+
     /// The file's name.
     pub fn name(&self) -> &str {
         &self.name

@@ -50,6 +50,17 @@ fn a_crash_at_any_write_keeps_a_block_that_was_announced() {
 }
 
 #[test]
+fn a_power_cut_between_checkpoints_loses_no_block() {
+    for height in H..H + 12 {
+        let machine = Machine::at(H - 1);
+        advance(&machine.open().unwrap(), height).unwrap();
+        machine.state.crash(height);
+        machine.history.crash(height);
+        assert_state(&machine.open().unwrap().state().unwrap(), height);
+    }
+}
+
+#[test]
 fn a_crash_at_any_write_of_a_founding_leaves_no_state_or_all_of_it() {
     let (_dir, folder) = genesis_folder();
     let found = |machine: &Machine| machine.open().and_then(|data| data.found(&folder)).is_ok();

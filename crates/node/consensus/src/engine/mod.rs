@@ -20,7 +20,7 @@ use crate::{
     protocol::{
         Code, Commitment, Committee, Envelope, Finalization, Marshal, Peer, Scheme, Timeouts, Variant,
     },
-    record::journal_partition,
+    record::{for_blocks, for_votes, journal_partition},
 };
 use adapter::Adapter;
 use commonware_consensus::{
@@ -72,7 +72,7 @@ use stepwise_types::{Block, Hash, Header};
 use tokio::sync::oneshot;
 
 const MAILBOX: NonZeroUsize = NZUsize!(256);
-/// Files are pruned whole, and each new one costs a sync of its folder.
+/// Files are pruned whole.
 const BLOCKS_PER_FILE: NonZeroU64 = NZU64!(4);
 const FETCH_RETRY: Duration = Duration::from_millis(200);
 
@@ -217,12 +217,13 @@ impl Parts {
         shards: Shards,
         channel: (Sender, Inbox),
     ) -> (Handle<()>, Marshal) {
+        let packed = for_blocks(context.child("packed"), &self.prefix).await;
         let seals = self.archive("seals", self.scheme.certificate_codec_config());
         let seals =
-            prunable::Archive::init(context.child("seals"), seals).await.expect("cannot open the seals");
+            prunable::Archive::init(packed.child("seals"), seals).await.expect("cannot open the seals");
         let blocks = self.archive("blocks", self.committee.base());
         let blocks =
-            prunable::Archive::init(context.child("blocks"), blocks).await.expect("cannot open the blocks");
+            prunable::Archive::init(packed.child("blocks"), blocks).await.expect("cannot open the blocks");
         // The node's own data may have been put back to an earlier height.
         if let Some(height) = seals.last_index() {
             let seal: Option<Finalization> =
@@ -251,7 +252,7 @@ impl Parts {
             strategy: Sequential,
         };
         let (actor, marshal, _) = marshal::core::Actor::<_, Variant, _, _, _, _, _>::init(
-            context.child("marshal"),
+            packed.child("marshal"),
             seals,
             blocks,
             config,
@@ -283,6 +284,7 @@ impl Parts {
         floor: Floor<Scheme, Commitment>,
         [votes, certificates, repair]: [(Sender, Inbox); 3],
     ) {
+        let context = for_votes(context, &self.prefix).await;
         let Self { host, committee, index, gate, pacer, progress, attendance, app, .. } = self;
         let timeouts = Timeouts::new(&committee);
         let observer = Observer {

@@ -5,10 +5,12 @@
 
 #![allow(clippy::disallowed_methods, reason = "the real clock comes in here")]
 
+mod pack;
 mod socket;
 mod storage;
 mod view_clock;
 
+pub(crate) use storage::filled;
 pub use storage::{BUFFER_BYTES, Barrier, page_cache};
 pub use view_clock::ViewClock;
 
@@ -54,6 +56,7 @@ struct Settings {
     /// Whether this is the actor that notes when each validator was last heard.
     is_batcher: bool,
     barrier: Option<Barrier>,
+    pack: Option<Arc<pack::Pack>>,
     stopping: Arc<AtomicBool>,
     traffic: Arc<Traffic>,
 }
@@ -96,6 +99,7 @@ impl Context {
             has_journal: None,
             is_batcher: false,
             barrier: None,
+            pack: None,
             stopping: Arc::default(),
             traffic: Arc::default(),
         };

@@ -1,10 +1,14 @@
 //! The library's files, real or simulated.
 
-use super::{Backend, Context};
+use super::{
+    Backend, Context,
+    pack::{Pack, Packed},
+};
 use crate::sim::disk;
+use bytes::BufMut;
 use commonware_runtime::{
-    self as runtime, BlobVersion, Error, Handle, IoBufMut, IoBufs, IoBufsMut, ReadOptions, Storage,
-    Supervisor, WriteOptions,
+    self as runtime, BlobVersion, DEFAULT_BLOB_VERSION, Error, Handle, IoBufMut, IoBufs, IoBufsMut,
+    ReadOptions, Storage, Supervisor, WriteOptions,
     buffer::paged::{CacheRef, page_size},
     tokio as real,
 };
@@ -44,9 +48,44 @@ impl Blob {
 enum File {
     Real(Box<<real::Context as Storage>::Blob>),
     Simulated(disk::Blob),
+    /// With what a simulation makes its syncs wait for first.
+    Packed(Packed, Option<disk::Stall>),
 }
 
 impl Context {
+    /// Keeps every file that is opened below this context in one pack, which `partition` holds. Plain partitions
+    /// of which `is_its_own` holds are moved into it.
+    pub async fn with_pack(
+        mut self,
+        partition: &str,
+        is_its_own: impl Fn(&str) -> bool,
+    ) -> Result<Self, Error> {
+        let plain = Vec::from_iter(self.partitions()?.into_iter().filter(|name| is_its_own(name)));
+        self.settings.pack = Some(Arc::new(Pack::open(self.child("pack"), partition, plain).await?));
+        Ok(self)
+    }
+
+    /// Turns the pack in `partition` into plain partitions.
+    pub async fn unpack(&self, partition: &str) -> Result<(), Error> {
+        Pack::unpack(self, partition).await
+    }
+
+    /// Opens a file that is in no pack.
+    pub(super) async fn open_plain(&self, partition: &str, name: &[u8]) -> Result<(Blob, u64), Error> {
+        let (file, size) = match &self.backend {
+            Backend::Real(context, _) => {
+                let (blob, size) = context.open(partition, name).await?;
+                (File::Real(Box::new(blob)), size)
+            }
+            Backend::Simulated(context, boot) => {
+                let blob = boot.disk().open(context.child("blob"), partition, name);
+                let size = blob.size();
+                (File::Simulated(blob), size)
+            }
+        };
+        Ok((Blob { file, barrier: self.settings.barrier.clone() }, size))
+    }
+
     /// The names in the storage folder. The library has no call for this.
     pub fn partitions(&self) -> io::Result<Vec<String>> {
         match &self.backend {
@@ -67,21 +106,27 @@ impl Storage for Context {
         name: &[u8],
         versions: RangeInclusive<BlobVersion>,
     ) -> Result<(Blob, u64, BlobVersion), Error> {
-        let barrier = self.settings.barrier.clone();
-        match &self.backend {
-            Backend::Real(context, _) => {
-                let (blob, size, version) = context.open_versioned(partition, name, versions).await?;
-                Ok((Blob { file: File::Real(Box::new(blob)), barrier }, size, version))
+        assert!(versions.contains(&DEFAULT_BLOB_VERSION), "the library's files have one version");
+        let (blob, size) = match &self.settings.pack {
+            Some(pack) => {
+                let (file, size) = pack.file(partition, name).await?;
+                let stall = match &self.backend {
+                    Backend::Real(..) => None,
+                    Backend::Simulated(context, boot) => {
+                        Some(boot.disk().stall(context.child("blob"), partition))
+                    }
+                };
+                (Blob { file: File::Packed(file, stall), barrier: self.settings.barrier.clone() }, size)
             }
-            Backend::Simulated(context, boot) => {
-                let blob = boot.disk().open(context.child("blob"), partition, name);
-                let size = blob.size();
-                Ok((Blob { file: File::Simulated(blob), barrier }, size, *versions.end()))
-            }
-        }
+            None => self.open_plain(partition, name).await?,
+        };
+        Ok((blob, size, DEFAULT_BLOB_VERSION))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
+        if let Some(pack) = &self.settings.pack {
+            return pack.remove(partition, name);
+        }
         match &self.backend {
             Backend::Real(context, _) => context.remove(partition, name).await,
             Backend::Simulated(_, boot) => boot.disk().remove(partition, name),
@@ -92,11 +137,31 @@ impl Storage for Context {
         if let Some(has_journal) = &self.settings.has_journal {
             has_journal.store(true, Ordering::Relaxed);
         }
+        if let Some(pack) = &self.settings.pack {
+            return pack.scan(partition);
+        }
         match &self.backend {
             Backend::Real(context, _) => context.scan(partition).await,
             Backend::Simulated(_, boot) => boot.disk().scan(partition),
         }
     }
+}
+
+/// Starts the sync of a packed file, and gives the wait for it.
+async fn submit(file: &Packed, stall: &Option<disk::Stall>) -> BoxFuture<'static, Result<(), Error>> {
+    if let Some(stall) = stall {
+        stall.pass().await;
+    }
+    file.submit()
+}
+
+/// A caller's buffers, with the bytes that it asked for.
+pub(crate) fn filled(mut buffers: IoBufsMut, bytes: &[u8]) -> IoBufsMut {
+    if let Some(single) = buffers.as_single_mut() {
+        single.clear();
+    }
+    buffers.put_slice(bytes);
+    buffers
 }
 
 impl runtime::Blob for Blob {
@@ -110,6 +175,7 @@ impl runtime::Blob for Blob {
         match &self.file {
             File::Real(blob) => blob.read_at_buf(offset, length, buffers, options).await,
             File::Simulated(blob) => blob.read(offset, length, buffers.into()),
+            File::Packed(file, _) => Ok(filled(buffers.into(), &file.read(offset, length).await?)),
         }
     }
 
@@ -117,6 +183,9 @@ impl runtime::Blob for Blob {
         match &self.file {
             File::Real(blob) => blob.read_at(offset, length, options).await,
             File::Simulated(blob) => blob.read(offset, length, IoBufMut::with_capacity(length).into()),
+            File::Packed(..) => {
+                self.read_at_buf(offset, length, IoBufMut::with_capacity(length), options).await
+            }
         }
     }
 
@@ -130,6 +199,12 @@ impl runtime::Blob for Blob {
         match &self.file {
             File::Real(blob) => blob.write_at(offset, data, options).await?,
             File::Simulated(blob) => blob.write(offset, data.into().coalesce(), is_synced).await?,
+            File::Packed(file, stall) => {
+                file.write(offset, data.into().coalesce());
+                if is_synced {
+                    submit(file, stall).await.await?;
+                }
+            }
         }
         if is_synced {
             self.pass_barrier().await;
@@ -141,6 +216,10 @@ impl runtime::Blob for Blob {
         match &self.file {
             File::Real(blob) => blob.resize(length).await,
             File::Simulated(blob) => blob.resize(length),
+            File::Packed(file, _) => {
+                file.resize(length);
+                Ok(())
+            }
         }
     }
 
@@ -148,6 +227,7 @@ impl runtime::Blob for Blob {
         match &self.file {
             File::Real(blob) => blob.sync().await?,
             File::Simulated(blob) => blob.sync().await?,
+            File::Packed(file, stall) => submit(file, stall).await.await?,
         }
         self.pass_barrier().await;
         Ok(())
@@ -156,6 +236,9 @@ impl runtime::Blob for Blob {
     async fn start_sync(&self) -> Handle<()> {
         match &self.file {
             File::Real(blob) if self.barrier.is_none() => blob.start_sync().await,
+            File::Packed(file, stall) if self.barrier.is_none() => {
+                Handle::from_future(submit(file, stall).await)
+            }
             _ => Handle::ready(self.sync().await),
         }
     }

@@ -1,7 +1,6 @@
 //! A simulated machine's consensus storage, which loses unsynced writes in a crash.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::BufMut;
 use commonware_runtime::{Clock, Error, IoBuf, IoBufsMut, deterministic};
 use parking_lot::Mutex;
 use rand::{SeedableRng, seq::IteratorRandom};
@@ -49,6 +48,22 @@ pub struct Blob {
     clock: deterministic::Context,
 }
 
+/// Holds up the syncs of a packed file, if its partition alone is slow. A slow disk holds up the pack's own.
+pub struct Stall {
+    partition: String,
+    slowness: Slowness,
+    clock: deterministic::Context,
+}
+
+impl Stall {
+    pub async fn pass(&self) {
+        let (partitions, delay) = *self.slowness.lock();
+        if !partitions.is_empty() && self.partition.contains(partitions) {
+            self.clock.sleep(delay).await;
+        }
+    }
+}
+
 fn map_files<T, U>(partitions: &Partitions<T>, map: impl Fn(&T) -> U) -> Partitions<U> {
     let files =
         |files: &BTreeMap<Vec<u8>, T>| files.iter().map(|(name, file)| (name.clone(), map(file))).collect();
@@ -84,6 +99,10 @@ impl Disk {
         let file = files.entry(partition.to_owned()).or_default().entry(name.to_vec()).or_default();
         let (failing, slowness) = (self.failing.clone(), self.slowness.clone());
         Blob { file: file.clone(), failing, partition: partition.to_owned(), slowness, clock }
+    }
+
+    pub fn stall(&self, clock: deterministic::Context, partition: &str) -> Stall {
+        Stall { partition: partition.to_owned(), slowness: self.slowness.clone(), clock }
     }
 
     pub fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -150,15 +169,11 @@ impl Blob {
         self.file.lock().written.len() as u64
     }
 
-    pub fn read(&self, offset: u64, length: usize, mut into: IoBufsMut) -> Result<IoBufsMut, Error> {
+    pub fn read(&self, offset: u64, length: usize, into: IoBufsMut) -> Result<IoBufsMut, Error> {
         let file = self.file.lock();
         let data = file.written.get(offset as usize..offset as usize + length);
         let data = data.ok_or(Error::BlobInsufficientLength)?;
-        if let Some(single) = into.as_single_mut() {
-            single.clear();
-        }
-        into.put_slice(data);
-        Ok(into)
+        Ok(crate::runtime::filled(into, data))
     }
 
     pub async fn write(&self, offset: u64, data: IoBuf, sync: bool) -> Result<(), Error> {

@@ -50,6 +50,8 @@ impl Commits {
             self.life.fault(error);
             return None;
         }
+        let (data, life) = (data.clone(), self.life.clone());
+        drop(self.env.host.blocking(move || data.checkpoint_if_due().map_err(|error| life.fault(error))));
         Some(announcing)
     }
 

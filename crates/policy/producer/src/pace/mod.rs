@@ -53,8 +53,9 @@ const MIN_CALLS: u32 = 500;
 /// A call adds as much to a commit's time as this much of a sweep. It writes less, but scattered.
 const CALL_BYTES: u64 = 4 << 10;
 
-/// An adopted step writes next to nothing, but the commit must link its pages in. That counts as so many calls.
-const STEP_CALLS: u64 = 128;
+/// An adopted step writes next to nothing, but the commit must link its pages in. That counts as so many calls for
+/// each second of the budget, since a step's size follows that.
+const STEP_CALLS_PER_SECOND: u64 = 64;
 
 /// A sweep may write so many times what the last one did, and so much for each millisecond of the budget.
 const GROWTH: u64 = 4;
@@ -168,8 +169,9 @@ impl Pace {
         };
         // The commit's time is shared out over calls and adopted steps. Some steps cost it nothing, so their
         // count is capped: they can at most halve what a call seems to cost.
-        let adopted = block.adopted_steps.min(calls / STEP_CALLS);
-        let (units, least) = (calls + commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
+        let adopted = block.adopted_steps.min(calls / self.step_calls());
+        let (units, least) =
+            (calls + self.commit_units(adopted, block.sweep_bytes), u64::from(MIN_CALLS / 2));
         (self.calls, self.sweep_bytes) = ([calls - block.due, self.calls[0]], block.sweep_bytes);
         self.bare_commit = if units < least { block.commit } else { Duration::ZERO };
         if block.is_enactment {
@@ -284,7 +286,7 @@ impl Pace {
         let writing_ns = self.writing.expected();
         let fits = |sum: &Sweep| {
             let percent = if sum.last.is_awaited { AWAITED_PERCENT } else { FLOOR_PERCENT };
-            sum.cost_ns(writing_ns) <= nanos(self.share(percent)) && sum.bytes <= self.proven_bytes()
+            self.cost_ns(sum, writing_ns) <= nanos(self.share(percent)) && sum.bytes <= self.proven_bytes()
         };
         sums(steps).take_while(|sum| sum.steps == 1 || fits(sum)).last().unwrap_or_default()
     }
@@ -293,7 +295,7 @@ impl Pace {
     fn beside_each<'a>(&self, steps: impl Iterator<Item = &'a Step>) -> Vec<u32> {
         let is_modest = |sum: &Sweep| {
             sum.last.is_adopted
-                && sum.cost_ns(self.writing.expected()) <= nanos(self.share(ENACTMENT_PERCENT))
+                && self.cost_ns(sum, self.writing.expected()) <= nanos(self.share(ENACTMENT_PERCENT))
                 && self.room()(*sum).is_some_and(|room| u64::from(room) >= 2 * self.calls[0])
         };
         let is_safe =
@@ -307,9 +309,24 @@ impl Pace {
         let (target, writing_ns) = (nanos(self.share(TARGET_PERCENT)), self.writing.expected());
         let call_ns = self.call.expected() + writing_ns;
         move |sweep| {
-            let calls = target.checked_sub(sweep.cost_ns(writing_ns))? / call_ns;
+            let calls = target.checked_sub(self.cost_ns(&sweep, writing_ns))? / call_ns;
             Some(u32::try_from(calls).unwrap_or(u32::MAX))
         }
+    }
+
+    /// A sweep's time with its part of the commit.
+    fn cost_ns(&self, sweep: &Sweep, writing_ns: u64) -> u64 {
+        nanos(sweep.time)
+            .saturating_add(writing_ns.saturating_mul(self.commit_units(sweep.adopted, sweep.bytes)))
+    }
+
+    /// The calls that add as much to a commit as a sweep.
+    fn commit_units(&self, adopted_steps: u64, bytes: u64) -> u64 {
+        adopted_steps * self.step_calls() + bytes / CALL_BYTES
+    }
+
+    fn step_calls(&self) -> u64 {
+        (STEP_CALLS_PER_SECOND * self.budget.as_millis() as u64).div_ceil(1000)
     }
 
     fn share(&self, percent: u32) -> Duration {
@@ -344,18 +361,6 @@ struct Sweep {
     time: Duration,
     bytes: u64,
     last: Step,
-}
-
-impl Sweep {
-    /// Its time with its part of the commit.
-    fn cost_ns(&self, writing_ns: u64) -> u64 {
-        nanos(self.time).saturating_add(writing_ns.saturating_mul(commit_units(self.adopted, self.bytes)))
-    }
-}
-
-/// The calls that add as much to a commit as a sweep.
-fn commit_units(adopted_steps: u64, bytes: u64) -> u64 {
-    adopted_steps * STEP_CALLS + bytes / CALL_BYTES
 }
 
 fn nanos(time: Duration) -> u64 {

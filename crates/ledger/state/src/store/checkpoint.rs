@@ -1,0 +1,207 @@
+//! Commits that wait for no sync, and the checkpoints that make them durable.
+//!
+//! Such a commit leaves the manifest and every segment that it names alone. It writes its own manifest to another file,
+//! with a checksum of each run of bytes that has not been synced. Opening takes that commit if every checksum holds, as
+//! after a kill or most power cuts, and otherwise the last checkpoint.
+
+use super::{Store, manifest::Manifest, record::Location, segment};
+use crate::{Disk, DiskFile, Fault, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+    sync::Arc,
+};
+use stepwise_types::{Hash, encode};
+
+/// The file for the latest commit that may not be durable.
+const LATEST: &str = "manifest.latest";
+const MAGIC: &[u8] = b"stepwise-latest-v1";
+
+/// Some bytes of a segment, and their CRC-32.
+pub type Run = (Location, u32);
+
+/// What [`LATEST`] holds, between [`MAGIC`] and a hash.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Latest {
+    /// The hashes of the durable manifests that it can follow: the last checkpoint's, and that of one under way.
+    follows: Vec<Hash>,
+    manifest: Manifest,
+    runs: Vec<Run>,
+}
+
+/// What the next checkpoint has to do.
+#[derive(Default)]
+pub struct Unsynced {
+    /// By segment, the file and what has been written to it, in order.
+    written: BTreeMap<u32, (Arc<dyn DiskFile>, Vec<Run>)>,
+    /// The last checkpoint's manifest and that of one under way: their hashes, and the segments that they name.
+    saved: Vec<(Hash, BTreeSet<u32>)>,
+    /// The segments that only those use, with their sizes.
+    unused: BTreeMap<u32, u32>,
+    latest: Option<Arc<dyn DiskFile>>,
+    /// The manifest of the latest commit, unless a checkpoint has taken it.
+    newest: Option<Manifest>,
+}
+
+fn outline(manifest: &Manifest) -> (Hash, BTreeSet<u32>) {
+    (Hash::of(&encode(manifest)), manifest.segments.keys().copied().collect())
+}
+
+impl Unsynced {
+    /// That of a store whose latest commit is durable.
+    pub fn after(manifest: &Manifest) -> Self {
+        Self { saved: vec![outline(manifest)], ..Self::default() }
+    }
+
+    pub fn note(&mut self, file: &Arc<dyn DiskFile>, run: Run) {
+        self.written.entry(run.0.segment).or_insert_with(|| (file.clone(), Vec::new())).1.push(run);
+    }
+
+    /// The runs that lie within a commit.
+    fn runs_of<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = Run> + 'a {
+        self.written.values().flat_map(|(_, runs)| runs).copied().filter(|run| is_within(run, manifest))
+    }
+
+    /// Gives the unused segments that no durable manifest names.
+    fn take_removable(&mut self) -> Vec<u32> {
+        let is_free = |number: &u32, _: &mut u32| self.saved.iter().all(|(_, named)| !named.contains(number));
+        self.unused.extract_if(.., is_free).map(|(number, _)| number).collect()
+    }
+}
+
+fn is_within((at, _): &Run, manifest: &Manifest) -> bool {
+    manifest.segments.get(&at.segment).is_some_and(|usage| at.offset < usage.size)
+}
+
+fn remove_if_present(disk: &dyn Disk, name: &str) -> Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => Ok(removed?),
+    }
+}
+
+impl Store {
+    /// Makes the latest commit durable, and removes the segments that it does not use. Commits may go on meanwhile.
+    /// After a failure the store takes no more writes.
+    pub fn checkpoint(&self) -> Result<()> {
+        let _turn = self.shared.checkpointing.lock();
+        let disk = &*self.writable_disk()?;
+        self.save_newest(disk).inspect_err(|fault| {
+            *self.shared.segments.lock() = Err(Fault::Retired(Box::new(fault.clone())));
+        })
+    }
+
+    /// The bytes that the next checkpoint syncs.
+    pub fn unsynced_bytes(&self) -> u64 {
+        let unsynced = self.shared.unsynced.lock();
+        unsynced.newest.iter().flat_map(|it| unsynced.runs_of(it)).map(|(at, _)| u64::from(at.size)).sum()
+    }
+
+    /// The size of the segments that the next checkpoint removes.
+    pub fn reclaimable_bytes(&self) -> u64 {
+        self.shared.unsynced.lock().unused.values().map(|size| u64::from(*size)).sum()
+    }
+
+    fn save_newest(&self, disk: &dyn Disk) -> Result<()> {
+        let mut unsynced = self.shared.unsynced.lock();
+        let Some(manifest) = unsynced.newest.take() else { return Ok(()) };
+        let dirty = BTreeSet::from_iter(unsynced.runs_of(&manifest).map(|(at, _)| at.segment));
+        let files = Vec::from_iter(dirty.iter().map(|number| unsynced.written[number].0.clone()));
+        let has_new_files = !dirty.is_subset(&unsynced.saved[0].1);
+        unsynced.saved.push(outline(&manifest));
+        drop(unsynced);
+
+        disk.sync_files(&files)?;
+        if has_new_files {
+            disk.sync()?;
+        }
+        manifest.save(disk)?;
+
+        let mut unsynced = self.shared.unsynced.lock();
+        unsynced.saved.remove(0);
+        unsynced.written.retain(|_, (_, runs)| {
+            runs.retain(|run| !is_within(run, &manifest));
+            !runs.is_empty()
+        });
+        let removable = unsynced.take_removable();
+        drop(unsynced);
+        self.remove_segments(removable)
+    }
+
+    /// Notes a commit whose records are written, and which has left these segments `unused`.
+    pub(super) fn note_commit(&self, manifest: Manifest, unused: BTreeMap<u32, u32>) {
+        let mut unsynced = self.shared.unsynced.lock();
+        unsynced.written.retain(|number, _| !unused.contains_key(number));
+        unsynced.unused.extend(unused);
+        unsynced.newest = Some(manifest);
+    }
+
+    /// Lets whoever opens the folder find the latest commit, though no checkpoint has saved it.
+    pub(super) fn publish_commit(&self) -> Result<()> {
+        let (manifest, mut unsynced) =
+            (self.shared.latest.read().manifest.clone(), self.shared.unsynced.lock());
+        let follows = unsynced.saved.iter().map(|(hash, _)| *hash).collect();
+        let body = encode(&Latest { follows, runs: unsynced.runs_of(&manifest).collect(), manifest });
+        let file = mem::take(&mut unsynced.latest).map_or_else(|| self.shared.disk.create(LATEST), Ok)?;
+        unsynced.latest = Some(file.clone());
+        let removable = unsynced.take_removable();
+        drop(unsynced);
+        file.write_at(0, &[MAGIC, &encode(&(&body, Hash::of(&body)))].concat())?;
+        self.remove_segments(removable)
+    }
+
+    fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
+        numbers
+            .into_iter()
+            .try_for_each(|number| remove_if_present(&*self.shared.disk, &segment::file_name(number)))
+    }
+}
+
+/// The latest commit that is whole in a folder. For a writer it is made durable.
+pub fn latest_manifest(disk: &dyn Disk, is_writer: bool) -> Result<Manifest> {
+    let durable = Manifest::load(disk)?;
+    let later = whole_after(disk, &durable, is_writer);
+    if is_writer {
+        if let Some((manifest, files)) = &later {
+            disk.sync_files(files)?;
+            disk.sync()?;
+            manifest.save(disk)?;
+        }
+        if disk.open_read_only(LATEST).is_ok() {
+            disk.remove(LATEST)?;
+        }
+    }
+    Ok(later.map_or(durable, |(manifest, _)| manifest))
+}
+
+/// The commit after the `durable` one, with the files that it has written to, if nothing of it is lost.
+///
+/// A writer writes each run over itself. After a failed sync, Linux can keep bytes readable that it will never send to
+/// the device, and let later syncs succeed without them.
+fn whole_after(
+    disk: &dyn Disk,
+    durable: &Manifest,
+    is_writer: bool,
+) -> Option<(Manifest, Vec<Arc<dyn DiskFile>>)> {
+    let bytes = disk.read(LATEST).ok()?;
+    let (body, hash) = <(Vec<u8>, Hash)>::deserialize(&mut bytes.strip_prefix(MAGIC)?).ok()?;
+    let Latest { follows, manifest, runs } =
+        borsh::from_slice(&body).ok().filter(|_| Hash::of(&body) == hash)?;
+    follows.contains(&outline(durable).0).then_some(())?;
+    let (mut files, mut buffer) = (Vec::new(), Vec::new());
+    for runs in runs.chunk_by(|(one, _), (other, _)| one.segment == other.segment) {
+        let name = segment::file_name(runs[0].0.segment);
+        let file = if is_writer { disk.open(&name) } else { disk.open_read_only(&name) }.ok()?;
+        for (at, checksum) in runs {
+            buffer.resize(file.size().ok()?.min(at.size.into()) as usize, 0);
+            file.read_at(at.offset.into(), &mut buffer).ok()?;
+            (buffer.len() == at.size as usize && crc32fast::hash(&buffer) == *checksum).then_some(())?;
+            if is_writer {
+                file.write_at(at.offset.into(), &buffer).ok()?;
+            }
+        }
+        files.push(file);
+    }
+    Some((manifest, files))
+}

@@ -1,0 +1,49 @@
+//! Commits that wait for no sync. A kill loses none of them, and a power cut none before the last checkpoint.
+
+use crate::{
+    faults::{commit_each, recover},
+    model::{Version, new_store},
+};
+use stepwise_state::{Disk, MemDisk};
+
+/// Every third commit is followed by a checkpoint.
+const EVERY: usize = 3;
+
+/// Gives `check` what a failure at each write leaves: the disk, the versions tried, and how many were acknowledged.
+fn fail_at_every_write(check: impl Fn(u64, &MemDisk, &[Version], usize)) {
+    for writes in 0.. {
+        let (disk, store) = new_store();
+        disk.fail_after(Some(writes));
+        let (versions, acknowledged) = commit_each(&store, 0, |tree, note| {
+            store.commit_unsynced(tree, note)?;
+            if note.len() % EVERY == 0 { store.checkpoint() } else { Ok(()) }
+        });
+        drop(store);
+        disk.fail_after(None);
+        let latest = disk.read("manifest.latest");
+        check(writes, &disk, &versions, acknowledged);
+        if acknowledged == versions.len() - 1 {
+            return assert!(latest.unwrap().starts_with(b"stepwise-latest-v1"));
+        }
+    }
+}
+
+#[test]
+fn power_loss_at_every_write_leaves_a_whole_commit_no_older_than_the_last_checkpoint() {
+    let lost = std::cell::Cell::new(0);
+    fail_at_every_write(|writes, disk, versions, acknowledged| {
+        disk.crash(writes);
+        let kept = recover(disk, versions, acknowledged / EVERY * EVERY).latest().1.len();
+        lost.set(lost.get() + acknowledged.saturating_sub(kept));
+    });
+    assert!(lost.get() > 0, "every commit was synced");
+}
+
+#[test]
+fn a_kill_loses_no_commit_and_what_the_restart_has_shown_survives_a_power_loss() {
+    fail_at_every_write(|writes, disk, versions, acknowledged| {
+        let shown = recover(disk, versions, acknowledged).latest().1.len();
+        disk.crash(writes);
+        recover(disk, versions, shown);
+    });
+}
