@@ -5,10 +5,13 @@
 
 use crate::Part;
 use borsh::{BorshDeserialize, BorshSerialize};
+use rayon::prelude::*;
 use std::collections::HashMap;
 use stepwise_types::{
-    Body, Hash, Header, Receipt, Receipts, Transaction, encode, encoded_body_hash, receipts_hash,
+    Body, Hash, Header, Receipt, Receipts, Transaction, encode, encode_large, encoded_body_hash,
+    receipts_hash,
 };
+use zstd::zstd_safe;
 
 /// Starts a packed block, and ends in the format's version. No plain body starts so, since none has that many messages.
 pub const MARK: [u8; 5] = [0xff, 0xff, 0xff, 0xff, 1];
@@ -21,6 +24,9 @@ const RANDOM_BYTES: usize = NONCE.end - NONCE.start + SIGNATURE_BYTES;
 
 /// Calls shrink no further at the next levels, which take longer.
 const LEVEL: i32 = 1;
+
+/// A column is cut into frames of this size, which all cores compress. Clients wait for that.
+const FRAME_BYTES: usize = 512 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Packed {
@@ -44,11 +50,19 @@ struct Compressed(Vec<u8>);
 
 impl Compressed {
     fn of(bytes: &[u8]) -> Self {
-        Self(zstd::bulk::compress(bytes, LEVEL).expect("the buffer has room for any bytes"))
+        let frame = |bytes| zstd::bulk::compress(bytes, LEVEL).expect("the buffer has room for any bytes");
+        if bytes.len() <= FRAME_BYTES {
+            return Self(frame(bytes));
+        }
+        Self(bytes.par_chunks(FRAME_BYTES).map(frame).collect::<Vec<_>>().concat())
     }
 
     fn open(&self, part: Part) -> Option<Vec<u8>> {
-        let size = usize::try_from(zstd::zstd_safe::get_frame_content_size(&self.0).ok()??).ok()?;
+        let (mut frames, mut size) = (&self.0[..], 0usize);
+        while !frames.is_empty() {
+            let frame = frames.split_off(..zstd_safe::find_frame_compressed_size(frames).ok()?)?;
+            size = size.checked_add(zstd_safe::get_frame_content_size(frame).ok()??.try_into().ok()?)?;
+        }
         (size <= part.max_bytes()).then(|| zstd::bulk::decompress(&self.0, size).ok())?
     }
 }
@@ -63,16 +77,38 @@ pub fn pack(chain_id: Hash, body: &Body, receipts: &Receipts) -> Option<Vec<u8>>
     {
         return None;
     }
+    let blank = || {
+        let mut blank = receipts.clone();
+        blank.list.iter_mut().for_each(|receipt| (receipt.id, receipt.expires) = (Hash([0; 32]), 0));
+        Compressed::of(&encode_large(&blank))
+    };
+    let (([signers, random], [places, lengths, texts]), receipts) =
+        rayon::join(|| columns(&body.transactions), blank);
+    let governance = Compressed::of(&encode(&body.governance));
+    Some(encode_large(&(
+        MARK,
+        Packed { chain_id, signers, random, places, lengths, texts, governance, receipts },
+    )))
+}
+
+/// The signers and the random bytes, and then the places, lengths and texts.
+fn columns(transactions: &[Transaction]) -> ([Vec<u8>; 2], [Compressed; 3]) {
     let [mut signers, mut places, mut lengths, mut texts, mut bytes] = <[Vec<u8>; 5]>::default();
-    let (mut known, mut random) = (HashMap::new(), Vec::with_capacity(RANDOM_BYTES * receipts.len()));
-    for transaction in &body.transactions {
+    let (mut known, mut random) = (
+        HashMap::with_hasher(foldhash::fast::RandomState::default()),
+        Vec::with_capacity(RANDOM_BYTES * transactions.len()),
+    );
+    texts.reserve(transactions.iter().map(|it| it.encoded_size() - SIGNER_BYTES - RANDOM_BYTES).sum());
+    for transaction in transactions {
         bytes.clear();
-        transaction.serialize(&mut bytes).ok()?;
+        transaction.serialize(&mut bytes).expect("a block's calls are short");
         let (unsigned, signature) = bytes.split_at(bytes.len() - SIGNATURE_BYTES);
-        let place = known.entry(*bytes.first_chunk::<SIGNER_BYTES>()?).or_insert_with_key(|signer| {
-            signers.extend(signer);
-            (signers.len() / SIGNER_BYTES - 1) as u32
-        });
+        let place = known
+            .entry(*bytes.first_chunk::<SIGNER_BYTES>().expect("it starts with its signer"))
+            .or_insert_with_key(|signer| {
+                signers.extend(signer);
+                (signers.len() / SIGNER_BYTES - 1) as u32
+            });
         places.extend(place.to_le_bytes());
         lengths.extend(((unsigned.len() - NONCE.end) as u32).to_le_bytes());
         random.extend_from_slice(&unsigned[NONCE]);
@@ -80,11 +116,7 @@ pub fn pack(chain_id: Hash, body: &Body, receipts: &Receipts) -> Option<Vec<u8>>
         texts.extend_from_slice(&unsigned[SIGNER_BYTES..NONCE.start]);
         texts.extend_from_slice(&unsigned[NONCE.end..]);
     }
-    let mut blank = receipts.clone();
-    blank.list.iter_mut().for_each(|receipt| (receipt.id, receipt.expires) = (Hash([0; 32]), 0));
-    let [places, lengths, texts, governance, receipts] =
-        [places, lengths, texts, encode(&body.governance), encode(&blank)].map(|it| Compressed::of(&it));
-    Some(encode(&(MARK, Packed { chain_id, signers, random, places, lengths, texts, governance, receipts })))
+    ([signers, random], [places, lengths, texts].map(|it| Compressed::of(&it)))
 }
 
 impl Packed {
@@ -136,4 +168,20 @@ pub fn fits(record: &[u8], header: &Header) -> bool {
         packed.receipts(&packed.body().filter(|body| encoded_body_hash(body) == header.body_hash)?)
     });
     receipts.is_some_and(|receipts| receipts_hash(&receipts) == header.receipts_hash)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_of_any_number_of_frames_opens_whole() {
+        for length in [0, FRAME_BYTES, FRAME_BYTES + 1, 3 * FRAME_BYTES] {
+            let bytes = Vec::from_iter((0..length).map(|at| (at * at / 7) as u8));
+            let mut column = Compressed::of(&bytes);
+            assert!(column.open(Part::Body) == Some(bytes));
+            column.0.pop();
+            assert!(column.open(Part::Body).is_none());
+        }
+    }
 }
