@@ -159,7 +159,7 @@ const PROTOCOL_2: Rules = Rules {
     corrects_conversions: true,
     checks_totals: true,
     shows_block: true,
-    max_transactions_bytes: 64 << 20,
+    max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
     transaction_weight: 6_000,
     stamps_return: true,
     allowance_quarters: 4,
@@ -190,7 +190,7 @@ const PROTOCOL_3: Rules = Rules {
 /// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
-    fingerprint: "c72c97073dde70011c69d297fbb61d31eb9115d0e13e9d0cf487c36a69615051",
+    fingerprint: "9e064d0c3aed7055b16e505d38193f5756f1bde0d2ed9a1e53ac8e6d0025b292",
     binds_branch: true,
     requires_marks: true,
     returns: true,
@@ -199,7 +199,6 @@ const PROTOCOL_4: Rules = Rules {
     fold_allowance_quarters: 28,
     skips_new_items: true,
     giants_go_first: true,
-    max_transactions_bytes: crate::limits::MAX_TRANSACTIONS_BYTES,
     changes_block_time: true,
     has_long_lives: true,
     keeps_registers: true,

@@ -16,7 +16,7 @@ use stepwise_types::{Hash, Height, PublicKey};
 pub const COPY_BLOCKS: Height = 3;
 
 /// Any peer may fill the clients' memory over this. Each also has an even part of as much again to itself.
-const MEMORY_DIVISOR: u64 = 2;
+const MEMORY_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub struct Copies {
