@@ -31,7 +31,7 @@ use stepwise_state::prefetch;
 use stepwise_types::{Block, Hash, Transaction};
 
 /// The signatures checked together: each core gets an equal share, within these bounds.
-const BATCH: RangeInclusive<usize> = 256..=4096;
+const BATCH: RangeInclusive<usize> = 256..=8192;
 
 /// Fewer signatures than this gain nothing from the wide library.
 const SMALLEST_WIDE_BATCH: usize = 4;
