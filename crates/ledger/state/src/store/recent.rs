@@ -144,6 +144,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn large_blocks_make_the_rings_grow_up_to_their_bound() {
+        let recent = Recent::default();
+        let location = |at: u32| Location { segment: 1, offset: at * 1000, size: 1000 };
+        let holds_first = |count| {
+            let mut ring = recent.ring(&[], location(0)).unwrap().lock();
+            (0..count).for_each(|at| ring.insert(location(at), &[7; 1000]));
+            (0..10).any(|at| ring.get(location(at)).is_some())
+        };
+        assert!(!holds_first(2000));
+        recent.fit(Range::Headers, 20_000, 1 << 20);
+        assert!(!holds_first(2000), "a small state needs no more");
+        recent.fit(Range::Headers, 20_000, 1 << 30);
+        assert!(holds_first(2000));
+        recent.fit(Range::Headers, 1 << 20, 1 << 40);
+        assert!(holds_first(8000) && !holds_first(17_000));
+    }
+
+    #[test]
     fn a_ring_gives_a_record_as_it_was_put_or_not_at_all() {
         let recent = Recent::default();
         for longest in [2 << 10, 24 << 10] {

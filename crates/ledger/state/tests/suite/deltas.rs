@@ -143,3 +143,25 @@ fn is_of_pages(version: &Version, file: &[u8]) -> bool {
     let ends = std::collections::BTreeSet::from_iter(version.items[0].values().map(|value| &value[40..80]));
     file.windows(40).any(|bytes| ends.contains(bytes))
 }
+
+#[test]
+fn an_edit_of_cached_branches_changes_neither_its_parent_nor_a_rival() {
+    let ((disk, store), mut random) = (new_store(), random(3));
+    let mut parent = committed(&store, &mut random);
+    for round in 0..6 {
+        let rivals = std::thread::scope(|scope| {
+            let parent = &parent;
+            let rival = |seed| scope.spawn(move || pay(parent, &mut crate::model::random(seed), 150));
+            let rivals = [2 * round, 2 * round + 1].map(rival);
+            for (key, value) in &parent.items[0] {
+                assert_eq!(parent.tree.get(Range::Headers, key).unwrap().unwrap(), value);
+            }
+            rivals.map(|it| it.join().unwrap())
+        });
+        let [winner, loser] = rivals;
+        store.commit(&winner.tree, b"").unwrap();
+        [&parent, &loser, &winner].into_iter().for_each(|it| it.check_tree(&it.tree));
+        check_from_disk(&disk, &winner);
+        parent = winner;
+    }
+}
