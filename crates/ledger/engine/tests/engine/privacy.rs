@@ -24,3 +24,24 @@ fn all_through_a_fold_the_owner_gets_the_plain_answer_and_another_member_one_ref
         assert!(waits > 0, "the large account waits at first");
     }
 }
+
+#[test]
+fn only_its_owner_reads_a_list_of_accounts_or_a_position() {
+    let mut chain = Chain::on_v2(&accounts(3, 2));
+    for name in ["marrow-v3", "marrow-v4"] {
+        chain.prepare(name);
+        chain.sweep();
+    }
+    chain.block(0, &[]);
+    for name in ["accounts", "position"] {
+        let query = json!({name: {"owner": member().public()}}).to_string();
+        assert_eq!(
+            chain.state.query_as(Some(member().public()), &query).unwrap(),
+            chain.state.query(&query).unwrap()
+        );
+        assert!(matches!(
+            chain.state.query_as(Some(validator(9).public()), &query),
+            Err(QueryError::Private)
+        ));
+    }
+}
