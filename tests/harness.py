@@ -74,14 +74,20 @@ def own_ports(count):
 
 
 class Devnet:
-    """A network in `folder/net`, founded on `folder/genesis`. Commands run in `folder`."""
+    """A network in `folder/net`, founded on `folder/genesis` or what `modules` make of it.
 
-    def __init__(self, folder, accounts=2000, block_time="300ms", validators=4, options=()):
+    Commands run in `folder`.
+    """
+
+    def __init__(self, folder, accounts=2000, block_time="300ms", validators=4, options=(), modules=()):
         self.folder = folder
         self.run(
             "genesis", "generate", "--profile=standin", f"--accounts={accounts}", "--seed=7", "--out=genesis"
         )
-        plan = ["--genesis=genesis", f"--block-time={block_time}", f"--validators={validators}"]
+        for old, new in zip(["genesis", *modules], modules, strict=False):
+            self.run("migrate", "--snapshot", old, "--code", RUNTIMES / f"{new}.wasm", "--out", new)
+        start = [f"--genesis={modules[-1]}", "--keys=genesis"] if modules else ["--genesis=genesis"]
+        plan = [*start, f"--block-time={block_time}", f"--validators={validators}"]
         manifest = self.run("devnet", "up", "--dir=net", *plan, *options)
         self.apis = [node["api"] for node in manifest["nodes"]]
         self.homes = [Path(node["home"]) for node in manifest["nodes"]]

@@ -17,7 +17,7 @@ mod wire;
 
 pub use fold::{Folded, MAX_FOLD_ENTRIES, NewEntry};
 pub use manifest::Manifest;
-pub use rate::{RATE_SECTION, Rate};
+pub use rate::{RATE_SECTION, ROUNDING, Rate};
 pub use registers::{ANSWER_BYTES, MAX_CELLS, MAX_GUARDS, MAX_REGISTERS, REGISTERS_SECTION};
 pub use registers::{Ask, Cell, Gift, Listed, Located, Register, RegisterKind, Request, Term};
 pub use totals::{Bucket, Imbalance, imbalance};

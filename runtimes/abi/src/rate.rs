@@ -9,7 +9,7 @@ use core::fmt;
 pub const RATE_SECTION: &str = "stepwise-rate";
 
 /// The asset in which rounding is booked. It counts the last decimal place of the rate.
-const ROUNDING: &[u8] = b"rounding";
+pub const ROUNDING: &[u8] = b"rounding";
 
 /// Its buckets: what the holders of converted amounts have lost, and what they have gained, which counts as negative.
 const DOWN: &[u8] = b"down";

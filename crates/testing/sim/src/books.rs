@@ -31,7 +31,7 @@ pub enum Question {
 #[derive(Clone, Default)]
 pub struct Books(pub(crate) BTreeMap<String, Account>);
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Account {
     pub owner: PublicKey,
     pub balance: u64,
@@ -39,6 +39,10 @@ pub struct Account {
     pub holds: BTreeMap<u64, (u64, Arc<str>)>,
     /// The expiry of each hold that has one.
     pub expiries: BTreeMap<u64, u64>,
+    /// What layout 5 charges for its balance at H-1, until a call takes that from the balance.
+    pub charge: u64,
+    /// The charge from then on, until the treasury collects it.
+    pub owed: u64,
 }
 
 impl Call {
@@ -95,6 +99,11 @@ impl Account {
         Some(row)
     }
 
+    pub fn assess(&mut self) {
+        self.balance -= self.charge;
+        self.owed += std::mem::take(&mut self.charge);
+    }
+
     pub fn release(&mut self, hold: u64) -> Option<()> {
         self.balance += self.holds.remove(&hold)?.0;
         self.expiries.remove(&hold);
@@ -125,7 +134,23 @@ impl Books {
 
     /// Runs a call, and says whether `outcome` is the right one.
     pub(crate) fn confirms(&mut self, signer: &PublicKey, call: &Call, outcome: &Outcome) -> bool {
-        self.run(signer, call).is_some() == (*outcome == Outcome::Succeeded)
+        let named = match call {
+            Call::Open { .. } => vec![],
+            Call::Transfer { from, to, .. } => vec![from, to],
+            Call::PlaceHold { account, .. }
+            | Call::PlaceExpiring { account, .. }
+            | Call::ReleaseHold { account, .. } => vec![account],
+        };
+        let mut uncharged = Vec::new();
+        for id in named {
+            if let Some(account) = self.0.get_mut(id).filter(|account| account.charge > 0) {
+                uncharged.push((id.clone(), account.clone()));
+                account.assess();
+            }
+        }
+        let succeeds = self.run(signer, call).is_some();
+        self.0.extend(uncharged.into_iter().filter(|_| !succeeds));
+        succeeds == (*outcome == Outcome::Succeeded)
     }
 
     /// Gives nothing, and changes nothing, if the call must fail.
@@ -133,10 +158,7 @@ impl Books {
         match call {
             Call::Open { account } => {
                 (!self.0.contains_key(account)).then_some(())?;
-                self.0.insert(
-                    account.clone(),
-                    Account { owner: *signer, balance: 0, holds: BTreeMap::new(), expiries: BTreeMap::new() },
-                );
+                self.0.insert(account.clone(), Account { owner: *signer, ..Account::default() });
             }
             Call::Transfer { from, to, amount } => {
                 self.0.get(to)?;

@@ -59,8 +59,11 @@ pub const V4: &[u8] = module!("marrow-v4");
 /// Other rules on its layout.
 pub const V4_1: &[u8] = module!("marrow-v4.1");
 
-/// The next layout, which carries its schedule. No run lasts until its own jobs begin.
+/// The next layout, which carries its schedule, and charges every account once.
 pub const V5: &[u8] = module!("marrow-jobs");
+
+/// The account that collects those charges.
+pub const TREASURY: &str = "treasury";
 
 /// Other rules on the layout of v2.
 pub const V2_1: &[u8] = module!("marrow-v2.1");

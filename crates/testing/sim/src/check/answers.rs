@@ -25,7 +25,7 @@ pub fn check(record: &Record) -> Result<()> {
     let mut by_height = vec![record.books.clone()];
     for (height, entry) in (1..).zip(&record.chain) {
         let mut books = by_height[height - 1].clone();
-        schedules::expire(&mut books, entry)
+        schedules::run(&mut books, &record.chain[..height])
             .with_context(|| format!("in block {height}, a scheduled call is wrong"))?;
         for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
             let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;

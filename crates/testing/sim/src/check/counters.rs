@@ -23,11 +23,15 @@ pub fn check(record: &Record) -> Result<()> {
             true => pair[1].passed.max(accounts),
             false => now.swept.saturating_sub(before.swept),
         };
+        let is_filing = pair[1].state.system().open_migration().is_some_and(|it| it.is_filing());
         let rules = [
             ("the total is the number of items that had the layout before", total == before.total),
             ("the counters add up to the total", total == now.done() + parked + remaining),
             ("the old items are those parked or remaining", old_items == parked + remaining),
-            ("it is finished when no old item is left", (now.phase == Phase::Finished) == (old_items == 0)),
+            (
+                "it is finished when no old item is left, and no cell to file",
+                (now.phase == Phase::Finished) == (old_items == 0 && !is_filing),
+            ),
             (
                 "no counter goes back",
                 now.swept >= before.swept

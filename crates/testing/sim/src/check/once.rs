@@ -39,6 +39,11 @@ pub fn check(record: &Record) -> Result<()> {
             }
             // The checker of keys judges this.
             Said::Rejected(_, Rejection::NotItsKey { .. }) => true,
+            // A node that lags may still run v3.
+            Said::Rejected(_, Rejection::Malformed(_)) => {
+                matches!(record.calls.get(id), Some(crate::Call::PlaceExpiring { .. }))
+                    && record.chain.iter().take(*served as usize).all(|entry| entry.layout < 4)
+            }
             _ => false,
         };
         ensure!(is_right, "the chain has {truth:?}, against {answer:?}");

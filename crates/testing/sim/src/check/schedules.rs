@@ -1,6 +1,7 @@
-//! The part of the books that concerns registers: holds expire once, never early and soon, and every index and sum is right.
+//! The part of the books that concerns registers: holds expire once, never early and soon, each account is charged once, and
+//! every index and sum is right.
 
-use crate::{Books, Final};
+use crate::{Books, Final, modules::TREASURY};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -9,8 +10,13 @@ use stepwise_types::{Outcome, postings::Origin};
 /// The blocks for which a hold may outlive its expiry.
 const PATIENCE_BLOCKS: usize = 15;
 
-/// Applies a block's scheduled calls.
-pub fn expire(books: &mut Books, entry: &Final) -> Result<()> {
+/// Applies the scheduled calls of the last block of `chain`. If layout 5 begins there, it first works out every charge.
+pub fn run(books: &mut Books, chain: &[Final]) -> Result<()> {
+    let [.., parent, entry] = chain else { return Ok(()) };
+    for account in books.0.values_mut().filter(|_| (parent.layout, entry.layout) == (4, 5)) {
+        let is_dormant = account.balance < 500 && account.holds.is_empty();
+        account.charge = if is_dormant { account.balance } else { account.balance / 1000 };
+    }
     for posted in entry
         .receipts
         .postings
@@ -20,14 +26,26 @@ pub fn expire(books: &mut Books, entry: &Final) -> Result<()> {
         .filter(|it| it.origin == Origin::Schedule)
     {
         let (text, outcome) = posted.unsigned.context("it has no text")?;
-        let due = &serde_json::from_str::<Value>(&text)?["due"];
+        let (due, has_treasury) =
+            (&serde_json::from_str::<Value>(&text)?["due"], books.0.contains_key(TREASURY));
         let account =
             due["account"].as_str().and_then(|id| books.0.get_mut(id)).context("no such account")?;
-        let hold =
-            u64::from_str_radix(due["entry"].as_str().and_then(|key| key.get(8..)).unwrap_or_default(), 16)?;
-        let is_due = account.expiries.get(&hold).is_some_and(|time| *time <= entry.block.header.time_ms);
-        ensure!(is_due && outcome == Outcome::Succeeded, "{text} ended as {outcome:?}, and is due: {is_due}");
-        account.release(hold);
+        let hold = due["entry"].as_str().and_then(|key| u64::from_str_radix(key.get(8..)?, 16).ok());
+        let has_expired =
+            |hold| account.expiries.get(&hold).is_some_and(|time| *time <= entry.block.header.time_ms);
+        ensure!(hold.map_or(account.charge + account.owed > 0, has_expired), "{text} is not due");
+        ensure!(
+            (outcome == Outcome::Succeeded) == (hold.is_some() || has_treasury),
+            "{text} ended as {outcome:?}"
+        );
+        if let Some(hold) = hold {
+            account.assess();
+            account.release(hold);
+        } else if has_treasury {
+            account.assess();
+            let owed = std::mem::take(&mut account.owed);
+            books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.balance += owed);
+        }
     }
     Ok(())
 }

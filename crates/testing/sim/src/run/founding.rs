@@ -88,12 +88,7 @@ fn draw_accounts(scenario: &Scenario, members: &[SecretKey], random: &mut ChaCha
         let balance = if index == MARKED { MARK } else { random.random_range(0..3000) };
         (
             account_id(index),
-            Account {
-                owner: members[index % members.len()].public(),
-                balance,
-                holds,
-                expiries: Default::default(),
-            },
+            Account { owner: members[index % members.len()].public(), balance, holds, ..Account::default() },
         )
     };
     Books((0..scenario.accounts).map(account).collect())

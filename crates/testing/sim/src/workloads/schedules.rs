@@ -5,14 +5,14 @@ use super::{
     upgrade::enact,
 };
 use crate::{
-    Call,
-    modules::{V2, V3, V4, V4_1, V5},
+    Call, Question,
+    modules::{TREASURY, V2, V3, V4, V4_1, V5},
     run::{World, account_id},
 };
 use futures::future::join_all;
-use stepwise_types::governance::Ceiling;
+use stepwise_types::{due::Overdue, governance::Ceiling};
 
-/// Returns once the last migration has finished. Only those that build registers get the `ceiling`.
+/// Returns once the last migration and its charges have finished. Only those that build registers get the `ceiling`.
 pub async fn upgrade(world: &World, ceiling: Ceiling) {
     for (code, layout) in [(V2.sound, 2), (V3.sound, 3), (V4, 4), (V4_1, 4), (V5, 5)] {
         if world.latest().system().layout <= layout {
@@ -20,6 +20,13 @@ pub async fn upgrade(world: &World, ceiling: Ceiling) {
             world.wait(|state| state.system().open_migration().is_none()).await;
         }
     }
+    // The scheduled calls of the charges fail until then.
+    let question = Question::Account { account: TREASURY.into() }.text();
+    while world.latest().query(&question).is_ok_and(|answer| answer == "null") {
+        follow(world, &world.sign(0, Call::Open { account: TREASURY.into() }, 10)).await;
+    }
+    let is_done = |due: Vec<Overdue>| due.iter().all(|it| it.schedule == "expiry");
+    world.wait(|state| state.due_by(state.header().time_ms).is_ok_and(is_done)).await;
 }
 
 /// Places several holds with one expiry at a time. Other clients release some of them first, and use their ids again.

@@ -7,7 +7,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
 };
-use stepwise_abi::Holding;
+use stepwise_abi::{Holding, ROUNDING};
 use stepwise_engine::State;
 
 /// Marrow's buckets that add up to an asset's total.
@@ -153,9 +153,12 @@ impl Money {
         Self { changed_by_calls: assets.into_iter().map(describe).collect(), totals }
     }
 
-    /// The assets whose total changed otherwise than their recorded supply did.
+    /// The assets whose total changed otherwise than their recorded supply did. The host has checked the rounding of a rate
+    /// against the two assets, in every call.
     pub(crate) fn unexplained(&self) -> impl Iterator<Item = &AssetChange> {
-        self.changed_by_calls.iter().filter(|it| it.change != it.issued && it.change != "0")
+        self.changed_by_calls
+            .iter()
+            .filter(|it| it.change != it.issued && it.change != "0" && it.asset.as_bytes() != ROUNDING)
     }
 }
 
