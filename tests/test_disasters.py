@@ -187,6 +187,30 @@ def test_approvals_from_blocks_that_were_given_up_do_not_count_again(site: Site)
     site.run("upgrade", "cancel", ALL)
 
 
+def test_an_index_of_statements_forgets_the_payments_that_were_given_up(site: Site) -> None:
+    def pay(amount: int) -> int:
+        call = {"transfer": {"from": "DE77100000000000000000", "to": "ann", "amount": amount}}
+        return int(site.run("tx", "send", json.dumps(call), "--key=genesis/keys")["height"])
+
+    def balances_up_to(height: int, name: str) -> list[str]:
+        """Asks a new follower, which takes over the index of the one before."""
+        api, home = follower(site, site.folder / name), site.folder / name
+        (home / "statements").symlink_to(site.folder / "index")
+        with running([PROGRAM, "node", "--home", home, "--statements"], home / "own.log"):
+            url = f"http://{api}/v1/statement?account=ann&from=1&to={height}"
+            statement = json.loads(eventually("the statement", lambda: fetch(url)))
+        return [it["postings"][0]["after"] for it in statement["calls"]] + [statement["closing"][0]["amount"]]
+
+    def work() -> None:
+        assert balances_up_to(pay(20), "before") == ["1", "21", "21"]
+
+    (site.folder / "index").mkdir()
+    site.run("tx", "send", '{"open": {"account": "ann"}}', "--key=net/keys/0.key")
+    pay(1)
+    lose_the_blocks_of(site, work)
+    assert balances_up_to(pay(300), "after") == ["1", "301", "301"]
+
+
 def test_a_payment_that_is_signed_offline_runs_after_a_loss(site: Site) -> None:
     def send(*options: str) -> CompletedProcess[str]:
         terms = ["--key=net/keys/0.key", "--chain-id", site.chain_id, f"--expires={site.go_on(0) + 50}"]

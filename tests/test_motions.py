@@ -589,8 +589,12 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
         progress = net.chain()["correction"]
         assert ended.returncode == 0 and progress["next"] == progress["terms"]["calls"], ended.stderr
 
-        # A copy of the ledger that read on would lack what the correction changed.
         page = net.run("feed", "--from=1")
+        if protocol == 4:
+            listed = [(it["origin"], it["status"], "postings" in it) for it in page["calls"]]
+            assert listed == [("correction", "succeeded", True)] * progress["terms"]["calls"]
+            return
+        # A copy of the ledger that read on would lack what the correction changed.
         ended = attempt("--json", "feed", "--from", page["next"], "--node", net.apis[0])
         assert json.loads(ended.stdout)["type"] == "urn:stepwise:corrected"
         later = net.run("feed", "--from", page["next"], "--past-corrections")

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use stepwise_chain::{History, Retention};
 use stepwise_engine::{Fault, State, Totals};
 use stepwise_fixtures::ledger::{Chain as Ledger, *};
+use stepwise_fixtures::tally::{DUST, Tally, opening};
 use stepwise_state::MemDisk;
 use stepwise_statements::{Chain, Error, Index, Listed, NodeChain, Result};
 use stepwise_trust::Cut;
@@ -159,6 +160,30 @@ fn statements_hold_on_both_sides_of_a_seed_through_a_return_and_a_fold() {
         check(&index, (&ledger, &chain), "a9", 1, tip);
         let latest = index.balance(&chain, BalanceRequest { account: "a0".into(), at: None }).unwrap();
         assert_eq!((latest.height, latest.balances[0].amount.0), (tip, ledger.balance("a0").into()));
+    }
+}
+
+#[test]
+fn money_that_a_conversion_takes_is_dated_at_the_upgrade_wherever_the_sweep_is() {
+    let mut ledger = Ledger::of_code(&Tally::new(1, &[]).code());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    ledger.prepare_code(Tally { gives: true, ..Tally::new(2, &[DUST]) }.code(), Mode::Final);
+    let upgrade = ledger.state.height() + 1;
+    for steps in [0, 1] {
+        ledger.block(steps, &[json!({"pay": {"account": "a47", "to": "a48", "amount": 3}})]);
+    }
+    assert_eq!((ledger.phase(), ledger.sweep()), (Phase::Migrating, Phase::Finished));
+    ledger.block(0, &[json!({"collect": {"account": "a50", "key": 3, "extra": 0}})]);
+    let last = ledger.state.height();
+    for (seed, tip) in [(0, upgrade), (upgrade, upgrade + 1), (upgrade + 1, last), (last, last)] {
+        let ((_dir, index), chain) = (index(), node(&ledger, 0, tip));
+        assert!(index.grow(&node(&ledger, 0, seed)).unwrap());
+        catch_up(&index, &chain);
+        (40..60).for_each(|number| check(&index, (&ledger, &chain), &format!("a{number}"), upgrade, tip));
+        let asked = StatementRequest { account: "a47".into(), ..request(upgrade, upgrade) };
+        let calls = statement(&index, &chain, asked).unwrap().page.calls.into_iter();
+        let lines = Vec::from_iter(calls.map(|it| (it.origin.unwrap(), it.postings.unwrap()[0].after.0)));
+        assert_eq!(lines, [(CallOrigin::Conversion, 540), (CallOrigin::Member, 537)]);
     }
 }
 

@@ -36,7 +36,9 @@ pub enum Withheld {
     #[error("its upgrade moves money, and an account waits for a repair")]
     Parked,
     /// Only an older state can.
-    #[error("its upgrade moved money to a pot that has since been retired, together with the record of that")]
+    #[error(
+        "its upgrade moved money to a pot that may since have been retired, together with the record of that"
+    )]
     Retired,
 }
 
@@ -80,10 +82,13 @@ impl State {
         let Some(pot) = self.first_new_pot(&parent.code_hash, &header.code_hash)? else {
             return Ok(Ok(GiftPage::default()));
         };
-        if !self.system.registers().contains(&pot) {
+        let layout = self.compiled(&header.code_hash)?.manifest().layout;
+        // One later layout may have retired the pot, and another declared it again.
+        let may_be_another =
+            self.system.layout.abs_diff(layout) > 1 && self.gifts(layout, &[]).next().is_none();
+        if may_be_another || !self.system.registers().contains(&pot) {
             return Ok(Err(Withheld::Retired));
         }
-        let layout = self.compiled(&header.code_hash)?.manifest().layout;
         let last = from.saturating_add(u128::MAX / u128::from(header.migration.total / PAGE_ITEMS + 1));
         let position = |key: &[u8; 32]| u128::from_be_bytes(key.as_chunks().0[0]);
         let mut found = BTreeMap::new();

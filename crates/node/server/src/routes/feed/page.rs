@@ -154,3 +154,110 @@ fn pruned(history: &History, height: Height) -> End {
         format!("block {height} is gone, and {held}; ask another node or an archive"),
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::Subject, *};
+    use serde_json::json;
+    use stepwise_fixtures::{ledger::Chain, tally::*};
+    use stepwise_types::{Phase, api::CallOrigin, governance::Mode};
+
+    /// Reads one block in pages of `limit`, and passes each cursor on as text.
+    fn read(
+        chain: &Chain,
+        height: Height,
+        limit: usize,
+        account: Option<&str>,
+    ) -> Result<Vec<FinalCall>, Problem> {
+        let history =
+            &History::open(std::sync::Arc::new(stepwise_state::MemDisk::new()), Default::default()).unwrap();
+        chain.history.iter().for_each(|(block, receipts, _)| history.append(block, receipts, None).unwrap());
+        let (state, cache, mut calls, mut next) =
+            (&chain.state, &Cache::default(), Vec::new(), height.to_string());
+        loop {
+            let subject = Subject { account: account.map(str::to_owned), ..Subject::default() };
+            let filter = Filter::new(subject, state, cache).unwrap()?;
+            let reading = Reading { state, history, cache, filter, limit, past_corrections: false };
+            let page = reading.page(next.parse().unwrap()).unwrap()?;
+            assert!(page.calls.len() <= limit);
+            calls.extend(page.calls.into_iter().filter(|call| call.height == height));
+            if page.complete_height >= height {
+                return Ok(calls);
+            }
+            next = Cursor { issuer: stepwise_types::api::Issuer::Chain, ..page.next }.to_string();
+        }
+    }
+
+    /// Goes up to the first block of an upgrade, which has two payments.
+    fn upgraded(module: &Tally) -> Chain {
+        let mut chain = Chain::of_code(&Tally::new(1, &[]).code());
+        opening().chunks(70).for_each(|calls| drop(chain.block(0, calls)));
+        chain.prepare_code(module.code(), Mode::Final);
+        chain.block(0, &vec![json!({"pay": {"account": "a47", "to": "a48", "amount": 3}}); 2]);
+        chain
+    }
+
+    #[test]
+    fn conversions_come_first_and_are_the_same_for_any_page_size_filter_and_progress() {
+        let mut chain = upgraded(&Tally { gives: true, ..Tally::new(2, &[DUST]) });
+        let height = chain.state.height();
+        let all = read(&chain, height, 1000, None).unwrap();
+        let given = all.iter().take_while(|call| call.origin == Some(CallOrigin::Conversion)).count();
+        assert!(given > 70 && all.iter().map(|call| call.index).eq(0..given + 2));
+        for steps in [1, u32::MAX] {
+            chain.block(steps, &[]);
+            [1, given, given + 1]
+                .into_iter()
+                .for_each(|limit| assert_eq!(read(&chain, height, limit, None).unwrap(), all));
+            let own = read(&chain, height, 1, Some("a47")).unwrap();
+            assert!(own.len() == 3 && own.iter().all(|call| all[call.index].id == call.id));
+        }
+
+        assert_eq!(chain.sweep(), Phase::Finished);
+        chain.block(0, &[2, 3].map(|key| json!({"collect": {"account": "a50", "key": key, "extra": 0}})));
+        for later in [Tally::new(3, &[]), Tally::new(4, &[DUST])] {
+            chain.prepare_code(later.code(), Mode::Final);
+            chain.sweep();
+            assert!(read(&chain, height, 1000, None).unwrap_err().is(Cause::Pruned));
+        }
+    }
+
+    #[test]
+    fn the_feed_waits_for_the_repair_of_an_account_that_may_give_money() {
+        let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
+        let (mut chain, sound) = (upgraded(&faulty), upgraded(&faulty.repaired()));
+        let height = chain.state.height();
+        assert!(read(&chain, height, 1000, None).unwrap_err().is(Cause::Parked));
+        chain.prepare_code(faulty.repaired().code(), Mode::Final);
+        chain.block(0, &[]);
+        assert_eq!(read(&chain, height, 1000, None).unwrap(), read(&sound, height, 1000, None).unwrap());
+    }
+
+    #[test]
+    fn before_protocol_4_a_call_has_the_fields_of_0_6_0_and_cannot_be_filtered() {
+        let mut chain = Chain::on_protocol(3, &stepwise_fixtures::ledger::accounts(3, 0));
+        chain.block(0, &[stepwise_fixtures::ledger::transfer("a1", "a2", 1)]);
+        assert_eq!(json!(read(&chain, 1, 9, None).unwrap()[0]).as_object().unwrap().len(), 10);
+        assert!(read(&chain, 1, 9, Some("a2")).unwrap_err().is(Cause::NoPostings));
+    }
+
+    #[test]
+    fn a_released_module_that_does_not_describe_its_buckets_has_postings_too() {
+        use stepwise_fixtures::ledger::{code, member};
+        let mut chain = Chain::of_code(&code("../released/marrow-v2"));
+        assert!(chain.state.runtime().unwrap().buckets().is_none());
+        let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+        assert_eq!(chain.decide(stepwise_types::governance::Action::Call(add.to_string())), None);
+        chain.block(
+            0,
+            &[
+                json!({"open": {"account": "a"}}),
+                json!({"issue": {"currency": "USD", "to": "a", "amount": 5}}),
+            ],
+        );
+        let calls = read(&chain, 2, 9, Some("a")).unwrap();
+        let posting =
+            json!({"account": "a", "asset": "USD", "bucket": "available", "before": "0", "after": "5"});
+        assert_eq!(json!(calls[0].postings), json!([posting]));
+    }
+}
