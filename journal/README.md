@@ -84,6 +84,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
 | [changing-the-block-time.md](decisions/changing-the-block-time.md) | The block time changes by a motion, and a transaction can outlive 100 blocks |
 | [fewer-syncs.md](decisions/fewer-syncs.md) | A block makes about a dozen syncs, and waits for three |
+| [postings.md](decisions/postings.md) | Postings ride with the receipts, and the sweep makes none |
+| [statements.md](decisions/statements.md) | The index of statements is a seed plus postings, in fjall |
 
 | File | Findings of |
 |---|---|
@@ -129,6 +131,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
 | [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
 | [replaced-tests-sync.md](decisions/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
+| [replaced-tests-postings.md](decisions/replaced-tests-postings.md) | Tests that postings changed |
 
 ## Bugs
 
@@ -261,6 +264,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [openapi-empty-objects.md](bugs/clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
 | [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
 | [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
+| [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
 
 ### Clocks
 

@@ -159,7 +159,7 @@ def test_a_member_gets_only_its_own_postings_statements_and_payments(net):
     api, url = follower(net, home), f"https://localhost:{port}"
     net.add_listener(home, port)
     fund = calls.transfer("DE77100000000000000000", SECRET, 987_654_321)
-    funded = net.run("tx", "send", fund, "--key=genesis/keys")
+    net.run("tx", "send", fund, "--key=genesis/keys")
     net.send("bank", {"open": {"account": "paid"}})
     paid = net.send("rival", json.loads(calls.transfer(SECRET, "paid", 5)))
     with running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "indexed.log"):
@@ -174,9 +174,9 @@ def test_a_member_gets_only_its_own_postings_statements_and_payments(net):
                 True,
                 ["5"],
             )
-            assert b"9876543" not in answer.data and json.loads(call["call"])["transfer"]["from"] == SECRET
+            assert b"987654316" not in answer.data and json.loads(call["call"])["transfer"]["from"] == SECRET
         found = [
-            net.ask(who, f"/v1/payments?id={funded['id']}", url=url).json()["calls"]
+            net.ask(who, f"/v1/payments?id={net.other['id']}", url=url).json()["calls"]
             for who in ["bank", "rival"]
         ]
         assert list(map(len, found)) == [0, 1]

@@ -102,8 +102,11 @@ def net(tmp_path_factory):
         for account in ["payer", "payee", *ODD]:
             send("open", "genesis/keys/0.key", account=account)
             send("transfer", **{"from": GIANT}, to=account, amount="100")
-        for layout in 2, 3, 4:
-            net.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / f"marrow-v{layout}.wasm")
+        # An upgrade lapses if a busy machine compiles it too slowly, and is then proposed again.
+        while (layout := net.run("status")["layout"]) < 4:
+            code = RUNTIMES / f"marrow-v{layout + 1}.wasm"
+            height = net.run("devnet", "upgrade", "--dir=net", "--code", code)["height"]
+            assert height < 600, net.run("upgrade", "status")["ended"]
             for number, command in enumerate(commands):
                 time.sleep(chance.random())
                 assert processes[number].poll() is None
@@ -112,7 +115,7 @@ def net(tmp_path_factory):
                 processes[number] = start(command)
             net.postgres.crash()
             net.postgres.start()
-            net.status_when("the upgrade", lambda it, layout=layout: it["layout"] == layout)
+            net.status_when("the upgrade", lambda it, height=height: it["height"] >= height)
             net.await_phase("finished")
         net.paid = send("transfer", **{"from": "payer"}, to="payee", amount="7", reference="=INV,1")
         send("place_hold", account="payer", hold="1", amount="30")

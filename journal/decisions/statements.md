@@ -5,7 +5,7 @@ A statement needs balances at both ends of a period, and must never leave a bloc
 ## The store
 
 Each transfer adds three records under random keys: two accounts and an id. That suits a log-structured tree, and not a B-tree such as redb or SQLite, which rewrites a page for each. RocksDB would add a large C++ build.
-fjall is pure Rust. Only it was built and measured: INDEX
+fjall is pure Rust. Only it was built.
 
 ## Balances
 

@@ -9,7 +9,7 @@
 use crate::Outcome;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use smallvec::{Array, SmallVec};
 use std::io;
 
 /// An account's id is stored as a place in the call's text, if it stands in quotes within this many bytes of the start.
@@ -72,11 +72,9 @@ impl CallPostings {
         let flags = u128::from(after < before) * FALLS + u128::from(entry.is_some()) * IN_ENTRY;
         put(out, (pair as u128) << FLAG_BITS | flags);
         put(out, id.len() as u128);
-        let mut quoted = call.as_bytes()[..call.len().min(SEARCHED_BYTES)].windows(id.len() + 2);
-        let quote = quoted
-            .position(|text| text[0] == b'"' && text[id.len() + 1] == b'"' && text[1..].starts_with(id));
-        put(out, quote.map_or(0, |quote| quote as u128 + 1));
-        if quote.is_none() {
+        let place = quoted_place(call.as_bytes(), id);
+        put(out, place.unwrap_or(0) as u128);
+        if place.is_none() {
             out.extend_from_slice(id);
         }
         entry.into_iter().for_each(|key| put_string(out, key));
@@ -165,7 +163,7 @@ impl Postings {
 /// Collects a block's postings.
 #[derive(Debug, Default)]
 pub struct PostingsWriter {
-    bytes: Vec<u8>,
+    bytes: SmallVec<[u8; 0]>,
     last_names: Vec<u8>,
 }
 
@@ -196,7 +194,7 @@ impl PostingsWriter {
 
     /// All that it has collected.
     pub fn finish(self) -> Postings {
-        Postings(self.bytes)
+        Postings(self.bytes.into_vec())
     }
 }
 
@@ -211,19 +209,33 @@ fn take_all<'a, T>(
     })
 }
 
+/// Where `id` first stands between quotes.
+#[inline]
+fn quoted_place(call: &[u8], id: &[u8]) -> Option<usize> {
+    let text = &call[..call.len().min(SEARCHED_BYTES)];
+    memchr::memchr_iter(*id.first().unwrap_or(&b'"'), text).find(|&place| {
+        text[..place].ends_with(b"\"")
+            && text.get(place + id.len()) == Some(&b'"')
+            && text[place..].starts_with(id)
+    })
+}
+
 fn pairs(mut names: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || Some((take_string(&mut names)?, take_string(&mut names)?)))
 }
 
 #[inline]
-fn put(out: &mut impl Extend<u8>, number: u128) {
-    out.extend(unsigned_varint::encode::u128(number, &mut [0; _]).iter().copied());
+fn put(out: &mut SmallVec<impl Array<Item = u8>>, number: u128) {
+    match number {
+        ..0x80 => out.push(number as u8),
+        _ => out.extend_from_slice(unsigned_varint::encode::u128(number, &mut [0; _])),
+    }
 }
 
 #[inline]
-fn put_string(out: &mut impl Extend<u8>, bytes: &[u8]) {
+fn put_string(out: &mut SmallVec<impl Array<Item = u8>>, bytes: &[u8]) {
     put(out, bytes.len() as u128);
-    out.extend(bytes.iter().copied());
+    out.extend_from_slice(bytes);
 }
 
 #[inline]

@@ -287,8 +287,15 @@ fn the_document_describes_the_routes(net: &Net) {
             "{path}"
         );
         if item.get("get").is_some() && !path.contains('{') {
-            let required = if path == "/v1/feed" { "?from=1" } else { "" };
-            assert_eq!(net.get(&format!("{path}{required}")).status, 200, "{path}");
+            // A validator keeps no index of statements, and sends the client to another node.
+            let (required, status) = match path.as_str() {
+                "/v1/feed" => ("?from=1", 200),
+                "/v1/statement" => ("?account=alice&from=1", 410),
+                "/v1/balance" => ("?account=alice", 410),
+                "/v1/payments" => ("?reference=rent", 410),
+                _ => ("", 200),
+            };
+            assert_eq!(net.get(&format!("{path}{required}")).status, status, "{path}");
         }
     }
     assert!(net.get("/metrics").text.contains("\nstepwise_ready 1"));
