@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a whole upgrade: snapshot, rehearsal, second snapshot, migration under load, and audit.
 
-With four or more validators, the second is away for the migration, and comes back with an empty disk.
+The second validator is away for the migration, and comes back with an empty disk.
 The network is a folder that `stepwise deploy init` wrote, and validators are numbered by its urls.txt.
 
   validator  runs one validator, on its own machine
@@ -15,6 +15,7 @@ docs/reference/performance.md has the machines and the figures.
 import argparse
 import contextlib
 import json
+import mmap
 import os
 import shutil
 import signal
@@ -23,6 +24,7 @@ import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -52,15 +54,33 @@ def own_bytes(folder: Path) -> int:
     return sum(file.st_blocks * 512 for file in files if file.st_nlink == 1)
 
 
+class Ballast:
+    """Holds the memory that a tool and the page cache are not to have."""
+
+    PIECE_BYTES = 128 << 20
+
+    def __init__(self) -> None:
+        self.pieces: list[mmap.mmap] = []
+
+    def leave(self, gib: float) -> None:
+        lines = dict(line.split(":") for line in Path("/proc/meminfo").read_text().splitlines())
+        more = int((int(lines["MemAvailable"].split()[0]) * 1024 - gib * 2**30) // self.PIECE_BYTES)
+        del self.pieces[: max(-more, 0)]
+        with ThreadPoolExecutor() as pool:
+            flags = mmap.MAP_PRIVATE | mmap.MAP_POPULATE
+            self.pieces += pool.map(lambda _: mmap.mmap(-1, self.PIECE_BYTES, flags), range(more))
+
+
 class Job(Day):
     state_bytes = 1
+    ballast = Ballast()
 
     def step(self, name: str, line: str, *more: object, writes: str = "", reads: str = "") -> Any:
         """Runs a tool and prints its cost. Under a memory limit, the folder that it `reads` starts uncached."""
         command = [self.options.binary.resolve(), "--json", *line.split(), *more]
-        if reads and self.options.cgroup:
+        if reads and self.options.memory:
             evict(self.folder / reads)
-            command = ["sh", "-c", 'echo $$ >"$0"/cgroup.procs && exec "$@"', self.options.cgroup, *command]
+            self.ballast.leave(self.options.memory)
         started, room, report = time.monotonic(), 0, self.folder / f"{name}.json"
         with report.open("w") as out, (self.folder / f"{name}.log").open("w") as log:
             process = self.spawn(*command, stdout=out, stderr=log)
@@ -118,6 +138,8 @@ class Job(Day):
         self.step("snapshot", f"{save} before", writes="before")
         problems = self.rehearse("before")
 
+        if self.options.memory:
+            self.ballast.leave(self.options.memory * (len(self.urls) + 1))
         threading.Thread(target=self.list_faults, args=("away",), daemon=True).start()
         line = f"load --keys genesis --snapshot before --rate {self.options.rate} --seed 1 --duration 24h"
         load = self.start(f"{line} --record load.jsonl --node", ",".join(self.urls))
@@ -157,7 +179,10 @@ class Job(Day):
         self.call(
             f"deploy init {founders} {ports} --out hosts --notice-blocks {NOTICE_BLOCKS} --cores {cores}"
         )
-        self.step("seed", "deploy up --dir hosts/127.0.0.1 --genesis genesis --no-start", writes="hosts")
+        restore = "snapshot restore genesis --home hosts/127.0.0.1/node"
+        self.step("seed", f"{restore}0", writes="hosts")
+        for number in range(1, options.validators):
+            self.call(f"{restore}{number}")
         for number in range(options.validators):
             common = ["--dir", self.folder, "--binary", options.binary.resolve()]
             self.spawn(sys.executable, __file__, *common, "validator", number)
@@ -186,14 +211,16 @@ def main() -> int:
     )
     job.add_argument("--cut", type=float, default=3600, help="seconds to give the upgrade (%(default)s)")
     job.add_argument(
-        "--cgroup", type=Path, help="a cgroup with a memory limit, for the rehearsal and the audit"
+        "--memory", type=float, metavar="GIB", help="fill the machine's memory but for this much a program"
     )
     job.add_argument("--released", action="store_true", help="leave out what 0.6.0 lacks")
     roles = parser.add_subparsers(dest="role", required=True)
     roles.add_parser("client", parents=[job])
     roles.add_parser("validator").add_argument("number", type=int)
     local = roles.add_parser("local", parents=[job])
-    local.add_argument("--validators", type=int, default=4, help="with 0 it only rehearses (%(default)s)")
+    local.add_argument(
+        "--validators", type=int, default=4, help="4 or more, or 0 to only rehearse (%(default)s)"
+    )
     local.add_argument("--accounts", type=int, default=1_000_000, help="accounts (%(default)s)")
     local.add_argument("--profile", default="standin", help="their shape (%(default)s)")
     local.add_argument("--port", type=int, default=7700, help="the first API's (%(default)s)")

@@ -156,8 +156,15 @@ impl<'s, 'a, 'b> Reader<'s, 'a, 'b> {
                 }
             }
             Shape::Struct(fields) => {
-                let fields = fields.iter().map(|(name, field)| Some((name.as_str(), self.read(field)?)));
-                Value::Struct(fields.collect::<Option<_>>()?)
+                // A list of known length is collected in one allocation.
+                let mut is_whole = true;
+                let mut read = |field| {
+                    let value = is_whole.then(|| self.read(field)).flatten();
+                    is_whole = value.is_some();
+                    value.unwrap_or(Value::Bool(false))
+                };
+                let fields = fields.iter().map(|(name, field)| (name.as_str(), read(field))).collect();
+                is_whole.then_some(Value::Struct(fields))?
             }
             Shape::Enum(variants) => {
                 let tag = self.take(1)?[0];

@@ -65,7 +65,19 @@ impl Expression {
 }
 
 impl Term {
+    /// The value of a name or of one of its fields, with no copy of what lies around it.
+    fn place<'s, 'a>(&self, scope: &'s Scope<'_, 'a>) -> Option<&'s Value<'a>> {
+        match self {
+            Self::Name(name) => scope.get(name),
+            Self::Field(outer, name) => outer.place(scope)?.field(name),
+            _ => None,
+        }
+    }
+
     fn evaluate<'a>(&'a self, scope: &Scope<'_, 'a>) -> Result<Value<'a>, String> {
+        if let Some(value) = self.place(scope) {
+            return Ok(value.clone());
+        }
         let all =
             |terms: &'a [Term]| terms.iter().map(|term| term.evaluate(scope)).collect::<Result<Vec<_>, _>>();
         Ok(match self {
@@ -88,8 +100,12 @@ impl Term {
                 parts[if truth(&parts[0].evaluate(scope)?)? { 1 } else { 2 }].evaluate(scope)?
             }
             Self::Apply(name, operands) => {
-                let operands = all(operands)?;
-                apply(name, &operands).ok_or_else(|| {
+                let operands: &[_] = match &operands[..] {
+                    [one] => &[one.evaluate(scope)?],
+                    [one, other] => &[one.evaluate(scope)?, other.evaluate(scope)?],
+                    _ => &all(operands)?,
+                };
+                apply(name, operands).ok_or_else(|| {
                     format!(
                         "`{name}` fails on {}",
                         Vec::from_iter(operands.iter().map(Value::to_string)).join(" and ")
@@ -198,7 +214,10 @@ fn apply<'a>(name: &str, operands: &[Value<'a>]) -> Option<Value<'a>> {
         ("skip", [Bytes(whole), Number(length)]) => bytes(whole.get(size(length)?..)?),
         ("pad", [Bytes(start), Number(length)]) => {
             let length = size(length).filter(|length| *length <= MAX_BODY_BYTES)?;
-            Bytes(start.iter().copied().chain(std::iter::repeat(0)).take(length).collect())
+            let mut padded = Vec::with_capacity(length);
+            padded.extend_from_slice(start);
+            padded.resize(length, 0);
+            Bytes(padded.into())
         }
         ("be_bytes", [Number(value), Number(length)]) => {
             bytes(&value.to_be_bytes()[32usize.checked_sub(size(length)?)?..])

@@ -39,9 +39,13 @@ impl Comparison<'_> {
         pages: usize,
     ) -> Result<(), Error> {
         let mut after = None;
-        for _ in 0..pages {
+        for page in 1..=pages {
             let request = request(account, after.as_ref());
             let answers = (was.ask(&request)?, is.ask(&request)?);
+            if page == pages && matches!(answers.0, Some(Ok(_))) && answers.0 == answers.1 {
+                self.checked += 1;
+                break;
+            }
             let (Some(old), Some(new)) = (Page::of(&answers.0), Page::of(&answers.1)) else {
                 if let (Some(Ok(_)), Some(_)) = answers {
                     self.judge("holds", account, || LIST.to_owned(), answers.0, answers.1);

@@ -17,7 +17,7 @@ use crate::{
     ledger::{
         lookup::block_of,
         reader::Opened,
-        scan::{Unit, account},
+        scan::{Unit, account, excerpt},
     },
 };
 use rayon::prelude::*;
@@ -52,10 +52,12 @@ impl Comparison<'_> {
         written: &Written,
     ) -> Result<(), Error> {
         let ([old, new], accepted) = (sides, self.accepted);
+        // Outside a fold each record converts alone, so those that no call wrote are the same on both sides.
+        let needs_whole = rules.logic.folds() || rules.terms.new.is_none();
         let mut excerpts = BTreeMap::<_, [Option<Unit>; 2]>::new();
         for (name, keys) in written {
             let key = account_key(name).0;
-            if rules.large.binary_search(&key).is_ok() {
+            if needs_whole && rules.large.binary_search(&key).is_ok() {
                 excerpts.insert(name, differing([old.tree(), new.tree()], rules.logic, &key, keys)?);
             }
         }
@@ -66,6 +68,9 @@ impl Comparison<'_> {
             for (name, keys) in accounts {
                 let units = match excerpts.get(name) {
                     Some(excerpts) => excerpts,
+                    None if !needs_whole => {
+                        &[excerpt(old.tree(), name, keys)?, excerpt(new.tree(), name, keys)?]
+                    }
                     None => &[account(old.tree(), name)?, account(new.tree(), name)?],
                 };
                 let mut later = units[0].as_ref().map(|unit| readers.0.open(unit)).transpose()?;

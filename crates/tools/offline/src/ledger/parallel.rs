@@ -10,8 +10,8 @@ use stepwise_state::{Batch, Pages, Range};
 /// The rows or items in one part. It fits a core's cache.
 pub const PART_BYTES: usize = 256 << 10;
 
-/// The parts that may be under way for each thread.
-const PARTS_PER_THREAD: usize = 4;
+/// The parts that may be under way for each thread. They must last while the collector writes.
+const PARTS_PER_THREAD: usize = 16;
 
 /// Draws `parts` on a thread of its own, calls `work` on rayon's, and `collect` on this one, in order.
 /// The first error in that order ends it.

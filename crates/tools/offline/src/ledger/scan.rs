@@ -227,6 +227,21 @@ pub fn account(tree: &Tree, name: &str) -> Result<Option<Unit>, Error> {
     Ok(Some(Unit { range: Range::Headers, first: (key.to_vec(), header), entries: Some(entries) }))
 }
 
+/// One account with only some of its entries.
+pub fn excerpt(
+    tree: &Tree,
+    name: &str,
+    sub_keys: &std::collections::BTreeSet<Option<Vec<u8>>>,
+) -> Result<Option<Unit>, Error> {
+    let key = account_key(name).0;
+    let Some(header) = tree.get(Range::Headers, &key)? else { return Ok(None) };
+    let prefix = Item::parse(Range::Headers, &key, &header)?.entry_prefix(0)?;
+    let keys = Vec::from_iter(sub_keys.iter().flatten().map(|sub_key| [&prefix[..], sub_key].concat()));
+    let values = tree.get_many(Range::Entries, &keys)?;
+    let entries = keys.into_iter().zip(values).filter_map(|(key, value)| Some((key, value?))).collect();
+    Ok(Some(Unit { range: Range::Headers, first: (key.to_vec(), header), entries: Some(entries) }))
+}
+
 fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, Error> {
     let mut stored = between(tree, Range::Entries, start, end)?.map(Ok).peekable();
     let units = between(tree, Range::Headers, start, end)?

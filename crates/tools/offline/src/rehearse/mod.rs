@@ -23,7 +23,7 @@ use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
     compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
     folder::Folder,
-    ledger::{large::large_accounts, reader::Logic, scan::ledger_items},
+    ledger::{large::large_accounts, parallel::beside, reader::Logic, scan::ledger_items},
     meter::Meter,
     migrate::{
         reference::{self, Reference},
@@ -143,7 +143,6 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let enacted = sides.after_a_block()?.states;
     let terms =
         Terms::between(&enacted[0], &enacted[1], None, &options.accepted, compare::Direction::Forward)?;
-    let mut review = Review::of(&compare::code(old, &old.system().code_hash)?, code)?;
     let script = read_script(options, &enacted)?;
     let history = History::open(scratch.disk("history")?, Retention::default())?;
 
@@ -156,7 +155,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let large = large_accounts(old.tree())?;
     let (mut comparison, rules) =
         (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic, large: &large });
-    comparison.every_record(&terms, &enacted[0], &enacted[1])?;
+    let review = || Review::of(&compare::code(old, &old.system().code_hash)?, code);
+    let (mut review, ()) = beside(review, || comparison.every_record(&terms, &enacted[0], &enacted[1]))?;
     let played;
     (outcomes.compared, played) =
         compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;

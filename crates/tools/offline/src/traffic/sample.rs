@@ -26,6 +26,10 @@ const ACCOUNTS_WITH_HOLDS: usize = 20_000;
 const HOLDS: u64 = 50_000;
 const MEMO_BYTES: usize = 8 << 20;
 
+/// A scan keeps the holds that it may choose if they are so few or so short. Others are read again.
+const FEW_HOLDS: usize = 1000;
+const SHORT_BYTES: usize = 256;
+
 /// Probes are sure to find an account that has this share of all entries, as one in so many.
 const PROBES: u64 = 2048;
 
@@ -115,7 +119,14 @@ fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> R
     tree.scan(Range::Entries, &prefix, |key, value| {
         let (is_own, hash) = (key.starts_with(&prefix), Hash::of(key));
         if is_own && (chosen.len() < most || chosen.last_key_value().is_some_and(|(last, _)| hash < *last)) {
-            chosen.insert(hash, (key.to_vec(), value.len()));
+            chosen.insert(
+                hash,
+                (
+                    key.to_vec(),
+                    value.len(),
+                    (most <= FEW_HOLDS || value.len() <= SHORT_BYTES).then(|| value.to_vec()),
+                ),
+            );
             if chosen.len() > most {
                 chosen.pop_last();
             }
@@ -123,12 +134,15 @@ fn some_holds(tree: &Tree, reader: &mut Reader, account: &str, rank: usize) -> R
         Ok::<_, Error>(is_own)
     })?;
     let (mut holds, mut bytes) = (Vec::new(), 0);
-    for (key, length) in chosen.into_values() {
+    for (key, length, kept) in chosen.into_values() {
         if bytes >= MEMO_BYTES / rank {
             break;
         }
         bytes += length;
-        let value = tree.get(Range::Entries, &key)?.expect("a tree never changes");
+        let value = match kept {
+            Some(value) => value.into(),
+            None => tree.get(Range::Entries, &key)?.expect("a tree never changes"),
+        };
         holds.extend(parse_hold(&reader.row(Range::Entries, &key, &value)?));
     }
     Ok(holds)
