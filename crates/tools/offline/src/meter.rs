@@ -23,8 +23,8 @@ enum Unit {
     Bytes,
     /// Things that take about the same time each.
     Even(&'static str),
-    /// Blocks that are run. One may cost more than all before it, so their pace tells no time left.
-    Blocks,
+    /// Things of which one may cost more than all before it, so that their pace tells no time left.
+    Uneven(&'static str),
 }
 
 /// The progress of one stage of a job. It shows until it is dropped, even while nothing is counted.
@@ -41,7 +41,12 @@ impl Meter {
 
     /// Starts to run `total` blocks.
     pub fn replaying(total: u64) -> Self {
-        Self::start("replaying", total, Unit::Blocks, |_| {})
+        Self::behind("replaying", total, "blocks")
+    }
+
+    /// Starts a stage of uneven units, inside which others may run.
+    pub fn behind(stage: &str, total: u64, unit: &'static str) -> Self {
+        Self::start(stage, total, Unit::Uneven(unit), |_| {})
     }
 
     /// Starts a stage of `total` bytes. Zero stands for an unknown size.
@@ -63,7 +68,7 @@ impl Meter {
         let (shown, (alive, dropped)) = (bar.clone(), mpsc::channel());
         LOGGED.lock().get_or_insert_with(Instant::now);
         // A replay leaves the log to the stages that run inside one of its blocks.
-        let period = if matches!(unit, Unit::Blocks) { LOG_PERIOD + 2 * TICK } else { LOG_PERIOD };
+        let period = if matches!(unit, Unit::Uneven(_)) { LOG_PERIOD + 2 * TICK } else { LOG_PERIOD };
         thread::spawn(move || {
             while dropped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
                 update(&shown);
@@ -82,13 +87,6 @@ impl Meter {
     /// Counts units as done.
     pub fn add(&self, units: u64) {
         self.bar.inc(units);
-    }
-
-    /// Counts units that an earlier run has done, and that so say nothing of the pace.
-    pub fn resume(&self, units: u64) {
-        self.bar.inc(units);
-        self.bar.tick();
-        self.bar.reset_eta();
     }
 
     /// States how many units are done.
@@ -118,12 +116,11 @@ fn describe(bar: &ProgressBar, unit: Unit) -> String {
     let (done, total) = (bar.position(), bar.length().unwrap_or(0));
     let count = |name| format!("{} of {} {name}", HumanCount(done), HumanCount(total));
     let amount = match unit {
-        Unit::Even(name) => count(name),
-        Unit::Blocks => count("blocks"),
+        Unit::Even(name) | Unit::Uneven(name) => count(name),
         Unit::Bytes if done > total => DecimalBytes(done).to_string(),
         Unit::Bytes => format!("{} of {}", DecimalBytes(done), DecimalBytes(total)),
     };
-    let is_foreseeable = (1..total).contains(&done) && !matches!(unit, Unit::Blocks);
+    let is_foreseeable = (1..total).contains(&done) && !matches!(unit, Unit::Uneven(_));
     let left = is_foreseeable.then(|| format!(", {} left in this stage", HumanDuration(bar.eta())));
     format!("{}: {amount}{}", bar.prefix(), left.unwrap_or_default())
 }
@@ -151,7 +148,7 @@ mod tests {
         let bar = ProgressBar::hidden().with_prefix("replaying");
         bar.set_length(50);
         bar.set_position(42);
-        assert_eq!(describe(&bar, Unit::Blocks), "replaying: 42 of 50 blocks");
+        assert_eq!(describe(&bar, Unit::Uneven("blocks")), "replaying: 42 of 50 blocks");
         assert!(describe(&bar, Unit::Even("items")).ends_with(" left in this stage"));
     }
 }

@@ -205,7 +205,7 @@ pub trait Sorted {
 }
 
 /// Items in key order, packed into one reusable buffer on their way into pages.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batch {
     bytes: Vec<u8>,
     /// Where each item's key and value start.

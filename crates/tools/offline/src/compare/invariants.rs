@@ -5,6 +5,7 @@ use crate::{
     Error,
     ledger::{
         large::{Large, is_large},
+        parts::Rider,
         reader::{Logic, Opened},
         scan::{Unit, account},
     },
@@ -25,16 +26,24 @@ pub struct Invariants<'a> {
 
 impl Comparison<'_> {
     /// Checks every account.
-    pub fn every_invariant(&mut self, of: Invariants) -> Result<(), Error> {
+    pub fn every_invariant<T: Send>(
+        &mut self,
+        of: Invariants,
+        host: impl FnOnce(Option<&Rider>) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
         if !of.description.is_some_and(Description::needs_entries) {
-            return Ok(());
+            return host(None);
         }
         let small = |found: &mut Self, accounts: &[Unit]| found.invariants_in(of, accounts);
         let inputs =
             (of.logic.current.hash(), serde_json::to_string(&of.description).unwrap_or_default(), of.when);
-        self.every_account(of.tree, ("checking invariants", inputs), small, |found, account| {
-            found.invariants_of_large(of, account)
-        })
+        self.every_account(
+            of.tree,
+            ("checking invariants", inputs),
+            small,
+            |found, account| found.invariants_of_large(of, account),
+            |rider| host(Some(rider)),
+        )
     }
 
     /// Checks some accounts of any size. No thread of rayon's may call it.

@@ -6,59 +6,83 @@ use crate::{
     ledger::{
         large::{Large, large_accounts},
         parallel::beside,
-        scan::{Unit, items_in, ledger_items, scan_accounts_after},
+        parts::{Part, Rider, pass},
+        scan::Unit,
     },
     meter::Meter,
     resume::Bookmark,
 };
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 use stepwise_state::Tree;
+
+/// The findings in the first so many parts or large accounts, which a later run can go on from.
+struct Progress<'a> {
+    bookmark: Bookmark,
+    done: usize,
+    found: Comparison<'a>,
+    /// Those that have ended before an earlier one.
+    early: BTreeMap<usize, Comparison<'a>>,
+}
+
+impl<'a> Progress<'a> {
+    fn add(&mut self, number: usize, found: Comparison<'a>) {
+        self.early.insert(number, found);
+        while let Some(next) = self.early.remove(&self.done) {
+            self.found.merge(next);
+            self.done += 1;
+        }
+        self.bookmark.keep(&(self.done, &self.found));
+    }
+}
 
 impl Comparison<'_> {
     /// Much of a large account's check can use only one core, so those run beside the others. Their findings come last.
-    /// The `terms` are all else that the findings depend on.
-    pub(super) fn every_account(
+    /// The `terms` are all else that the findings depend on. `host` may take the check along on a pass of its own.
+    pub(super) fn every_account<T: Send>(
         &mut self,
         tree: &Tree,
         (stage, terms): (&str, impl borsh::BorshSerialize),
         small: impl Fn(&mut Self, &[Unit]) -> Result<(), Error> + Sync,
         large: impl Fn(&mut Self, &Large) -> Result<(), Error>,
-    ) -> Result<(), Error> {
-        let (meter, keys, blank) =
-            (Meter::new(stage, ledger_items(tree), "items"), large_accounts(tree)?, self.fresh());
-        let [
-            (mut small_mark, (parts, mut items), mut of_small),
-            (mut large_mark, (done, mut large_items), mut of_large),
-        ] = ["small", "large"].map(|kind| {
-            let mark = Bookmark::new(&(kind, stage, &terms, tree.ledger_root(), self.accepted));
-            let (progress, earlier) = mark.read::<((usize, u64), Comparison)>(stage).unwrap_or_default();
-            meter.resume(progress.1);
-            (mark, progress, Self { accepted: self.accepted, direction: self.direction, ..earlier })
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
+        let (keys, blank) = (large_accounts(tree)?, self.fresh());
+        let [of_small, mut of_large] = ["small", "large"].map(|kind| {
+            let bookmark = Bookmark::new(&(kind, stage, &terms, tree.ledger_root(), self.accepted));
+            let (done, earlier) = bookmark.read::<(usize, Comparison)>(stage).unwrap_or_default();
+            let found = Self { accepted: self.accepted, direction: self.direction, ..earlier };
+            Progress { bookmark, done, found, early: BTreeMap::new() }
         });
-        let work = |accounts: Vec<Unit>| {
+        let (passed, of_small) = ([of_small.done, of_large.done], Mutex::new(of_small));
+        let check = |part: Part| {
+            let (number, mut found) = (part.number, blank.fresh());
+            if number >= passed[0] {
+                small(&mut found, &part.accounts()?)?;
+                of_small.lock().add(number, found);
+            }
+            Ok(())
+        };
+        let rider = Rider { stage, tree, check: &check, is_taken: false.into() };
+        let meter =
+            Meter::behind(&format!("{stage} in large accounts"), (keys.len() - passed[1]) as u64, "accounts");
+        let ride = || {
+            let hosted = host(&rider)?;
+            if !rider.is_taken.load(Relaxed) {
+                pass((tree, &keys), (stage, Some(&rider)), |_| Ok(()), |_, ()| Ok(()))?;
+            }
+            Ok(hosted)
+        };
+        let check_large = |(number, key)| {
             let mut found = blank.fresh();
-            small(&mut found, &accounts).map(|()| (found, items_in(&accounts)))
-        };
-        let mut collected = parts;
-        let collect = |_: Option<&_>, (found, count)| {
-            of_small.merge(found);
-            (collected, items) = (collected + 1, items + count);
-            small_mark.keep(&((collected, items), &of_small));
-            meter.add(count);
+            large(&mut found, &Large::open(tree, key)?)?;
+            of_large.add(number, found);
+            meter.add(1);
             Ok(())
         };
-        let check = |(index, key)| {
-            let account = Large::open(tree, key)?;
-            large(&mut of_large, &account)?;
-            large_items += 1 + account.entries as u64;
-            large_mark.keep(&((index + 1usize, large_items), &of_large));
-            meter.add(1 + account.entries as u64);
-            Ok(())
-        };
-        beside(
-            || scan_accounts_after(parts, tree, &keys, work, collect),
-            || keys.iter().enumerate().skip(done).try_for_each(check),
-        )?;
-        [of_small, of_large].into_iter().for_each(|found| self.merge(found));
-        Ok(())
+        let (hosted, ()) =
+            beside(ride, || keys.iter().enumerate().skip(passed[1]).try_for_each(check_large))?;
+        [of_small.into_inner(), of_large].into_iter().for_each(|it| self.merge(it.found));
+        Ok(hosted)
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     Error, Finding,
     ledger::{
         lookup::block_of,
+        parts::Rider,
         reader::{Logic, Opened, Reader, Record},
         scan::{Stored, Unit},
     },
@@ -89,7 +90,13 @@ impl<'a> Pair<'a> {
 
 impl Comparison<'_> {
     /// Compares the fields, the row and the answers of every record. The two states store the same items.
-    pub fn every_record(&mut self, terms: &Terms, old: &State, new: &State) -> Result<(), Error> {
+    pub fn every_record<T: Send>(
+        &mut self,
+        terms: &Terms,
+        old: &State,
+        new: &State,
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
         let logics = [Logic::of(old)?, Logic::of(new)?];
         let pair = Pair { terms, states: [old, new], folds: logics[1].folds(), logics };
         for request in &terms.questions.fixed {
@@ -116,9 +123,13 @@ impl Comparison<'_> {
             described,
             terms.direction as u8,
         );
-        self.every_account(old.tree(), ("comparing records", inputs), small, |found, account| {
-            found.same_large(&pair, account)
-        })
+        self.every_account(
+            old.tree(),
+            ("comparing records", inputs),
+            small,
+            |found, account| found.same_large(&pair, account),
+            host,
+        )
     }
 
     fn same_account(

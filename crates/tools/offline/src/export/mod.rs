@@ -8,8 +8,9 @@ use crate::{
     ledger::{
         large::{Large, large_accounts},
         parallel::in_order,
+        parts::scan_accounts,
         reader::Logic,
-        scan::{Unit, items_in, ledger_items, scan_accounts, scan_units},
+        scan::{Unit, items_in, ledger_items, scan_units},
     },
     meter::Meter,
     migrate::registers::Recount,

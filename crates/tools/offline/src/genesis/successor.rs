@@ -112,7 +112,7 @@ pub fn from_snapshot(
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;
-    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
+    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store(), None)?;
     if let Some(problem) = conversion.problems().first() {
         return Err(Error::Refused(format!(
             "the open migration cannot be completed ({problem}). Nothing was written; give a repair with --code"

@@ -3,5 +3,6 @@
 pub mod large;
 pub mod lookup;
 pub mod parallel;
+pub mod parts;
 pub mod reader;
 pub mod scan;

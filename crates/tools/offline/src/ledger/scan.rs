@@ -177,38 +177,7 @@ pub fn scan_units<T: Send>(
             scan(tree, range, |items| work(units(items)), &mut collect)
         });
     }
-    scan_accounts(tree, &[], work, |_, done| collect(done))
-}
-
-/// The same account by account, without the sorted `large` ones. `collect` is told of each of those with the batch that follows it.
-pub fn scan_accounts<T: Send>(
-    tree: &Tree,
-    large: &[Key],
-    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
-    collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
-) -> Result<(), Error> {
-    scan_accounts_after(0, tree, large, work, collect)
-}
-
-/// The same without the first batches, which are `done`. The batches depend on the items alone.
-pub fn scan_accounts_after<T: Send>(
-    done: usize,
-    tree: &Tree,
-    large: &[Key],
-    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
-    mut collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
-) -> Result<(), Error> {
-    let mut cuts =
-        [cuts(tree, Range::Headers)?, cuts(tree, Range::Entries)?, large.iter().map(Vec::from).collect()]
-            .concat();
-    cuts.iter_mut().for_each(|cut| cut.truncate(size_of::<Key>()));
-    cuts.sort_unstable();
-    cuts.dedup();
-    let work = |start: &[u8], end: Option<&[u8]>| {
-        let passed = large.binary_search_by(|key| key[..].cmp(start)).ok().map(|index| &large[index]);
-        Ok((passed, work(accounts(tree, &passed.map_or(start.to_vec(), |key| past(key)), end)?)?))
-    };
-    in_parts(&cuts[done..], work, |(passed, done)| collect(passed, done))
+    super::parts::scan_accounts(tree, &[], work, |_, done| collect(done))
 }
 
 /// A key between an account's last item and the next account.
@@ -242,17 +211,6 @@ pub fn excerpt(
     Ok(Some(Unit { range: Range::Headers, first: (key.to_vec(), header), entries: Some(entries) }))
 }
 
-fn accounts(tree: &Tree, start: &[u8], end: Option<&[u8]>) -> Result<Vec<Unit>, Error> {
-    let mut stored = between(tree, Range::Entries, start, end)?.map(Ok).peekable();
-    let units = between(tree, Range::Headers, start, end)?
-        .map(|header| take_account(header, &mut stored))
-        .collect::<Result<_, _>>()?;
-    match stored.next() {
-        Some(_) => Err(Error::Fault("an entry has no header".to_owned())),
-        None => Ok(units),
-    }
-}
-
 /// A header with its entries, which come next. It leaves out those that an unfinished job has made.
 pub fn take_account(
     (key, value): Stored,
@@ -265,7 +223,7 @@ pub fn take_account(
     Ok(Unit { range: Range::Headers, first: (key, value), entries: Some(entries) })
 }
 
-fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
+pub(super) fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
     Ok(tree.cuts(range, (PART_BYTES as u64).max(tree.totals(range).bytes / MAX_PARTS))?)
 }
 

@@ -69,7 +69,7 @@ pub fn migrate(
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;
-    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store())?;
+    let (tree, conversion) = one_shot::convert(state.tree(), &logic, writer.store(), None)?;
     let mut problems = conversion.problems();
     problems.extend(
         overruled::Overruled::of(state, &logic.current)?

@@ -8,10 +8,10 @@ use crate::{
     ledger::{
         large::{Large, large_accounts},
         parallel::{Items, in_order},
+        parts::{Part, Rider, pass},
         reader::{self, Logic, Names},
-        scan::{Key, Stretch, Unit, ledger_items, part, scan_accounts, scan_stretches, whole_account},
+        scan::{Key, LEDGER, Unit, part, whole_account},
     },
-    meter::Meter,
     migrate::{registers::Recount, totals::Sums},
 };
 use serde::Serialize;
@@ -77,10 +77,14 @@ impl Converted {
 }
 
 /// Builds the converted accounts of `tree` in `store`. What fails is carried over as it is.
-pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Converted), Error> {
-    let meter = Meter::new("converting", ledger_items(tree), "items");
+pub fn convert(
+    tree: &Tree,
+    logic: &Logic,
+    store: &Store,
+    rider: Option<&Rider>,
+) -> Result<(Tree, Converted), Error> {
     let (mut builder, mut report) = (store.builder(), Converted::default());
-    let mut collect = |large: Option<&Key>, (pages, mut batch): ([Pages; 2], Converted)| {
+    let collect = |large: Option<&Key>, (pages, mut batch): ([Pages; 2], Converted)| {
         if let Some(key) = large {
             let mut own = Batch::new(tree, logic)?;
             let account = own.large(Large::open(tree, key)?)?;
@@ -91,26 +95,23 @@ pub fn convert(tree: &Tree, logic: &Logic, store: &Store) -> Result<(Tree, Conve
             batch.merge(following);
         }
         pages.into_iter().try_for_each(|pages| builder.add(pages))?;
-        meter.add(batch.items);
         report.merge(batch);
         Ok(())
     };
-    if logic.folds() {
-        let work = |accounts: Vec<Unit>| {
-            let mut batch = Batch::new(tree, logic)?;
-            accounts.into_iter().try_for_each(|account| batch.account(account))?;
-            batch.finish()
-        };
-        scan_accounts(tree, &large_accounts(tree)?, work, collect)?;
-    } else {
-        let work = |stretch: Stretch| {
-            let (mut batch, items) = (Batch::new(tree, logic)?, stretch.read()?);
-            batch.out.expect(stretch.range, items.totals(0..items.len()).bytes as usize * 5 / 4);
-            in_runs(stretch.range, &items, |stored| batch.run(stored))?;
-            batch.finish()
-        };
-        scan_stretches(tree, work, |done| collect(None, done))?;
-    }
+    let work = |part: &Part| {
+        let mut batch = Batch::new(tree, logic)?;
+        for (range, items) in LEDGER.into_iter().zip(&part.batches) {
+            batch.out.expect(range, items.totals(0..items.len()).bytes as usize * 5 / 4);
+            if !logic.folds() {
+                in_runs(range, items, |stored| batch.run(stored))?;
+            }
+        }
+        if logic.folds() {
+            part.clone().accounts()?.into_iter().try_for_each(|account| batch.account(account))?;
+        }
+        batch.finish()
+    };
+    pass((tree, &large_accounts(tree)?), ("converting", rider), work, collect)?;
     let mut converted = builder.finish()?;
     if !logic.registers().is_empty() {
         let cells = Recount::of_pots(tree, logic)?;
@@ -338,19 +339,20 @@ impl Counter {
 }
 
 /// The ledger root of `tree` and its money under `logic`, both from its records and its pots alone.
-pub fn recount(tree: &Tree, logic: &Logic) -> Result<(Hash, Sums), Error> {
+pub fn recount(tree: &Tree, logic: &Logic, rider: Option<&Rider>) -> Result<(Hash, Sums), Error> {
     let runtime = &logic.current;
-    let meter = Meter::new("recomputing the root", ledger_items(tree), "items");
     let (mut hasher, mut money) = (RootBuilder::new(), Sums::default());
-    let work = |stretch: Stretch| {
-        let (items, mut sums, mut counter) = (stretch.read()?, Sums::default(), Counter::new(runtime)?);
-        in_runs(stretch.range, &items, |stored| counter.run(stored, &mut sums))?;
-        meter.add(items.len() as u64);
-        Ok((Pages::of(stretch.range, items)?, sums))
+    let work = |part: &Part| {
+        let (mut pages, mut sums, mut counter) = (Vec::new(), Sums::default(), Counter::new(runtime)?);
+        for (range, items) in LEDGER.into_iter().zip(&part.batches) {
+            in_runs(range, items, |stored| counter.run(stored, &mut sums))?;
+            pages.push(Pages::of(range, items.clone())?);
+        }
+        Ok((pages, sums))
     };
-    scan_stretches(tree, work, |(pages, sums)| {
+    pass((tree, &large_accounts(tree)?), ("recomputing the root", rider), work, |_, (pages, sums)| {
         money.merge(&sums);
-        Ok(hasher.add(pages)?)
+        Ok(pages.into_iter().try_for_each(|pages| hasher.add(pages))?)
     })?;
     if !logic.registers().is_empty() {
         let mut cells = Recount::of_pots(tree, logic)?;

@@ -4,7 +4,7 @@ use crate::remote::Unusable;
 use crate::{
     Converted, Error,
     folder::Folder,
-    ledger::{reader::Logic, scan::LEDGER},
+    ledger::{parts::Rider, reader::Logic, scan::LEDGER},
     migrate::{one_shot, prediction::Prediction, totals::Sums},
 };
 use std::sync::atomic::Ordering::Relaxed;
@@ -95,6 +95,7 @@ impl Reference {
         accounts: &Tree,
         logic: &Logic,
         scratch: &Folder,
+        rider: Option<&Rider>,
     ) -> Result<(Self, Converted), Error> {
         let name = format!("reference-{}", before.height());
         let (scratch, prediction) = (
@@ -103,7 +104,7 @@ impl Reference {
         );
         scratch.predict_by(prediction.clone())?;
         prediction.is_certain.store(true, Relaxed);
-        let (tree, converted) = one_shot::convert(accounts, logic, &scratch.store)?;
+        let (tree, converted) = one_shot::convert(accounts, logic, &scratch.store, rider)?;
         prediction.is_certain.store(false, Relaxed);
         scratch.store.commit(&tree, &[])?;
         let conversion = logic.migration.as_ref().filter(|_| converted.failing.count > 0);
@@ -130,8 +131,8 @@ impl Reference {
     }
 
     /// The ledger root and the money, recomputed from the items alone.
-    pub fn recount(&self, logic: &Logic) -> Result<(Hash, Sums), Error> {
-        one_shot::recount(self.tree(), logic)
+    pub fn recount(&self, logic: &Logic, rider: Option<&Rider>) -> Result<(Hash, Sums), Error> {
+        one_shot::recount(self.tree(), logic, rider)
     }
 
     /// Gives back its disk space.

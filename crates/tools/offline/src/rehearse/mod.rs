@@ -23,7 +23,7 @@ use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
     compare::{self, Comparison, INTENT, Invariants, Review, Rules, Sides, Terms, script::Played},
     folder::Folder,
-    ledger::{large::large_accounts, parallel::beside, reader::Logic, scan::ledger_items},
+    ledger::{large::large_accounts, parallel::beside, parts::Rider, reader::Logic, scan::ledger_items},
     meter::Meter,
     migrate::{
         reference::{self, Reference},
@@ -156,7 +156,10 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let (mut comparison, rules) =
         (Comparison::accepting(&terms.accepted), Rules { terms: &terms, logic: &logic, large: &large });
     let review = || Review::of(&compare::code(old, &old.system().code_hash)?, code);
-    let (mut review, ()) = beside(review, || comparison.every_record(&terms, &enacted[0], &enacted[1]))?;
+    let before = enacting(old)?;
+    let build = |rider: &Rider| Reference::build(&before, before.tree(), &logic, &scratch, Some(rider));
+    let (mut review, built) =
+        beside(review, || comparison.every_record(&terms, &enacted[0], &enacted[1], build))?;
     let played;
     (outcomes.compared, played) =
         compare_calls(&mut comparison, rules, (sides, &enacted[1], &forks), sample.calls, &script)?;
@@ -168,14 +171,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
             accepted;
         !accepted
     });
-    let Offline { conversion, at_finish, disagreement } = run_offline(
-        &enacting(old)?,
-        rules,
-        (&last, pool.scheduled.blocks),
-        &history,
-        &scratch,
-        &mut comparison,
-    )?;
+    let Offline { conversion, at_finish, disagreement } =
+        run_offline(&before, rules, (&last, pool.scheduled.blocks), &history, built, &mut comparison)?;
     let ends = [&Supplies::of(old)?, &supplies];
     let money = at_finish
         .map(|after| Money::between(Totals { before: conversion.totals.after.clone(), after }, ends));
@@ -419,16 +416,15 @@ struct Offline {
     disagreement: Option<String>,
 }
 
-/// Converts in one shot and replays the rehearsal's calls, up to `last` and for `more` blocks. The result must keep the invariants.
+/// Replays the rehearsal's calls on the reference, up to `last` and for `more` blocks. The result must keep the invariants.
 fn run_offline(
     before: &State,
     Rules { logic, terms, .. }: Rules,
     (last, more): (&Header, u64),
     history: &History,
-    scratch: &Folder,
+    (mut reference, conversion): (Reference, Converted),
     comparison: &mut Comparison,
 ) -> Result<Offline, Error> {
-    let (mut reference, conversion) = Reference::build(before, before.tree(), logic, scratch)?;
     if last.migration.phase.is_open() {
         return Ok(Offline { conversion, at_finish: None, disagreement: None });
     }
@@ -438,7 +434,17 @@ fn run_offline(
             history.block(height)?.ok_or_else(|| Error::Fault(format!("block {height} is missing")))?;
         let mut disagreement = reference.apply(&block, &logic.current)?.err();
         if disagreement.is_none() && [last.height, last.height + more].contains(&height) {
-            let ((root, money), live) = (reference.recount(logic)?, block.header.ledger_root);
+            let of = Invariants {
+                tree: reference.tree(),
+                logic,
+                description: terms.new.as_ref(),
+                when: " after the traffic",
+            };
+            let (root, money) = match height == last.height + more {
+                true => comparison.every_invariant(of, |rider| reference.recount(logic, rider))?,
+                false => reference.recount(logic, None)?,
+            };
+            let live = block.header.ledger_root;
             disagreement = (root != live).then(|| format!("the offline root is {root}, not {live}"));
             at_finish.get_or_insert(money);
         }
@@ -447,9 +453,6 @@ fn run_offline(
         }
         meter.add(1);
     }
-    drop(meter);
-    let (tree, description) = (reference.tree(), terms.new.as_ref());
-    comparison.every_invariant(Invariants { tree, logic, description, when: " after the traffic" })?;
     Ok(Offline { conversion, at_finish, disagreement: None })
 }
 

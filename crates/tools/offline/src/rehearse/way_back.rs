@@ -51,7 +51,7 @@ pub(super) fn rehearse(
     let old = compare::code(state, &way.old_code)?;
     let before = state.rehearsal_as(&old, Mode::Return, options.ceiling, params)?.map_err(Error::Refused)?;
     let (meaning, logic) = (Meaning::of_return(&before, &options.accepted)?, Logic::of_next_block(&before)?);
-    let (mut reference, reverted) = Reference::build(&before, before.tree(), &logic, scratch)?;
+    let (mut reference, reverted) = Reference::build(&before, before.tree(), &logic, scratch, None)?;
     let (enactment_height, meter) =
         (before.height() + 1, Meter::new("returning", ledger_items(before.tree()), "items"));
     validator.start(before)?;
@@ -69,7 +69,7 @@ pub(super) fn rehearse(
             break block.header;
         }
     };
-    let (root, _) = reference.recount(&logic)?;
+    let (root, _) = reference.recount(&logic, None)?;
     reference.discard(scratch)?;
     let disagreement = disagreement.or((root != last.ledger_root)
         .then(|| format!("the offline root after the return is {root}, not {}", last.ledger_root)));

@@ -8,7 +8,7 @@ use crate::{
     compare::{Comparison, Invariants, Review, code, description_of},
     correct::takes_corrections,
     folder::Folder,
-    ledger::{reader::Logic, scan::items_of_layout},
+    ledger::{parts::Rider, reader::Logic, scan::items_of_layout},
     migrate::{
         one_shot::recount,
         reference::{Reference, Spill},
@@ -31,6 +31,10 @@ pub struct Auditor<'a> {
     supplies: Supplies,
     /// The items that it has to convert, as the audit has counted them.
     old_items: u64,
+    /// The last block that changes the code or works on a migration.
+    last: Height,
+    /// Where the invariants were last checked.
+    checked: Option<Height>,
     scratch: &'a Folder,
     accepted: &'a [String],
     report: &'a mut Audit,
@@ -41,6 +45,7 @@ impl<'a> Auditor<'a> {
     pub fn new(
         state: State,
         store: Scratch,
+        last: Height,
         scratch: &'a Folder,
         accepted: &'a [String],
         report: &'a mut Audit,
@@ -54,6 +59,8 @@ impl<'a> Auditor<'a> {
             reference: None,
             supplies: Supplies::default(),
             old_items: 0,
+            last,
+            checked: None,
             scratch,
             accepted,
             report,
@@ -155,10 +162,12 @@ impl<'a> Auditor<'a> {
                 EnactmentKind::Return => {
                     (Meaning::of_return(&state, self.accepted)?, self.turn_back(&logic)?)
                 }
-                _ => (
-                    Meaning::of(&state, &Modules::first(&state, code_hash)?, self.accepted)?,
-                    Reference::build(&state, state.tree(), &logic, self.scratch)?,
-                ),
+                _ => {
+                    let build = |rider: &Rider| {
+                        Reference::build(&state, state.tree(), &logic, self.scratch, Some(rider))
+                    };
+                    Meaning::along(&state, &Modules::first(&state, code_hash)?, self.accepted, build)?
+                }
             };
             self.old_items = if to < from { items_of_layout(state.tree(), from)? } else { converted.items };
             (self.reference, self.supplies) = (Some(reference), Supplies::of(&state)?);
@@ -185,7 +194,8 @@ impl<'a> Auditor<'a> {
             && let Some(earlier) = self.reference.take()
         {
             // No call has touched an item that failed, so it converts now as it would have at H.
-            let (reference, converted) = Reference::build(&state, earlier.tree(), &logic, self.scratch)?;
+            let (reference, converted) =
+                Reference::build(&state, earlier.tree(), &logic, self.scratch, None)?;
             earlier.discard(self.scratch)?;
             self.reference = Some(reference);
             self.migration().conversions.push(converted);
@@ -197,7 +207,7 @@ impl<'a> Auditor<'a> {
     fn turn_back(&mut self, logic: &Logic) -> Result<(Reference, Converted), Error> {
         let (forward, height) = (self.reference.take(), self.height() + 1);
         let accounts = forward.as_ref().map_or(self.state.tree(), Reference::tree);
-        let (reference, reverted) = Reference::build(&self.state, accounts, logic, self.scratch)?;
+        let (reference, reverted) = Reference::build(&self.state, accounts, logic, self.scratch, None)?;
         self.report.problems.extend(reverted.failing.problem("items that cannot return"));
         if let Some(forward) = forward {
             forward.discard(self.scratch)?;
@@ -217,14 +227,26 @@ impl<'a> Auditor<'a> {
             return Ok(());
         }
         modules::judge(&self.state, false, self.accepted, self.report)?;
+        if self.checked != Some(self.height()) {
+            self.check_invariants(|_| Ok(()))?;
+        }
+        self.note_last_modules()
+    }
+
+    fn check_invariants<T: Send>(
+        &mut self,
+        host: impl FnOnce(Option<&Rider>) -> Result<T, Error> + Send,
+    ) -> Result<T, Error> {
         let (logic, description) = (Logic::of(&self.state)?, description_of(&self.state)?);
         let (mut found, when) =
             (Comparison::accepting(self.accepted), format!(" at height {}", self.height()));
         let (tree, description) = (self.state.tree(), description.as_ref());
-        found.every_invariant(Invariants { tree, logic: &logic, description, when: &when })?;
+        let hosted =
+            found.every_invariant(Invariants { tree, logic: &logic, description, when: &when }, host)?;
         self.report.broken_invariants.merge(found.invariants);
         self.report.invariant_changes.extend(found.changes);
-        self.note_last_modules()
+        self.checked = Some(self.height());
+        Ok(hosted)
     }
 
     /// Records what stands of the last migration.
@@ -242,7 +264,12 @@ impl<'a> Auditor<'a> {
     /// Compares the reference with block F.
     fn close(&mut self, header: &Header, seal: Option<Seal>) -> Result<(), Error> {
         let reference = self.reference.take().expect("a migration is open");
-        let (offline_root, after) = reference.recount(&Logic::of(&self.state)?)?;
+        let logic = Logic::of(&self.state)?;
+        // If the audit ends here, one reading serves both.
+        let (offline_root, after) = match header.height == self.last && !self.awaits_correction()? {
+            true => self.check_invariants(|rider| reference.recount(&logic, rider))?,
+            false => reference.recount(&logic, None)?,
+        };
         let mut before = Sums::default();
         let is_return = self.migration().is_return();
         // A return does not move the items that were parked.
@@ -296,7 +323,7 @@ impl<'a> Auditor<'a> {
                 .problems
                 .push(format!("the migration is unfinished at height {height} ({phase}): {items}"));
         } else if is_uncounted
-            && recount(self.state.tree(), &Logic::of(&self.state)?)?.0 != header.ledger_root
+            && recount(self.state.tree(), &Logic::of(&self.state)?, None)?.0 != header.ledger_root
         {
             self.report
                 .problems

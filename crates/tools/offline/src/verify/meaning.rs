@@ -9,6 +9,7 @@ use crate::{
     compare::{Comparison, Direction, Terms, description_of, show_changes},
     correct::history::state_at,
     folder::Folder,
+    ledger::parts::Rider,
     remote::{Remote, Unusable},
 };
 use indicatif::HumanCount;
@@ -104,18 +105,28 @@ pub struct Meaning {
 impl Meaning {
     /// `before` is the state of H-1.
     pub(crate) fn of(before: &State, modules: &Modules, accepted: &[String]) -> Result<Self, Error> {
+        Ok(Self::along(before, modules, accepted, |_| Ok(()))?.0)
+    }
+
+    /// The same on a pass that `host` makes anyway.
+    pub(crate) fn along<T: Send>(
+        before: &State,
+        modules: &Modules,
+        accepted: &[String],
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<(Self, T), Error> {
         let converted = before.read_by(&modules.code, &modules.converters)?;
         let converters = modules.converters.iter().map(|code| Hash::of(code)).collect();
-        Ok(Self {
-            converters,
-            ..Self::between(before, &converted, modules.layout.as_ref(), accepted, Direction::Forward)?
-        })
+        let (meaning, hosted) =
+            Self::between(before, &converted, modules.layout.as_ref(), accepted, Direction::Forward, host)?;
+        Ok((Self { converters, ..meaning }, hosted))
     }
 
     /// `before` is the state of R-1, whose next block returns. The old code must answer for the reverted records as the
     /// new code does for these.
     pub(crate) fn of_return(before: &State, accepted: &[String]) -> Result<Self, Error> {
-        let mut meaning = Self::between(&before.as_enacted()?, before, None, accepted, Direction::Return)?;
+        let (mut meaning, ()) =
+            Self::between(&before.as_enacted()?, before, None, accepted, Direction::Return, |_| Ok(()))?;
         // The new layout's invariants end here.
         meaning.changes.retain(|kind, _| !kind.starts_with("invariant."));
         meaning.broken_invariants = Findings::default();
@@ -125,17 +136,18 @@ impl Meaning {
     }
 
     /// The two states store the same items.
-    fn between(
+    fn between<T: Send>(
         old: &State,
         new: &State,
         layout: Option<&Description>,
         accepted: &[String],
         direction: Direction,
-    ) -> Result<Self, Error> {
+        host: impl FnOnce(&Rider) -> Result<T, Error> + Send,
+    ) -> Result<(Self, T), Error> {
         let terms = Terms::between(old, new, layout, accepted, direction)?;
         let mut comparison = Comparison::on(&terms);
-        comparison.every_record(&terms, old, new)?;
-        Ok(Self {
+        let hosted = comparison.every_record(&terms, old, new, host)?;
+        let meaning = Self {
             code_hash: new.system().code_hash,
             converters: Vec::new(),
             not_covered: comparison.warnings().chain(comparison.not_covered(&terms)).collect(),
@@ -147,7 +159,8 @@ impl Meaning {
             different_answers: comparison.answers,
             different_rows: comparison.rows,
             changes: comparison.changes,
-        })
+        };
+        Ok((meaning, hosted))
     }
 
     /// `whose` names the conversion.

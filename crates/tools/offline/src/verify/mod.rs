@@ -247,7 +247,7 @@ fn replay_blocks(
     };
     let meter = Meter::replaying(last - from);
     let mut blocks = remote.blocks(state.header().clone());
-    let mut auditor = Auditor::new(state, store, scratch, &options.accepted, report);
+    let mut auditor = Auditor::new(state, store, last, scratch, &options.accepted, report);
     // No header shows a correction, so the blocks are read for as long as there may be one.
     while auditor.height() < last || auditor.height() < checked && auditor.awaits_correction()? {
         if auditor.height() == last {

@@ -310,7 +310,7 @@ fn a_cent_between_the_chain_and_the_reference_is_caught() {
     let scratch = Folder::scratch(chain.ledger.root.path(), 0).unwrap();
     let logic = Logic::of(&before).unwrap().upgraded(before.compiled(&Hash::of(MARROW_V2)).unwrap()).unwrap();
     let (mut reference, converted) =
-        Reference::build(&before, &lose_a_cent(before.tree()), &logic, &scratch).unwrap();
+        Reference::build(&before, &lose_a_cent(before.tree()), &logic, &scratch, None).unwrap();
     assert!(converted.items >= ITEMS);
     while chain.state.system().progress().phase != stepwise_types::Phase::Finished {
         let proposal = chain.propose(Vec::new());
@@ -318,8 +318,8 @@ fn a_cent_between_the_chain_and_the_reference_is_caught() {
         chain.commit(proposal, true);
     }
     let finalized = chain.state.tree();
-    assert_ne!(reference.recount(&logic).unwrap().0, finalized.ledger_root());
-    assert_eq!(reference.recount(&logic).unwrap().0, lose_a_cent(finalized).ledger_root());
+    assert_ne!(reference.recount(&logic, None).unwrap().0, finalized.ledger_root());
+    assert_eq!(reference.recount(&logic, None).unwrap().0, lose_a_cent(finalized).ledger_root());
 }
 
 /// A request that nobody attends to runs into its time limit, and converting a ledger takes minutes.

@@ -61,7 +61,7 @@ async fn registers_that_are_built_repaired_carried_returned_from_and_retired_equ
     let (tree, logic) = (chain.state.tree(), Logic::of(&chain.state).unwrap());
     let wrong = tree.apply(Range::Cells, vec![(vec![POSITION, 1], Some(vec![7]))]).unwrap();
     assert_ne!(wrong.ledger_root(), tree.ledger_root());
-    assert_eq!(recount(&wrong, &logic).unwrap().0, tree.ledger_root());
+    assert_eq!(recount(&wrong, &logic, None).unwrap().0, tree.ledger_root());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,96 @@
+//! Reads a whole ledger in order of account, once for all who need it.
+
+use super::{
+    parallel::in_order,
+    scan::{Key, LEDGER, Unit, cuts, ledger_items, take_account},
+};
+use crate::{Error, meter::Meter};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use stepwise_state::{Batch, Range, Tree};
+
+/// The items between two keys. Only a large account can have items in several parts.
+#[derive(Clone)]
+pub struct Part<'a> {
+    /// Its place among the parts, which depend on the items alone.
+    pub number: usize,
+    /// The headers and the entries.
+    pub batches: [Batch; 2],
+    /// The large account that it starts with, or starts inside.
+    large: Option<&'a Key>,
+}
+
+impl Part<'_> {
+    /// All its accounts but a large one.
+    pub fn accounts(self) -> Result<Vec<Unit>, Error> {
+        let is_large = |key: &[u8]| self.large.is_some_and(|large| key.starts_with(large));
+        let [headers, entries] =
+            self.batches.map(|batch| batch.into_items().skip_while(|(key, _)| is_large(key)));
+        let mut entries = entries.map(Ok).peekable();
+        let units = headers.map(|header| take_account(header, &mut entries)).collect::<Result<_, _>>()?;
+        entries.next().map_or(Ok(units), |_| Err(Error::Fault("an entry has no header".to_owned())))
+    }
+}
+
+/// A check that gets the parts which another pass reads anyway, if that is of the same ledger.
+pub struct Rider<'a> {
+    pub stage: &'a str,
+    pub tree: &'a Tree,
+    pub check: &'a (dyn Fn(Part) -> Result<(), Error> + Sync),
+    /// Whether a pass has taken it along.
+    pub is_taken: AtomicBool,
+}
+
+/// Calls `work` on each part in parallel, and `collect` on its results in order, and shows the progress. `collect` is told of each
+/// of the `large` accounts with its first part. They must be all, if there is a rider.
+pub fn pass<T: Send>(
+    (tree, large): (&Tree, &[Key]),
+    (stage, rider): (&str, Option<&Rider>),
+    work: impl Fn(&Part) -> Result<T, Error> + Sync,
+    collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let roots = |tree: &Tree| LEDGER.map(|range| tree.root(range));
+    let rider = rider.filter(|it| roots(it.tree) == roots(tree) && !it.is_taken.swap(true, Relaxed));
+    let stages = rider
+        .filter(|it| it.stage != stage)
+        .map_or(stage.to_owned(), |it| format!("{stage} and {}", it.stage));
+    let meter = Meter::new(&stages, ledger_items(tree), "items");
+    let work = |part: Part| {
+        let (done, items) = (work(&part)?, part.batches.iter().map(Batch::len).sum::<usize>());
+        rider.map_or(Ok(()), |rider| (rider.check)(part))?;
+        meter.add(items as u64);
+        Ok(done)
+    };
+    scan_parts(tree, large, work, collect)
+}
+
+/// The same for the accounts that are not `large`, with no rider or progress.
+pub fn scan_accounts<T: Send>(
+    tree: &Tree,
+    large: &[Key],
+    work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
+    collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    scan_parts(tree, large, |part| work(part.accounts()?), collect)
+}
+
+fn scan_parts<T: Send>(
+    tree: &Tree,
+    large: &[Key],
+    work: impl Fn(Part) -> Result<T, Error> + Sync,
+    mut collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let large_at = |cut: &[u8]| Some(&large[large.binary_search(cut.first_chunk()?).ok()?]);
+    let mut cuts =
+        [cuts(tree, Range::Headers)?, cuts(tree, Range::Entries)?, large.iter().map(Vec::from).collect()]
+            .concat();
+    cuts.iter_mut().filter(|cut| large_at(cut).is_none()).for_each(|cut| cut.truncate(size_of::<Key>()));
+    cuts.sort_unstable();
+    cuts.dedup();
+    let work = |number: usize| {
+        let (start, end) = (&cuts[number], cuts.get(number + 1).map(Vec::as_slice));
+        let ([headers, entries], large) =
+            (LEDGER.map(|range| tree.batch(range, start, end, usize::MAX)), large_at(start));
+        Ok((large.filter(|key| start == *key), work(Part { number, batches: [headers?, entries?], large })?))
+    };
+    in_order(0..cuts.len(), work, |(large, done)| collect(large, done))
+}
