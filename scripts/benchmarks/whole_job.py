@@ -118,7 +118,8 @@ class Job(Day):
         node.wait()
 
     def rehearse(self, snapshot: str) -> list[str]:
-        line = f"rehearse --snapshot {snapshot} --rate {self.options.rate} {self.accepted} --code"
+        threads = len(os.sched_getaffinity(0))
+        line = f"rehearse --snapshot {snapshot} --threads {threads} --rate {self.options.rate} {self.accepted} --code"
         return list(self.step("rehearse", line, self.options.code.resolve(), reads=snapshot)["problems"])
 
     @property
