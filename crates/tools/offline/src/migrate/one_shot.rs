@@ -85,7 +85,7 @@ pub fn convert(
 ) -> Result<(Tree, Converted), Error> {
     let (mut builder, mut report) = (store.builder(), Converted::default());
     let collect = |large: Option<&Key>, (pages, mut batch): ([Pages; 2], Converted)| {
-        if let Some(key) = large {
+        if let Some(key) = large.filter(|_| logic.folds()) {
             let mut own = Batch::new(tree, logic)?;
             let account = own.large(Large::open(tree, key)?)?;
             builder.push(Range::Headers, key, &account.header.1)?;
