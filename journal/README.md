@@ -86,6 +86,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [fewer-syncs.md](decisions/fewer-syncs.md) | A block makes about a dozen syncs, and waits for three |
 | [postings.md](decisions/postings.md) | Postings ride with the receipts, and the sweep makes none |
 | [statements.md](decisions/statements.md) | The index of statements is a seed plus postings, in fjall |
+| [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
 
 | File | Findings of |
 |---|---|
@@ -132,6 +133,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
 | [replaced-tests-sync.md](decisions/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
 | [replaced-tests-postings.md](decisions/replaced-tests-postings.md) | Tests that postings changed |
+| [replaced-tests-tools.md](decisions/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
 
 ## Bugs
 

@@ -2,7 +2,7 @@
 
 Known from earlier trials.
 
-**Open: a fold.** `migrate`, `rehearse`, `verify`, `export` and `correction prepare` read an account whole, and hold its new entries too. Peak memory of the fold to `marrow-v3`, on four cores:
+**A fold.** `migrate`, `rehearse`, `verify`, `export` and `correction prepare` read an account whole, and hold its new entries too. Peak memory of the fold to `marrow-v3`, on four cores:
 
 | Holds | In | `migrate` | `rehearse --rate 0` |
 |---|---|---|---|
@@ -20,9 +20,10 @@ By arithmetic the largest account of the profile `marrow`, with 2 million holds 
 | A million short ones | 563 MiB, then 455 | 941 MiB, then 951 |
 | 16,000 long ones | 1,215 MiB, then 620 | 1,457 MiB, then 1,191 |
 
-`test_migrate_holds_a_large_account_only_as_it_was_and_as_it_becomes` keeps that. The comparison in `rehearse`, `verify` and `correction prepare` also holds both sides' rows, and answers queries from the account in memory.
-A fix must sort a fold's new entries on disk, pair old rows with new ones there, and answer from a store. That rewrites the comparison behind every verdict, to cure a crash that gives no false one, so it was not begun.
-`test_known_issue_a_fold_needs_no_more_memory_for_one_large_account` shows what is left.
+**Fixed for `migrate`, `rehearse`, `verify` and `export`.** An account over 1 MiB is now read in parts. A fold's new entries are sorted on disk, old rows are paired with new ones by a second sort, and queries,
+fields and invariants read entries through a cursor. `a_large_account_gets_every_check` demands the same verdicts and counts from both paths for eight modules, and `test_a_fold_needs_no_more_memory_for_one_large_account` bounds the memory.
+
+Comparing two conversions of one fold still reads each account whole. Only `correction prepare`, and a repair on a snapshot from the middle of a fold, do that.
 
 **Fixed: the judge.** It kept every transaction and read until the record ended, since the starting rows come last, and merged records come one after another.
 It now reads a record twice. The first reading takes all but the traffic. The second takes the records side by side, runs each block on the books, and forgets a transaction once it has expired.
