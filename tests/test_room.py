@@ -71,7 +71,7 @@ def test_a_conversion_of_every_byte_and_a_second_backup_take_little_room(folder)
         assert roots[0] != roots[1] == saved["ledger_root"]
         assert size(folder / "second", own=True) < state / 20
 
-        stepwise("devnet", "upgrade", "--dir=net", "--code", RECODED, "--unsafe-skip-trial", cwd=folder)
+        stepwise("devnet", "upgrade", "--dir=net", "--code", RECODED, "--skip-trial", cwd=folder)
         eventually("the finish", lambda: stepwise("status", node)["migration"]["phase"] == "finished")
         report, peak = scratch_of("verify", "--snapshot=second", node, *MEMOS, cwd=folder)
         assert report["offline_root_matches"] and 0 < peak < state / 10
