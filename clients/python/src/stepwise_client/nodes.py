@@ -18,7 +18,8 @@ from .seen import SEEN_HEADER, SeenHeight, checkpoint_height
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
 ABOUT_THE_REQUEST = {
-    PROBLEM + name for name in ("parked", "converting", "held", "not-yet", "not-found", "pool-full")
+    PROBLEM + name
+    for name in ("parked", "converting", "building", "held", "not-yet", "not-found", "pool-full")
 }
 ABOUT_THE_NODE = {PROBLEM + name for name in ("wrong-host", "unauthorized", "other-history")}
 REST_SECONDS = 1.0

@@ -10,6 +10,7 @@ mod ledger;
 mod links;
 mod peers;
 mod postings;
+mod registers;
 mod script;
 mod terms;
 mod text;
@@ -40,7 +41,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 24] = [
+const TARGETS: [Target; 27] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -67,6 +68,7 @@ const TARGETS: [Target; 24] = [
     Target { name: "trial", seeds: trial::inputs, run: trial::input, heap_mib: 64 },
     Target { name: "module", seeds: wasm::modules, run: wasm::module, heap_mib: 64 },
     Target { name: "rewriter", seeds: wasm::recipes, run: wasm::rewriter, heap_mib: 64 },
+    Target { name: "registers", seeds: registers::outputs, run: registers::output, heap_mib: 1 },
 ];
 
 /// The target, with its fixtures built by a run of each seed.

@@ -170,8 +170,8 @@ fn play(seed: u64) -> [u32; 2] {
         cluster.all_vote(ALL).await;
         let added = cluster.newcomers(1, ALL).await;
         cluster.change(&[0, 1, 2, 4], &added, &[3]).await;
+        cluster.reach(cluster.held(0) + 2, &[0, 1, 2, 4]).await;
         story.follow(cluster).await;
-        cluster.settle(&[0, 1, 2, 4]).await;
     });
     story.counts
 }
