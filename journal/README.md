@@ -87,6 +87,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [postings.md](decisions/postings.md) | Postings ride with the receipts, and the sweep makes none |
 | [statements.md](decisions/statements.md) | The index of statements is a seed plus postings, in fjall |
 | [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
+| [short-blocks.md](decisions/short-blocks.md) | The sweep between short blocks |
 
 | File | Findings of |
 |---|---|

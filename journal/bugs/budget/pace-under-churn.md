@@ -9,3 +9,5 @@ Many of the fold's blocks took 60 to 90 steps, a third of the usual 240, althoug
 The second is that blocks wait for it while another is away, since seven blocks took 44 s.
 
 One run with no fault took 30 s, with a block of 1.5 s. Another network shared its disk, and the run's logs were not kept.
+
+A third is exactly what `Limits::steps` leaves by design while any validator has asked the sweep to ease, or offers less than that. Under constant restarts one nearly always has. No run has confirmed this reading.

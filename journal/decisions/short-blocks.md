@@ -1,0 +1,16 @@
+# The sweep between short blocks
+
+In 0.6.0 the sweep was 4 times slower at 500 ms, and over 100 times at 250 ms. The pace charged each adopted step as 128 calls of a commit, however small the step was. That charge now follows the step's size.
+
+What was left is that adopting a step took about 0.5 ms at every size, and a step was always 1/128 of a block.
+
+| A step's share of a block under 1.5 s | 500 ms: H to F; adopting, in each block | 250 ms: H to F |
+|---|---|---|
+| 1/128 | 38 s; 26 ms | 38% after 50 s |
+| 1/32 | 27 and 42 s; 11 and 8 ms | 39 s |
+
+6 s blocks took 12 s. The runs were noisy: [performance.md](../../docs/reference/performance.md#short-blocks-and-syncs) has their conditions.
+
+Steps stay at 1/128 for now. A block must hold four, so larger ones also raise the least block weight, on which three tests of overload rely. The gain has to be confirmed on a quiet machine first.
+
+Not tried: counting a migration's 12 blocks at full speed in seconds. After them staging gets 70% of the spare time, so that a returning validator can catch up.
