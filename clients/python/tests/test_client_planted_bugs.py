@@ -11,7 +11,7 @@ CLIENT = ROOT / "clients/python"
 
 # The file, the right text, the wrong text, and part of the name of the test that must fail.
 BUGS = {
-    "byte order": ("signing.py", '"big"', '"little"', "vectors"),
+    "byte order": ("signing.py", 'expires.to_bytes(8, "big")', 'expires.to_bytes(8, "little")', "vectors"),
     "fixed nonce": ("signing.py", "os.urandom(16)", "bytes(16)", "distinct"),
     "takes floats": ("calls.py", "type(number) is not int", "False", "amounts"),
     "rounds": ("answers.py", 'int(row["balance"])', 'int(float(row["balance"]))', "amounts"),
@@ -24,8 +24,8 @@ BUGS = {
     "forgets an earlier copy": ("client.py", "if never_sent and", "if True and", "repeat_is_never"),
     "gives up as expired": ("client.py", 'Unknown(f"no final', 'Expired() or (f"no final', "no_answer"),
     "expires early": ("client.py", "< transaction.expires", "< transaction.expires - 1", "may_still_run"),
-    "misses the first block": ("client.py", "WINDOW_BLOCKS = 100", "WINDOW_BLOCKS = 99", "forgotten"),
-    "misses the last block": ("client.py", "transaction.expires + 1", "transaction.expires", "forgotten"),
+    "misses the first block": ("signing.py", "WINDOW_BLOCKS = 100", "WINDOW_BLOCKS = 99", "forgotten"),
+    "misses the last block": ("signing.py", "self.expires + 1", "self.expires", "forgotten"),
     "skips a pruned block": ("client.py", "gone = height", "pass", "forgotten"),
     "stays with one node": ("client.py", "self._nodes.move_on()", "pass", "cut_off"),
     "ignores Retry-After": ("nodes.py", "max(rest, REST_SECONDS)", "REST_SECONDS", "retry_after"),
