@@ -16,6 +16,7 @@ use stepwise_types::{
         StatementRequest,
     },
     governance::{Action, Mode},
+    postings::{CallPostings, PostingRef},
 };
 use tempfile::TempDir;
 
@@ -259,14 +260,22 @@ fn a_restored_node_answers_only_up_to_its_own_block() {
     check(&index, (&ledger, &node(&ledger, 3, 9)), "a0", 1, 9);
 }
 
-/// Stops once it has given a block's calls, or many balances that a later seed must not keep.
-struct Crashing(NodeChain);
+/// A chain that behaves as no fixture does.
+struct Odd(NodeChain, Oddity);
+
+#[derive(Clone, Copy)]
+enum Oddity {
+    /// It stops once it has given a block's calls, or many balances that a later seed must not keep.
+    Crashes,
+    /// The upgrade at this height has moved 1,000 in each bucket from each account's entries to its header.
+    FoldsAt(Height),
+}
 
 fn crash<T>() -> Result<T> {
     Err(Problem::new(Cause::Halted, "").into())
 }
 
-impl Chain for Crashing {
+impl Chain for Odd {
     fn tip(&self) -> &Header {
         self.0.tip()
     }
@@ -280,7 +289,19 @@ impl Chain for Crashing {
     }
 
     fn calls(&self, header: &Header, visit: &mut dyn FnMut(Vec<RanCall>) -> Result<()>) -> Result<Listed> {
-        self.0.calls(header, visit).and(crash())
+        let Oddity::FoldsAt(upgrade) = self.1 else { return self.0.calls(header, visit).and(crash()) };
+        let moved = if header.height < upgrade { 0 } else { 1000 };
+        let shift = |call: RanCall| {
+            let mut shifted = CallPostings::default();
+            for it in call.postings.iter().flat_map(|it| it.iter(&call.call).flatten()) {
+                shifted.push(
+                    &call.call,
+                    PostingRef { before: it.before + moved, after: it.after + moved, ..it },
+                );
+            }
+            RanCall { postings: Some(shifted), ..call }
+        };
+        self.0.calls(header, &mut |calls| visit(calls.into_iter().map(shift).collect()))
     }
 
     fn has_postings(&self) -> bool {
@@ -298,13 +319,26 @@ fn a_crash_in_a_seed_or_a_block_leaves_nothing_out_and_counts_nothing_twice() {
     let (mut ledger, (dir, mut index)) = (Ledger::new(&accounts(5, 2)), index());
     pay(&mut ledger, 6, 3);
     for tip in [3, 6, 6, 6, 6, 6, 6] {
-        refused(index.grow(&Crashing(node(&ledger, 0, tip))), Cause::Halted);
+        refused(index.grow(&Odd(node(&ledger, 0, tip), Oddity::Crashes)), Cause::Halted);
         assert!(statement(&index, &whole(&ledger), request(1, 6)).is_err());
         drop(index);
         index = Index::open(dir.path(), &Hash::default()).unwrap();
         assert!(index.grow(&node(&ledger, 0, tip)).unwrap());
     }
     (1..=6).for_each(|from| check(&index, (&ledger, &whole(&ledger)), "a0", from, 6));
+}
+
+#[test]
+fn money_that_a_fold_moves_within_an_account_is_not_counted_twice() {
+    let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 2, 3);
+    ledger.prepare("marrow-v2");
+    pay(&mut ledger, 1, 3);
+    catch_up(&index, &node(&ledger, 0, 0));
+    let chain = Odd(whole(&ledger), Oddity::FoldsAt(ledger.state.height()));
+    while index.grow(&chain).unwrap() {}
+    let latest = index.balance(&chain, BalanceRequest { account: "a1".into(), at: None }).unwrap();
+    assert_eq!(latest.balances[0].amount.0, 991);
 }
 
 #[test]
