@@ -14,7 +14,7 @@ The check of totals already had each written record's holdings before and after,
 A receipt has 41 bytes. Two postings in plain Borsh would add about 160, and with variable-length numbers but whole ids about 65. They take about 20, because an id is stored as its place in the call's text,
 the names of asset and bucket are repeated only when they change, and so is the amount. These are counts from the format, for ids of 22 characters.
 
-By `perf`, they took about 3.7% of a follower's processor time on a block at first, and over a third of their largest function was the byte-by-byte search for the id. It now uses `memchr`.
+By `perf`, they took about 3% of a follower's processor time on a block at first, and over a third of their largest function was the byte-by-byte search for the id. With `memchr`, and with bytes appended as slices, they take about 2%. The two changes were measured only together.
 
 A module without the section of buckets used to run with no audit. Under protocol 4 its holdings are read all the same, and a call fails if they cannot be. That broke one test, whose runtime gave garbage as holdings. It now gives real ones.
 
