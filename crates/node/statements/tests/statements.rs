@@ -345,7 +345,7 @@ fn money_that_a_fold_moves_within_an_account_is_not_counted_twice() {
 fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_future() {
     const HOUR_MS: u64 = 3_600_000;
     let mut ledger = Ledger::new(&accounts(5, 2));
-    for hour in [25, 47, 48, 900, 50, 71, 100] {
+    for hour in [25, 47, 48, 900, 50, 71, 60, 100] {
         let calls = vec![ledger.sign(&transfer("a1", "a0", 1))];
         let block = ledger
             .state
@@ -356,15 +356,15 @@ fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_fut
             .block;
         ledger.finalize(block);
     }
-    for seed in [0, 4, 7] {
+    for seed in [0, 4, 8] {
         let ((_dir, index), chain) = (index(), whole(&ledger));
         catch_up(&index, &node(&ledger, 0, seed));
         catch_up(&index, &chain);
         let blocks =
             |from, to| statement(&index, &chain, request(from, to)).map(|it| (it.page.from, it.page.to));
         let days = ["1970-01-01", "1970-01-02", "1970-01-03", "1970-01-04"];
-        assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 6), (7, 6)]);
-        assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 5));
+        assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 7), (8, 7)]);
+        assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 7));
         refused(blocks("1", "1970-01-05T04:00:01Z"), Cause::NotYet);
         for (from, to) in [
             ("1", "1970-01-05"),
