@@ -9,7 +9,7 @@ pub(crate) mod pursuit;
 mod readiness;
 mod views;
 
-pub use drafting::{Plan, Wish, draft, plan};
+pub use drafting::{Plan, Wish, check_safe_protocol, draft, plan};
 pub use proposing::{Proposal, Target, propose};
 pub use readiness::{check_ready, readiness};
 pub use views::{parked, present, view};

@@ -179,17 +179,24 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
     Ok(Plan::Approve(draft(chain, action.clone(), blocks)))
 }
 
-/// Without these rules a leader can run a correction twice or without its hold, or turn a cancellation on another change.
-fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
+/// Fails under a protocol that lets a leader run a correction twice or without its hold, or turn a cancellation on
+/// another change.
+pub fn check_safe_protocol(chain: &Governance) -> Result<(), Failure> {
     let rules = chain.rules.in_force();
-    if matches!(action, Action::Upgrade(_) | Action::Correct(_))
-        && !(rules.guards_corrections && rules.names_cancelled_change && rules.requires_buckets)
-    {
+    if !(rules.guards_corrections && rules.names_cancelled_change && rules.requires_buckets) {
         return Err(Failure::Declined(format!(
             "the chain is at protocol {}, which does not keep upgrades and corrections safe, so nothing was signed. First \
              move it to the newest with `stepwise upgrade protocol`, which works during a migration too",
             rules.version
         )));
+    }
+    Ok(())
+}
+
+fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
+    let rules = chain.rules.in_force();
+    if matches!(action, Action::Upgrade(_) | Action::Correct(_)) {
+        check_safe_protocol(chain)?;
     }
     if matches!(action, Action::Upgrade(terms) if !terms.mode.is_final()) && !rules.returns {
         return Err(Failure::Declined(format!(
