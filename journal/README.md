@@ -88,6 +88,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [statements.md](decisions/statements.md) | The index of statements is a seed plus postings, in fjall |
 | [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
 | [short-blocks.md](decisions/short-blocks.md) | The sweep between short blocks |
+| [keeping-history.md](decisions/keeping-history.md) | Packing the history, and archiving it |
+| [sync-in-place.md](decisions/sync-in-place.md) | A state sync that works in place, over several connections |
 
 | File | Findings of |
 |---|---|
@@ -419,6 +421,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [dashboard-wrong-answers.md](bugs/operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
 | [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
+| [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
+| [sync-starts-over.md](bugs/operations/sync-starts-over.md) | A slow state sync started from nothing, again and again |
 
 ### Pool
 

@@ -1,0 +1,37 @@
+# A state sync that works in place, over several connections
+
+## Never starting over
+
+The importer could always move to a later root. But two rules threw its store away: one when under 1.5 states were free, and one when dead bytes exceeded free ones. Both existed because a download never ran the cleaner.
+The options without figures were reasoned about, and not built.
+
+| Option | Verdict |
+|---|---|
+| Store the later blocks during the download, and run them | It does nothing for a lost lease, needs room for hours of blocks, and ends in the replay of a whole migration |
+| Have peers pin blocks with the lease | It spends the disks of validators on whoever is slowest |
+| Keep the old state until the disk is short, and then remove it | It still starts over after a migration |
+| **Replace in place, and clean when room is short** | One rule covers a crash, a lost lease, a pruned block and a migration |
+
+Cleaning whenever dead bytes exceed free ones was the first plan. A node normally has 15% dead, so on a disk of 1.3 states even a small download would first have copied over 100 GB of Marrow.
+The trigger is therefore free space alone.
+
+Two other things could fill the disk. Requests on their way held parts of the old tree, and with them files that had been removed. They now hold only marks.
+And chunks that the node lacked came first, so a conversion that moves bytes between ranges would have held both copies. Chunks that shrink now come first.
+
+Below 1.125 states the cleaner has no room for its copies, and the node still removes its old state before it begins. It never removes a download.
+What a migration rewrites has to be fetched again, since the node does not convert a half-downloaded state.
+
+## Speed
+
+Nine connections with Linux's window of 4 MiB carry 200 MiB/s over 180 ms, so no tuning of 0.6.0's 101 to 108 could have reached 250.
+
+| Option | Verdict |
+|---|---|
+| Compress chunks | Most of Marrow's bytes are incompressible memos |
+| Larger socket buffers | Only root can raise the kernel's limit, on every peer |
+| Peers' HTTP APIs | Validators do not know those addresses, and most are on loopback |
+| A second port | Every firewall would have to change |
+| **Four more connections on the same port** | 800 MiB/s from nine peers, by arithmetic. Votes no longer queue behind chunks |
+
+The side connections are split off inside the library's handshake trait, so its limits on callers apply to them too. TCP paces them, where the shared link silently dropped answers once two blocks' worth were waiting.
+On the receiving side, requests no longer wait for the importer's lock, and chunks are hashed outside the shared thread pool, whose threads a checkpoint blocks on the disk. These changes were not timed one by one.
