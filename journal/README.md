@@ -422,7 +422,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
 | [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
-| [sync-starts-over.md](bugs/operations/sync-starts-over.md) | A slow state sync started from nothing, again and again |
 
 ### Pool
 
@@ -547,3 +546,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
+| [sync-starts-over.md](bugs/storage/sync-starts-over.md) | A slow state sync started from nothing, again and again |

@@ -19,6 +19,8 @@ So columns give about 102, and leave half of the bytes out of the compressor. Wi
 | Rewrite old files in the background | Nothing in the budget, but more writes, another task, and new states after a crash |
 | **Pack the receipts with the body, and drop the plain ones early** | The layout stays. Plain receipts take a 128th of the history's budget, or the last 116 blocks |
 
+In 30 s of standard traffic, 90,000 transfers then took 12.0 MB with their postings, or 133 bytes each, where 0.6.0 took 25.9 MB. A commit also writes 74 bytes of plain receipts for each.
+
 The first version packed from a node's first start. But a validator may go back to 0.6.0, so packing waits for protocol 4, which rules that out anyway.
 The writer checks only the first id of a block against its transaction, to spare the budget. The archive checks all of them.
 

@@ -21,6 +21,10 @@ And chunks that the node lacked came first, so a conversion that moves bytes bet
 Below 1.125 states the cleaner has no room for its copies, and the node still removes its old state before it begins. It never removes a download.
 What a migration rewrites has to be fetched again, since the node does not convert a half-downloaded state.
 
+On real processes, a follower with a slow link and a disk of 1.3 states fetched 217 MiB for a state of 217, though its upstream node pruned the next block. 0.6.0 had fetched 696 and never served.
+With a whole migration and two kills during the download, it fetched 1,061 MiB for a state of 493, and served.
+The same run on the smaller state failed: after a kill, under 64 MiB were free, and a node does not start on such a disk. Cleaning had begun only when two segments were free. It now begins at 384 MiB, and the manual asks for that margin.
+
 ## Speed
 
 Nine connections with Linux's window of 4 MiB carry 200 MiB/s over 180 ms, so no tuning of 0.6.0's 101 to 108 could have reached 250.

@@ -1,10 +1,13 @@
 //! Freeing dead bytes at once, for a writer that replaces much of a store on a disk with no room for a second.
 
-use super::{Store, segment, space::Cleaning};
+use super::{Store, space::Cleaning};
 use crate::Result;
 
 /// What the cleaner copies for each commit.
 const MOVED_BYTES: u64 = 32 << 20;
+
+/// The cleaner's copies take up to three quarters of what is free. The rest must let a node start again, which takes 64 MiB.
+const LEAST_FREE_BYTES: u64 = 384 << 20;
 
 impl Store {
     /// The space left on the device.
@@ -14,8 +17,7 @@ impl Store {
 
     /// Whether so little is free that the cleaner must work now, while it still has room for its copies.
     pub fn is_short_of_room(&self) -> Result<bool> {
-        let live = self.live_bytes();
-        Ok(self.free_bytes()? < (live / 16).max(2 * u64::from(segment::full_size(live))))
+        Ok(self.free_bytes()? < LEAST_FREE_BYTES.max(self.live_bytes() / 16))
     }
 
     /// Cleans the emptiest segments of the latest commit, until room is no longer short or little is left to gain.
