@@ -15,7 +15,14 @@ The sweep runs in the order of account hashes, which is random in an index. The 
 | Runs that blocks sort and merge | 2,597 | 935 | 11 |
 | Runs that the stager sorts and merges (chosen) | 2,870 | 300 | 5 |
 
-Storing each cell in its place was rejected by arithmetic: a step's cells are far fewer than the index's pages, so nearly every cell would rewrite a page of 4 KiB, in the block.
+Storing each cell in its place was first rejected by arithmetic, since nearly every cell would rewrite a page of 4 KiB. It was timed afterwards, with the switches `scattered` and `direct` of the patch below:
+
+| Design | In the stager | In blocks | Blocks |
+|---|---|---|---|
+| No registers | 1,227 | 28 | 2 |
+| Runs, with Marrow's keys | 2,272 | 205 | 4 |
+| Runs, with random keys | 2,365 | 231 | 5 |
+| Each cell in its place, with random keys | | | Stopped after 37, with 77% of the accounts done |
 
 The wrong guess was that a merge in blocks would be cheap enough. An upgrade without registers costs a block almost nothing, so any work there dominates.
 
