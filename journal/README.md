@@ -90,6 +90,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [short-blocks.md](decisions/short-blocks.md) | The sweep between short blocks |
 | [keeping-history.md](decisions/keeping-history.md) | Packing the history, and archiving it |
 | [sync-in-place.md](decisions/sync-in-place.md) | A state sync that works in place, over several connections |
+| [registers.md](decisions/registers.md) | Indexes, sums and pots in the host |
 
 | File | Findings of |
 |---|---|
