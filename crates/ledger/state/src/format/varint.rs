@@ -18,6 +18,12 @@ pub fn encode(mut number: u64, mut push: impl FnMut(u8)) {
     push(number as u8);
 }
 
+/// How many bytes [`put`] appends.
+#[inline(always)]
+pub fn length(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
+}
+
 /// Takes a number off the front of `input`.
 #[inline(always)]
 pub fn take(input: &mut &[u8]) -> Option<u64> {

@@ -20,7 +20,7 @@ const WAYS: usize = 5;
 const TABLES: [(u32, usize, usize); 2] = [(2 << 10, 64 << 10, 10 << 10), (24 << 10, 2 << 10, 32 << 10)];
 
 /// A branch is first asked for this much, which holds its reference count and its rows.
-const FIRST_BYTES: usize = 200;
+const FIRST_BYTES: usize = 280;
 
 /// A cache of at most 704 MiB of branches, beside the pages. It allocates only as it fills.
 #[derive(Default)]
@@ -86,6 +86,12 @@ impl Cache {
                 None => (room, *record) = (0, None),
             }
         }
+    }
+
+    /// Takes out a branch that is about to be edited, and has the processor start loading its start.
+    #[inline]
+    pub fn take(&self, key: Address) -> Option<Record> {
+        self.remove(key).inspect(|it| prefetch(&it[..it.len().min(FIRST_BYTES)]))
     }
 
     /// Takes out a branch that the latest commit no longer uses.

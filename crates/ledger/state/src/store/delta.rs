@@ -15,11 +15,7 @@ use crate::format::varint;
 /// The length of a branch's delta, if that is worth writing in place of the whole record. Each holds all changes
 /// since the base, so past two fifths of the record a new base is cheaper in the long run.
 pub fn size(branch: Index) -> Option<usize> {
-    let mut size = CHECKSUM_BYTES;
-    for position in branch.changed() {
-        varint::encode(position as u64, |_| size += 1);
-        size += branch.span(position).len();
-    }
+    let size = CHECKSUM_BYTES + branch.changed_bytes(|position| varint::length(position as u64));
     (5 * size <= 2 * branch.record.len()).then_some(size)
 }
 

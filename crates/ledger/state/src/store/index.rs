@@ -72,8 +72,8 @@ pub fn indexed(record: &[u8], changed: &[usize]) -> Record {
     }
     changed.iter().for_each(|position| rows[*position].0 |= CHANGED);
     // Within its tier a branch grows at most sixteenfold, and it has no more items than bytes.
-    let mut sum_bytes = Prefix::most_bytes(deepest) + HASH_BYTES;
-    varint::encode(size.bytes.saturating_mul(16), |_| sum_bytes += 2);
+    let sum_bytes =
+        Prefix::most_bytes(deepest) + 2 * varint::length(size.bytes.saturating_mul(16)) + HASH_BYTES;
     let start = HEAD_BYTES + rows.len() * size_of::<Row>();
     with_spare(start + record.len() + (rows.len() - 1) * sum_bytes + TAIL_BYTES, |bytes| {
         bytes[..4].copy_from_slice(&(record.len() as u32).to_le_bytes());
@@ -211,6 +211,18 @@ impl<'a> Index<'a> {
             .enumerate()
             .filter(|(_, row)| long(*row) & CHANGED != 0)
             .map(|(position, _)| position)
+    }
+
+    /// The length of those children, with some `more` for each position.
+    #[inline]
+    pub fn changed_bytes(&self, more: impl Fn(usize) -> usize) -> usize {
+        let (mut end, mut sum) = (self.record.len() - CHECKSUM_BYTES, 0);
+        for (position, row) in self.rows.iter().enumerate().rev() {
+            let start = (long(row) & !CHANGED) as usize;
+            sum += std::hint::select_unpredictable(long(row) & CHANGED != 0, end - start + more(position), 0);
+            end = start;
+        }
+        sum
     }
 
     /// The two sides of a fork.

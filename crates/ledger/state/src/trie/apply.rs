@@ -27,6 +27,10 @@ const PARALLEL_CHANGES: usize = 128;
 /// The same for only checking or freeing them.
 const CHECKED_CHANGES: usize = 4096;
 
+/// A block takes the branches up to this tier out of the cache, since its commit would drop them anyway. A rival fork or a
+/// reader of the parent then reads them again. The few above are needed by every read, and are copied.
+const TAKEN_TIER: u32 = 2;
+
 /// A page and any changes, or a branch and changes under its prefix.
 struct Edit<'a> {
     link: Link,
@@ -139,7 +143,9 @@ impl Trie {
             let Edit { link, changes } = &edits[*at];
             (link, (changes.len() == 1).then(|| changes[0].0))
         }));
-        for (&index, branch) in indexes.iter().zip(self.open_branches(&wanted, true)?.into_iter().flatten()) {
+        for (&index, branch) in
+            indexes.iter().zip(self.open_branches(&wanted, true, TAKEN_TIER)?.into_iter().flatten())
+        {
             let changes = edits[index].changes;
             let (start, mut rest) = (below.len(), changes);
             while let Some((first, _)) = rest.first() {

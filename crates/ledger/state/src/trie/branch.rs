@@ -99,14 +99,6 @@ impl Branch {
         Self { bytes, is_indexed, is_cached, outside, origin: Origin::Read(address) }
     }
 
-    /// Has the cache let go of it, so that it can be edited without a copy.
-    #[inline]
-    pub fn leave_cache(&self) {
-        if let Some((address, files)) = self.address().zip(self.outside.files.as_ref()) {
-            files.cache().remove(address);
-        }
-    }
-
     /// The index of an [indexed](Self::indexed) branch, and what leads to its children.
     #[inline]
     pub fn parts(&mut self) -> (Index<'_>, &mut Outside) {

@@ -16,6 +16,7 @@ use crate::{
     store::{
         cache::prefetch,
         files::{check_base, check_hashes, patch_into},
+        record::tier,
     },
 };
 
@@ -165,32 +166,38 @@ impl Trie {
     }
 
     /// Each branch, indexed, given with the key that will be looked for in it if there is only one. Unless it `waits`, it
-    /// leaves out those that need the device.
+    /// leaves out those that need the device. Those up to `taken_tier` leave the cache, to be edited without a copy.
     pub(super) fn open_branches(
         self,
         wanted: &[(&Link, Option<&[u8]>)],
         waits: bool,
+        taken_tier: u32,
     ) -> Result<Vec<Option<Branch>>> {
         let stored = wanted.iter().enumerate().filter_map(|(at, (link, _))| match &link.place {
-            Place::Stored(stored) if self.heat == Heat::Hot => Some((at, &link.summary.hash, stored)),
+            Place::Stored(stored) if self.heat == Heat::Hot => Some((at, &link.summary, stored)),
             _ => None,
         });
         stored.clone().for_each(|(.., stored)| stored.files.cache().expect(stored.address));
-        let lacking =
-            Vec::from_iter(stored.filter(|(.., stored)| stored.files.cache().lacks(stored.address)));
-        let mut on_device = Vec::new();
-        for (at, hash, stored) in lacking {
-            if !stored.files.cache_at_once(stored.address, hash)? && !waits {
+        let (mut branches, mut on_device) = (vec![None; wanted.len()], Vec::new());
+        for (at, summary, Stored { address, files, .. }) in stored {
+            let is_taken = tier(self.range, summary.totals) <= taken_tier;
+            if let Some(bytes) = is_taken.then(|| files.cache().take(*address)).flatten() {
+                branches[at] = Some(Branch::stored(bytes, true, *address, files.clone()));
+            } else if files.cache().lacks(*address)
+                && !files.cache_at_once(*address, &summary.hash)?
+                && !waits
+            {
                 on_device.push(at);
             }
         }
-        let mut branches = Vec::with_capacity(wanted.len());
-        for (at, (link, key)) in wanted.iter().enumerate() {
-            let branch = on_device.binary_search(&at).is_err().then(|| link.branch(self.heat)).transpose()?;
-            branches.push(branch.map(Branch::indexed).inspect(|branch| {
-                let index = branch.index();
-                prefetch(key.map_or(index.record, |key| &index.record[index.span(index.route(key))]));
-            }));
+        for (at, ((link, _), branch)) in wanted.iter().zip(&mut branches).enumerate() {
+            if branch.is_none() && on_device.binary_search(&at).is_err() {
+                *branch = Some(link.branch(self.heat)?.indexed());
+            }
+        }
+        for ((_, key), branch) in wanted.iter().zip(&branches) {
+            let Some(index) = branch.as_ref().map(Branch::index) else { continue };
+            prefetch(key.map_or(index.record, |key| &index.record[index.span(index.route(key))]));
         }
         Ok(branches)
     }

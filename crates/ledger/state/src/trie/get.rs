@@ -79,7 +79,7 @@ impl Trie {
         let wanted = Vec::from_iter(
             searches.iter().map(|search| (&search.link, (search.keys.len() == 1).then(|| search.keys[0]))),
         );
-        let branches = self.open_branches(&wanted, waits)?;
+        let branches = self.open_branches(&wanted, waits, 0)?;
         let mut below = Vec::with_capacity(if branches.is_empty() { 0 } else { keys.min(self.group_keys()) });
         for (search, branch) in searches.into_iter().zip(branches) {
             match branch {

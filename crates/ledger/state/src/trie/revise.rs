@@ -10,7 +10,7 @@ use super::{
     Trie,
     branch::Branch,
     desk::Desk,
-    link::{Heat, Link, Node, Place, Slot},
+    link::{Link, Node, Place, Slot},
 };
 use crate::{
     format::{Summary, Totals},
@@ -23,10 +23,6 @@ use crate::{
 
 /// The processor loads this many branches ahead of the one that is being edited.
 const AHEAD: usize = 2;
-
-/// A block takes the branches up to this tier out of the cache, since its commit would drop them anyway. A rival fork or a
-/// reader of the parent then reads them again. The few above are needed by every read, and are copied.
-const TAKEN_TIER: u32 = 2;
 
 /// A branch, and what becomes of some of its children. Each new one lies under the prefix of the old.
 pub struct Revision<'a> {
@@ -74,9 +70,6 @@ impl Trie {
         rehash: &mut Rehash,
     ) -> (Draft, &'r mut [u8]) {
         let (mut replaces, tier) = (branch.address(), tier(self.range, link.summary.totals));
-        if self.heat == Heat::Hot && tier <= TAKEN_TIER {
-            branch.leave_cache();
-        }
         let (index, outside) = branch.parts();
         let mut old_slots = std::mem::take(&mut outside.slots).into_iter().peekable();
         let (mut changed, mut lengths) =
