@@ -22,7 +22,7 @@ from network import Network
 from traffic import CALLS_PER_TRANSFER, CODE, processor_seconds
 from uneven import PERIOD_MS, withhold
 
-PARTS = ["total_ms", "signatures_ms", "execution_ms", "commit_ms"]
+PARTS = ["transactions", "total_ms", "signatures_ms", "execution_ms", "commit_ms"]
 
 
 class Capacity(Network):
@@ -56,7 +56,12 @@ class Capacity(Network):
             last = next(chain)
         spent = sum(map(processor_seconds, self.validators), Counter[str]()) - before
         load.send_signal(signal.SIGINT)
-        return self.finish(load), range(first, last["height"] + 1), spent
+        heights = range(first, last["height"] + 1)
+        # After an overload, the report takes minutes.
+        votes = self.votes(heights)
+        medians = (f"{part}={statistics.median_low(it[part] for it in votes)}" for part in PARTS)
+        print("a voter's median block:", *medians, flush=True)
+        return self.finish(load), heights, spent
 
     def votes(self, heights: range) -> list[dict[str, int]]:
         """What those blocks took on the validators that did not lead them."""
@@ -66,7 +71,7 @@ class Capacity(Network):
         return [block for block in blocks if block["height"] in heights]
 
 
-def show(report: Any, heights: range, spent: Counter[str], votes: list[dict[str, int]]) -> None:
+def show(report: Any, heights: range, spent: Counter[str]) -> None:
     loaded = [block for block in report["blocks"] if block["finality_ms"]]
     each = (f"{it['transactions'] // 1000}/{it['finality_ms']['p99'] / 1000:.1f}" for it in loaded)
     print("thousand calls and p99 of each block:", *each)
@@ -77,10 +82,6 @@ def show(report: Any, heights: range, spent: Counter[str], votes: list[dict[str,
     print(
         f"{len(heights)} blocks in {seconds:.0f} s carried {calls / CALLS_PER_TRANSFER / seconds:.0f} transfers a "
         f"second; p99 {statistics.median(p99s):.0f} ms in the median block and {max(p99s):.0f} in the worst"
-    )
-    print(
-        "a voter's median block:",
-        *(f"{part}={statistics.median(it[part] for it in votes)}" for part in PARTS),
     )
     print("core µs a call:", *(f"{name}={1e6 * time / calls / 4:.1f}" for name, time in spent.most_common(7)))
     problems = Counter(problem["check"] for problem in report["problems"])
@@ -113,7 +114,7 @@ def main() -> int:
         network.prepare(options.accounts, is_converted=not options.migrate)
         blocks = None if options.migrate else options.blocks
         report, heights, spent = network.run(options.rate, options.warm_blocks, blocks)
-        show(report, heights, spent, network.votes(heights))
+        show(report, heights, spent)
     return 3 if report["problems"] else 0
 
 
