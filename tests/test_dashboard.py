@@ -282,7 +282,7 @@ def test_a_full_network_shows_as_slowed_payments(devnet, page):
     key, chain = Key.load(devnet.folder / "genesis/keys/0.key"), devnet.run("status")["chain_id"]
 
     def send_too_many():
-        """Blocks hold about 300 calls, and a pool ten blocks. No machine takes such a request whole."""
+        """Blocks hold about 1,200 calls, and a pool ten blocks. No machine takes such a request whole."""
         expires = devnet.status_when("a status", bool)["height"] + 90
         signed = [key.sign(calls.open_account("newcomer"), chain, expires).to_json() for _ in range(5000)]
         fetch(f"{devnet.apis[0]}/v1/transactions", f"[{','.join(signed)}]".encode())

@@ -37,7 +37,7 @@ def send(api, transactions):
     "devnet", [{"block_time": "500ms", "options": ["--cores=1", "--protocol=3"]}], indirect=True
 )
 def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others(devnet, released_nodes):
-    # Blocks then hold about 300 calls.
+    # Blocks then hold about 1,200 calls.
     least = 4 * json.loads(fetch(f"{devnet.apis[0]}/v1/genesis"))["params"]["step_weight"]
     devnet.run("upgrade", "block-weight", least, "--key=net/operators")
     payer, other = (Key.load(devnet.folder / f"genesis/keys/{index}.key") for index in (0, 1))

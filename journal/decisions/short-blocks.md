@@ -7,10 +7,10 @@ What was left is that adopting a step took about 0.5 ms at every size, and a ste
 | A step's share of a block under 1.5 s | 500 ms: H to F; adopting, in each block | 250 ms: H to F |
 |---|---|---|
 | 1/128 | 38 s; 26 ms | 38% after 50 s |
-| 1/32 | 27 and 42 s; 11 and 8 ms | 39 s |
+| **1/32** | 26 s; 12 ms. While the machine was short of memory, 27 and 42 s | 39 s |
 
 6 s blocks took 12 s. The runs were noisy: [performance.md](../../docs/reference/performance.md#short-blocks-and-syncs) has their conditions.
 
-Steps stay at 1/128 for now. A block must hold four, so larger ones also raise the least block weight, on which three tests of overload rely. The gain has to be confirmed on a quiet machine first.
+A block must hold four, so larger ones also raise the least block weight, on which three tests of overload rely. Their blocks now hold four times as many calls. They pass, but the flood test in `brakes.rs` failed once on an overloaded machine, with ten blocks that swept nothing.
 
 Not tried: counting a migration's 12 blocks at full speed in seconds. After them staging gets 70% of the spare time, so that a returning validator can catch up.

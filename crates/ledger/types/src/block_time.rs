@@ -17,8 +17,11 @@ pub struct BlockTimeChange {
     pub height: Height,
 }
 
+/// A short block has room for so many steps.
+pub(crate) const FEWEST_STEPS: u64 = 32;
+
 impl Params {
-    /// What these founding terms come to at another block time. The budget and the weights keep their share of it, and
+    /// What these founding terms come to at another block time. The budget and the block weight keep their share of it, and
     /// the notices their length in seconds.
     pub fn at_block_time(&self, block_time_ms: u64) -> Self {
         if block_time_ms == self.block_time_ms {
@@ -36,7 +39,9 @@ impl Params {
             block_time_ms,
             budget_ms: if is_third { block_time_ms / 3 } else { share(self.budget_ms) },
             block_weight: share(self.block_weight),
-            step_weight: share(self.step_weight),
+            // Adopting a step takes about as long whatever its size, so steps shrink only once a block has few.
+            step_weight: share(self.step_weight)
+                .max(self.step_weight.min(share(self.block_weight) / FEWEST_STEPS)),
             notice_blocks: lasting(self.notice_blocks, 5).max(lead_blocks.saturating_add(1)),
             repair_notice_blocks: lasting(self.repair_notice_blocks, 3).max(lead_blocks.saturating_add(1)),
             lead_blocks,

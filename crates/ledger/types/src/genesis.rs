@@ -157,7 +157,9 @@ impl Params {
             budget_ms,
             block_weight: budget_ns * cores,
             // A step then takes about a hundredth of the budget, and a sixth if it is 20 times too slow.
-            step_weight: budget_ns * cores / 128,
+            // Short blocks have those of 6 s blocks, or as near as they can.
+            step_weight: (budget_ns * cores / 128)
+                .max((2_000_000_000 * cores / 128).min(budget_ns * cores / crate::block_time::FEWEST_STEPS)),
             notice_blocks: 5,
             repair_notice_blocks: 3,
             lead_blocks: 2,

@@ -31,7 +31,9 @@ fn the_terms_change_exactly_at_the_height_and_come_back_without_drift() {
     chain.restart();
     let next = *chain.state.params();
     assert_eq!(chain.state.last_params(), founded);
-    assert_eq!((next.block_time_ms, next.budget_ms, next.step_weight), (700, 233, 5833));
+    assert_eq!((next.block_time_ms, next.budget_ms, next.step_weight), (700, 233, 36_458));
+    let short = stepwise_types::Params::for_devnet(founded.block_time(), 2).at_block_time(750);
+    assert_eq!((short.block_weight, short.step_weight), (500_000_000, 500_000_000 / 32));
     assert_eq!((next.notice_blocks, next.repair_notice_blocks, next.lead_blocks), (43, 26, 18));
     chain.idle_until(height);
     assert_eq!((chain.state.last_params(), chain.state.system().block_weight), (next, 1_166_666));

@@ -326,7 +326,9 @@ impl Pace {
     }
 
     fn step_calls(&self) -> u64 {
-        (STEP_CALLS_PER_SECOND * self.budget.as_millis() as u64).div_ceil(1000)
+        // The steps of short blocks are up to four times as large for their budget.
+        let size = self.budget.max((4 * self.budget).min(Duration::from_secs(2)));
+        (STEP_CALLS_PER_SECOND * size.as_millis() as u64).div_ceil(1000)
     }
 
     fn share(&self, percent: u32) -> Duration {
