@@ -165,6 +165,14 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseItemsParked", alertstate="firing", instance="bad", severity="critical"}'}]
   - interval: 1m
     input_series:
+      - {series: 'stepwise_overdue_seconds{instance="bad"}', values: 0+60x30}
+      - {series: 'stepwise_overdue_seconds{instance="good"}', values: 6x30}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing", instance="bad", severity="warning"}'}]
+  - interval: 1m
+    input_series:
       - {series: 'stepwise_notice{instance="bad", kind="no-margin"}', values: 1x30}
       - {series: 'stepwise_notice{instance="good", kind="no-margin"}', values: 0x29 1}
       - {series: 'stepwise_notice{instance="good", kind="serving"}', values: 1x30}
@@ -217,11 +225,3 @@ tests:
       - expr: ALERTS{alertname="StepwiseWrongClocks", alertstate="firing"}
         eval_time: 30m
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseWrongClocks", alertstate="firing", instance="bad", severity="warning"}'}]
-  - interval: 1m
-    input_series:
-      - {series: 'stepwise_overdue_seconds{instance="bad", schedule="expiry"}', values: 0+60x30}
-      - {series: 'stepwise_overdue_seconds{instance="good", schedule="expiry"}', values: 6x30}
-    promql_expr_test:
-      - expr: ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing"}
-        eval_time: 30m
-        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseCallsOverdue", alertstate="firing", instance="bad", schedule="expiry", severity="warning"}'}]

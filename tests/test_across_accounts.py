@@ -11,7 +11,7 @@ from decimal import ROUND_HALF_UP, Decimal
 from threading import Event
 
 import pytest
-from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, frozen, running, stop
+from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, frozen, running, stepwise, stop
 from stepwise_client import Client, Failed, Key, Succeeded
 
 RATE = Decimal("7.53450")
@@ -186,3 +186,19 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
     assert {call["status"] for call in scheduled} == {"succeeded"}
     [expiry] = [call for call in scheduled if '"expiry"' in call["call"]]
     assert expiry["time_ms"] >= expires_ms
+
+
+def test_a_rehearsal_runs_scheduled_calls_and_names_those_that_fail(tmp_path):
+    stepwise(
+        "genesis", "generate", "--profile=standin", "--accounts=300", "--seed=1", "--out=1", cwd=tmp_path
+    )
+    for layout in [2, 3, 4]:
+        code = RUNTIMES / f"marrow-v{layout}.wasm"
+        stepwise("migrate", "--snapshot", layout - 1, "--code", code, "--out", layout, cwd=tmp_path)
+    code = RUNTIMES / "marrow-jobs.wasm"
+    report = json.loads(
+        attempt("--json", "rehearse", "--snapshot=4", "--code", code, "--rate=5", cwd=tmp_path).stdout
+    )
+    [problem] = report["problems"]
+    assert "scheduled calls that fail" in problem and "`treasury` does not exist" in problem
+    assert report["offline_root_matches"] and report["scheduled"]["calls"] > 30

@@ -197,32 +197,46 @@ def rekeyed(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    ("right", "wrong", "finding"),
+    ("file", "right", "wrong", "finding"),
     [
         (
-            "write_hold(id, hold, |key, entry| ledger.set_entry(account, key, entry))",
+            "book",
+            "$crate::holds::write::<Self>(id, hold, |key, entry| ledger.set_entry(account, key, entry))",
             "ledger.set_entry(account, id, hold)",
             r"query \{.hold.:\S+ after calls: was \{.*, and is null",
         ),
         (
+            "holds",
             "remove_entry(account, &key(currency.as_bytes(), id))",
             "remove_entry(account, id)",
             r"query \{.hold.:\S+ after calls: was null, and is \{",
         ),
         (
+            "holds",
             "next_key(account, &key(code, after))",
             "next_key(account, after)",
             "list of holds: goes on where it",
         ),
-        ("HoldId::from_key(id)", "HoldId::from_key(key)", "the new code's `export` fails: .*has 8 bytes"),
+        (
+            "rows",
+            "HoldId::from_key(id)",
+            "HoldId::from_key(key)",
+            "the new code's `export` fails: .*has 8 bytes",
+        ),
     ],
     ids=["place", "release", "list", "export"],
 )
 def test_rules_that_use_a_holds_old_key_fail_their_tests_and_their_rehearsal(
-    tmp_path, env, rekeyed, right, wrong, finding
+    tmp_path, env, rekeyed, file, right, wrong, finding
 ):
     stepwise("runtime", "new", tmp_path, "--name=slip", "--from=marrow-v3", "--convert=accounts")
-    replace(tmp_path / "src/layout.rs", right, wrong)
+    # The project gets its own copy of how holds are kept, so that the running version stays sound.
+    for name in ["book", "holds", "rows"]:
+        shutil.copy(tmp_path / f"vendor/marrow-v3/src/{name}.rs", tmp_path / "src")
+    own = "mod book; pub mod holds; mod rows; use holds::HoldCountsQuery;"
+    replace(tmp_path / "src/lib.rs", "use marrow_v3::{HoldCountsQuery, rows};", own)
+    replace(tmp_path / "src/layout.rs", "marrow_v3::holds_by_currency", "crate::holds_by_currency")
+    replace(tmp_path / f"src/{file}.rs", right, wrong)
     tested = cargo_test(tmp_path, env)
     # A hold that outlives its release also fails the check of totals, in each test that releases one.
     # Only one test exports.

@@ -164,14 +164,7 @@ fn register_chain(registry: &mut Registry, status: &Status) {
         ("layout", status.layout.to_string()),
     ];
     registry.register("runtime", "The code in force", Info::new(labels));
-    let late = Vec::from_iter(
-        status.overdue.iter().map(|it| (it.schedule.replace(['"', '\\'], "_"), it.late_ms / 1000)),
-    );
-    registry.register(
-        "overdue_seconds",
-        "How long a schedule's oldest record has been due",
-        labelled("schedule", &late),
-    );
+    let late_ms = status.overdue.iter().map(|it| it.late_ms).max().unwrap_or(0);
     let ratio = status.work.map(|work| work.total_ms / status.budget_ms as f64);
     let upgrade = status.upgrade.as_ref();
     let tried = |count: fn(TrialCoverage) -> u64| Some(count(upgrade?.trial.as_ref()?.coverage) as f64);
@@ -180,6 +173,7 @@ fn register_chain(registry: &mut Registry, status: &Status) {
     let gauges = [
         ("block_budget_seconds", "The wall time allowed for a block", Some(seconds(status.budget_ms))),
         ("block_budget_ratio", "The share of the budget that the last block took", ratio),
+        ("overdue_seconds", "How long the oldest scheduled call has been due", Some(seconds(late_ms))),
         ("upgrade_height", "The pending upgrade's first block", upgrade.map(|it| it.terms.height as f64)),
         ("upgrade_ready", "Whether this validator is ready for it", own.map(|it| u8::from(it.ready).into())),
         (

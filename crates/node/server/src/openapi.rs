@@ -98,6 +98,8 @@ impl PartialSchema for Query {
                 "holds": query("A page of an account's holds.", &["account"], json!({"account": text, "after": after, "limit": limit})),
                 "currency": query("A currency's row, from layout 2 on.", &["currency"], json!({"currency": text})),
                 "hold_counts": query("An account's holds by currency, from layout 3 on.", &["account"], json!({"account": text})),
+                "accounts": query("A page of an owner's accounts, from layout 4 on.", &["owner"], json!({"owner": text, "after": after, "limit": limit})),
+                "position": query("The totals of an owner's accounts, from layout 4 on.", &["owner"], json!({"owner": text})),
             },
             "examples": [{"account": {"account": "DE02"}}, {"holds": {"account": "DE02", "limit": 100}}],
         }))

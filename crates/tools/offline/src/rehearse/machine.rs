@@ -103,7 +103,8 @@ impl Machine for Bench {
     fn charge(&self, effort: Effort) {
         if let Effort::Roots(calls) = effort {
             let started = Instant::now();
-            let checked = check_twins(&self.chain_id, &self.twins[..calls as usize]);
+            // The count includes scheduled calls, which nobody signs.
+            let checked = check_twins(&self.chain_id, &self.twins[..self.twins.len().min(calls as usize)]);
             let mut noted = self.noted.lock();
             (noted.signatures, noted.error) = (started.elapsed(), checked.err());
         }
