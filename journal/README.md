@@ -223,6 +223,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [chaos-misses-last-step.md](bugs/checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
 | [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
 | [two-features-at-once-pass.md](bugs/checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
+| [rehearsal-waited-for-a-quorum.md](bugs/checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 
 ### Clients
 

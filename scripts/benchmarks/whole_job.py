@@ -36,16 +36,15 @@ SAMPLE_SECONDS = 0.1
 DATA = ("state", "history", "consensus")
 
 
-def scratch_bytes(pid: int) -> int:
-    """The disk that a process's scratch files take, with those that have no name."""
-    files = {}
+def scratch_bytes(pid: int, folder: Path) -> int:
+    """The disk that a process's scratch files in `folder` take, with those that have no name."""
+    unnamed = {}
     with contextlib.suppress(OSError):
         for link in Path(f"/proc/{pid}/fd").iterdir():
             with contextlib.suppress(OSError):
-                if "stepwise-scratch-" in str(link.readlink()):
-                    file = link.stat()
-                    files[file.st_ino] = file.st_blocks * 512
-    return sum(files.values())
+                if "stepwise-scratch-" in str(link.readlink()) and not (file := link.stat()).st_nlink:
+                    unnamed[file.st_ino] = file.st_blocks * 512
+    return sum(unnamed.values()) + sum(map(folder_bytes, folder.glob("stepwise-scratch-*")))
 
 
 def own_bytes(folder: Path) -> int:
@@ -85,7 +84,7 @@ class Job(Day):
         with report.open("w") as out, (self.folder / f"{name}.log").open("w") as log:
             process = self.spawn(*command, stdout=out, stderr=log)
         while not (ended := os.wait4(process.pid, os.WNOHANG))[0]:
-            room = max(room, scratch_bytes(process.pid))
+            room = max(room, scratch_bytes(process.pid, self.folder))
             time.sleep(SAMPLE_SECONDS)
         seconds, usage = time.monotonic() - started, ended[2]
         process.returncode = os.waitstatus_to_exitcode(ended[1])

@@ -24,6 +24,8 @@ pub struct Producer {
     staging: Option<Staging>,
     pace: Pace,
     peers: Peers,
+    /// Whether it was founded with no validators, as in a rehearsal. It then waits for none, whichever a state names.
+    is_alone: bool,
     standing: Standing,
     fell_behind_at: Height,
     /// The latest height for which this node has seen a proposal with steps, and how many.
@@ -76,6 +78,7 @@ impl Producer {
             staging: None,
             pace: Pace::new(&genesis.params),
             peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
+            is_alone: genesis.validators.is_empty(),
             standing: Standing::default(),
             fell_behind_at: 0,
             proposals: (0, 0),
@@ -242,7 +245,8 @@ impl Producer {
 
     /// Sizes blocks for the validators of the one after `state`.
     fn follow_epoch(&mut self, state: &State) {
-        self.peers.set_validators(state.epoch().validators.iter().map(|it| it.identity));
+        self.peers
+            .set_validators(state.epoch().validators.iter().filter(|_| !self.is_alone).map(|it| it.identity));
     }
 
     /// Goes by the block time and the budget of the block after `state`.

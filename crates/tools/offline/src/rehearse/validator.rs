@@ -233,3 +233,23 @@ fn account_at_cursor(state: &State) -> Result<Option<String>, Error> {
 fn milliseconds(time: Duration) -> f64 {
     time.as_micros() as f64 / 1000.0
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::Chain;
+    use stepwise_state::{MemDisk, Writing};
+
+    /// A leader that lacks a quorum's offers takes a sixteenth of the steps.
+    #[test]
+    fn on_a_chains_snapshot_it_waits_for_no_other_validator() {
+        let (state, disk) = (Chain::new().state, || Arc::new(MemDisk::new()));
+        let peer = state.epoch().validators[0].identity;
+        let (scratch, history) =
+            (Scratch::new(disk(), None, Writing::LikeNode), History::open(disk(), Default::default()));
+        let mut validator = Validator::new(state, scratch.unwrap(), history.unwrap()).unwrap();
+        let report = stepwise_producer::pace::Report { height: 0, time_ms: 0, capacity: Capacity::default() };
+        validator.tell(Event::Heard(peer, Update::Report(report))).unwrap();
+        assert_eq!(validator.producer.staged(), [], "it counts a peer");
+    }
+}
