@@ -96,6 +96,11 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
     def passes(*arguments):
         return stepwise(*arguments, cwd=tmp_path, env=archive.env)
 
+    def all_fail_with(words):
+        for command in [check, verify, restore]:
+            refused = tool(*command)
+            assert (refused.returncode, words in refused.stderr) == (3, True), refused.stderr
+
     def archived():
         spans = re.findall(r"archived blocks first=(\d+) last=(\d+)", (tmp_path / "log").read_text())
         return [f"{int(first):020}-{int(last):020}.blocks" for first, last in spans]
@@ -131,13 +136,15 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         archive.write(name, original[:middle] + bytes([original[middle] ^ 1]) + original[middle + 1 :])
         status, problem = feed(api)
         assert status == 503 and name in problem["detail"] and fetch(f"{api}/readyz")
-    for command in [check, verify, restore]:
-        refused = tool(*command)
-        assert (refused.returncode, name in refused.stderr) == (3, True), refused.stderr
+    all_fail_with(name)
     archive.remove(name)
-    for command in [check, verify, restore]:
-        refused = tool(*command)
-        assert (refused.returncode, "lacks blocks 1 to" in refused.stderr) == (3, True), refused.stderr
+    all_fail_with("lacks blocks 1 to")
+
+    archive.write(name, original)
+    name = archived()[-1]
+    original = archive.read(name)
+    archive.write(name, original[:-1])
+    all_fail_with(name)
 
     archive.write(name, original)
     last = passes(*check)["last_height"]

@@ -32,10 +32,19 @@ pub fn check(
         meter.set_total(total as u64);
         meter.set(done as u64);
     };
-    archive.check(chain_id, heights, &progress).map_err(|error| match error {
+    archive.check(chain_id, heights, &progress).map_err(as_failed_check)
+}
+
+/// The same for [`HistoryArchive::check_end`].
+pub fn check_end(archive: &HistoryArchive) -> Result<()> {
+    archive.check_end().map_err(as_failed_check)
+}
+
+fn as_failed_check(error: Error) -> anyhow::Error {
+    match error {
         Error::Damaged(reason) => Exit::CheckFailed(reason).into(),
         error => error.into(),
-    })
+    }
 }
 
 /// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Gives the last header.

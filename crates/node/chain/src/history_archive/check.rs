@@ -89,6 +89,11 @@ impl HistoryArchive {
         })
     }
 
+    /// Checks that the last file and its chain file can be opened. Every reader begins with those.
+    pub fn check_end(&self) -> Result<()> {
+        self.chain(self.last_file()?.index.chain_file).map(drop)
+    }
+
     /// The validators of every height up to the end of `file`, from the chain's id.
     fn epochs(&self, file: &File, chain_id: Hash) -> Result<Epochs> {
         let (handovers, genesis) = self.chain(file.index.chain_file)?;

@@ -74,8 +74,9 @@ pub async fn verify(
 ) -> anyhow::Result<()> {
     let report = match archive {
         Some(location) => {
-            stepwise_offline::verify_archive(&snapshot, &stepwise_admin::archive::open(&location)?, &options)
-                .await?
+            let archive = stepwise_admin::archive::open(&location)?;
+            stepwise_admin::archive::check_end(&archive)?;
+            stepwise_offline::verify_archive(&snapshot, &archive, &options).await?
         }
         None => {
             stepwise_offline::verify_to_tip(&snapshot, (&nodes.for_reading(None)?, nodes.sources()), &options)
