@@ -4,7 +4,7 @@
 //! with a checksum of each run of bytes that has not been synced. Opening takes that commit if every checksum holds, as
 //! after a kill or most power cuts, and otherwise the last checkpoint.
 
-use super::{Store, manifest::Manifest, record::Location, segment};
+use super::{Store, manifest::Manifest, open_segments, record::Location, segment};
 use crate::{Disk, DiskFile, Fault, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::{
@@ -189,6 +189,8 @@ fn whole_after(
     let Latest { follows, manifest, runs } =
         borsh::from_slice(&body).ok().filter(|_| Hash::of(&body) == hash)?;
     follows.contains(&outline(durable).0).then_some(())?;
+    // A later commit may have removed a segment that has no run here, since an earlier checkpoint synced it.
+    open_segments(disk, &manifest, false).ok()?;
     let (mut files, mut buffer) = (Vec::new(), Vec::new());
     for runs in runs.chunk_by(|(one, _), (other, _)| one.segment == other.segment) {
         let name = segment::file_name(runs[0].0.segment);

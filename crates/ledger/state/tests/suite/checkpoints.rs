@@ -2,7 +2,7 @@
 
 use crate::{
     faults::{commit_each, recover},
-    model::{Version, new_store},
+    model::{Version, new_store, random},
 };
 use stepwise_state::{Disk, MemDisk};
 
@@ -46,4 +46,25 @@ fn a_kill_loses_no_commit_and_what_the_restart_has_shown_survives_a_power_loss()
         disk.crash(writes);
         recover(disk, versions, shown);
     });
+}
+
+#[test]
+fn a_power_loss_does_not_bring_back_a_commit_whose_staged_segment_has_been_removed() {
+    let (disk, store) = new_store();
+    let (empty, staged) = (Version::empty(&store), Version::filled(&store, &mut random(0), 300));
+    let mut beside = store.beside().unwrap();
+    beside.write(&staged.tree).unwrap();
+    // One checkpoint syncs the staged segments, and the next does not name them.
+    store.commit(&staged.tree, &[]).unwrap();
+    store.commit(&empty.tree, &[]).unwrap();
+    store.commit_unsynced(&staged.tree, &[0]).unwrap();
+    let outdated = disk.read("manifest.latest").unwrap();
+    drop((beside, staged));
+    for note in [&[0; 2][..], &[0; 3]] {
+        store.commit_unsynced(&empty.tree, note).unwrap();
+    }
+    drop(store);
+    // The removals have reached the device, and the last two manifests have not.
+    disk.replace("manifest.latest", &outdated).unwrap();
+    recover(&disk, &[empty], 0);
 }
