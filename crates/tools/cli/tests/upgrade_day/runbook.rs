@@ -61,7 +61,10 @@ fn a_module_that_answers_wrongly_is_stopped_and_corrected() {
     let ended = network.start("load --dir net --snapshot now --rate 100 --duration 2s").wait();
     let problems = ended.json["problems"].as_array().unwrap();
     assert!(problems.iter().all(|problem| problem["check"] != "answers"), "{problems:?}");
-    assert!(ended.json["problems"].to_string().contains("what a correction did"), "{problems:?}");
+    assert!(
+        ended.json["problems"].to_string().contains("what a correction or an unknown call did"),
+        "{problems:?}"
+    );
 }
 
 fn section(heading: &str) -> Vec<&'static str> {
