@@ -260,6 +260,7 @@ def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(sit
     site.run("devnet", "down", "--dir=net")
     for home in site.homes[2:]:
         site.run("node", "release", "--home", home)
+        site.run("node", "release", "--home", home, "--last-witness-is-gone")
         shutil.rmtree(home / "consensus")
     site.start(*site.homes)
     eventually("a recovery", site.recover)

@@ -75,3 +75,4 @@ Nobody gets to the fork now without saying something untrue, or restoring a back
 | Test | Demanded before | Demands now |
 |---|---|---|
 | `known_issue_old_homes_that_no_new_home_knows_of_seal_no_rival_block` | No rival block, with simulated homes that have no doubt of their mark | It is unchanged, under the name `a_quorums_false_word_that_the_old_witnesses_are_gone_forks_the_chain`. The simulator has no `witness.json`, so `test_homes_made_from_their_keys_get_no_mark_from_a_recovery_until_their_operators_say_so` takes the same steps with real processes, and demands silence |
+| `operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes`, `test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop` | A recovery goes through on homes whose marks were released | The same, after the operators' word. Such homes look exactly like those that a move left behind |

@@ -179,6 +179,7 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         for node in lost {
             // With their marks, these validators would catch up and need no recovery.
             network.run(&format!("node release --home net/node{node}"));
+        network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
             fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap();
         }
         let mut command = "devnet recover --dir net".to_owned();
@@ -238,6 +239,7 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     network.run("devnet down --dir net");
     (1..4).for_each(|node| {
         network.run(&format!("node release --home net/node{node}"));
+        network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
         fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap()
     });
     let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
