@@ -22,17 +22,16 @@ pub const NAME: &str = "manifest";
 const MAGIC: &[u8] = b"stepwise-state";
 const VERSION: u16 = 4;
 
-/// The format of a store without cells. Format 4 adds their top record at the end.
+/// The format of a store without cells. It lacks their top record, so that 0.6.0 can open it.
 const WITHOUT_CELLS: u16 = 3;
 
-type Tops = [Option<(Summary, Location)>; Range::ALL.len()];
+type Top = Option<(Summary, Location)>;
 
 /// One commit.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
     /// The top record of each range that has items.
-    #[borsh(serialize_with = "write_first_tops", deserialize_with = "read_first_tops")]
-    pub tops: Tops,
+    pub tops: [Top; Range::ALL.len()],
     /// The segments in use.
     pub segments: BTreeMap<u32, Usage>,
     /// The segment that each stream appends to.
@@ -52,11 +51,12 @@ pub struct Manifest {
 impl Manifest {
     /// Makes this the latest commit, atomically and durably.
     pub fn save(&self, disk: &dyn Disk) -> Result<()> {
-        let cells = self.tops[Range::Cells as usize].as_ref().map(stepwise_types::encode);
-        let version = if cells.is_some() { VERSION } else { WITHOUT_CELLS };
-        let mut bytes =
-            [MAGIC, &version.to_le_bytes(), &stepwise_types::encode(self), &cells.unwrap_or_default()]
-                .concat();
+        let (mut version, mut body) = (VERSION, stepwise_types::encode(self));
+        if self.tops[Range::Cells as usize].is_none() {
+            version = WITHOUT_CELLS;
+            body.remove(first_tops_bytes(&body)?);
+        }
+        let mut bytes = [MAGIC, &version.to_le_bytes(), &body].concat();
         bytes.extend(Hash::of(&bytes).0);
         Ok(disk.replace(NAME, &bytes)?)
     }
@@ -71,19 +71,18 @@ impl Manifest {
             .and_then(|(body, _)| body.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| damaged("does not match its checksum"))?;
         let parse = |body: &[u8]| borsh::from_slice(body).map_err(|_| damaged("is malformed"));
+        let without_cells = |body: &[u8]| {
+            let (tops, rest) = body.split_at(first_tops_bytes(body).map_err(|_| damaged("is malformed"))?);
+            parse(&[tops, &stepwise_types::encode(&Top::None), rest].concat())
+        };
         match u16::from_le_bytes(*version) {
             // Its records are those of format 2 without any patches.
-            1 => {
-                parse(&[body, &stepwise_types::encode(&(Cursor::default(), BTreeSet::<u32>::new()))].concat())
-            }
+            1 => without_cells(
+                &[body, &stepwise_types::encode(&(Cursor::default(), BTreeSet::<u32>::new()))].concat(),
+            ),
             // Format 2 has no deltas.
-            2 | WITHOUT_CELLS => parse(body),
-            VERSION => {
-                let (mut manifest, cells): (Self, _) =
-                    borsh::from_slice(body).map_err(|_| damaged("is malformed"))?;
-                manifest.tops[Range::Cells as usize] = Some(cells);
-                Ok(manifest)
-            }
+            2 | WITHOUT_CELLS => without_cells(body),
+            VERSION => parse(body),
             other => {
                 let message =
                     format!("the store has format {other}, and this program reads formats up to {VERSION}");
@@ -93,11 +92,8 @@ impl Manifest {
     }
 }
 
-fn write_first_tops([first @ .., _]: &Tops, writer: &mut impl io::Write) -> io::Result<()> {
-    first.serialize(writer)
-}
-
-fn read_first_tops(reader: &mut impl io::Read) -> io::Result<Tops> {
-    let [headers, entries, system] = BorshDeserialize::deserialize_reader(reader)?;
-    Ok([headers, entries, system, None])
+/// The size of the top records that every format begins with.
+fn first_tops_bytes(body: &[u8]) -> io::Result<usize> {
+    let mut rest = body;
+    <[Top; 3]>::deserialize(&mut rest).map(|_| body.len() - rest.len())
 }

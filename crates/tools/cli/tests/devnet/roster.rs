@@ -179,7 +179,7 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         for node in lost {
             // With their marks, these validators would catch up and need no recovery.
             network.run(&format!("node release --home net/node{node}"));
-        network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
+            network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
             fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap();
         }
         let mut command = "devnet recover --dir net".to_owned();
