@@ -551,3 +551,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
 | [sync-starts-over.md](bugs/storage/sync-starts-over.md) | A slow state sync started from nothing, again and again |
 | [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
+| [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |

@@ -144,7 +144,9 @@ fn cells_join_the_root_and_the_manifest_only_while_there_are_some() {
     let rest = Hash::of_parts(&[b"stepwise-cells-v1", &entries.0, &cells.0]);
     assert_eq!(tree.ledger_root(), Hash::of_parts(&[b"stepwise-ledger-v1", &headers.0, &rest.0]));
     for (tree, format) in [(tree.clone(), 4), (tree.cleared(Range::Cells), 3)] {
-        store.commit(&tree, b"").unwrap();
+        store.commit_unsynced(&tree, b"").unwrap();
+        assert_eq!(Store::open_read_only(Arc::new(disk.clone())).unwrap().latest().0.roots(), tree.roots());
+        store.checkpoint().unwrap();
         assert_eq!(disk.read("manifest").unwrap()[14], format);
         assert_eq!(Store::open_read_only(Arc::new(disk.clone())).unwrap().latest().0.roots(), tree.roots());
     }
