@@ -35,6 +35,7 @@ pub struct Jobs;
 impl Runtime for Jobs {
     const NAME: &str = "marrow-jobs";
     const NEEDS: &[Register] = &[registers::POSITION];
+    const LONG_JOBS: &[Register] = &[changeover::SCHEDULE, merges::SCHEDULE];
     type Layout = Records;
     type Call = calls::Call;
     type Query = Query;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use stepwise_abi::{Cell, Item, Place};
 
 const NOT_DUE: &str = "the record is not due";
+const STILL_DUE: &str = "the call leaves its record due as before, and the schedule is not in `LONG_JOBS`";
 
 /// The text of a scheduled call.
 #[derive(Serialize, Deserialize)]
@@ -35,8 +36,8 @@ pub(crate) const fn has_schedule<L: Layout>() -> bool {
 
 /// Gives the assets whose totals the call may change.
 pub(crate) fn execute<R: Runtime>(storage: &mut dyn Storage, call: &str) -> Result<Vec<u8>> {
-    // No example need show this error, so it is made in a way that `stepwise runtime build` does not list.
-    let not_due = || crate::Error::from(NOT_DUE);
+    // No example need show these errors, so they are made in a way that `stepwise runtime build` does not list.
+    let (not_due, still_due) = (|| crate::Error::from(NOT_DUE), || crate::Error::from(STILL_DUE));
     if const { !has_schedule::<R::Layout>() } {
         return Err(not_due());
     }
@@ -45,18 +46,35 @@ pub(crate) fn execute<R: Runtime>(storage: &mut dyn Storage, call: &str) -> Resu
         R::Layout::REGISTERS.iter().find(|it| it.is_due() && it.name() == schedule).ok_or_else(not_due)?;
     let key = entry.map(|hex| from_hex(&hex).ok_or_else(not_due)).transpose()?;
     let item = Item { layout: R::Layout::VERSION, settings: account.is_empty(), entry: key.as_deref() };
-    let body = storage.get(Place { account: &account, entry: item.entry }).ok_or_else(not_due)?;
+    let place = Place { account: &account, entry: item.entry };
+    let body = storage.get(place).ok_or_else(not_due)?;
 
+    let mut ledger = Ledger::new(storage);
+    let now = ledger.time_ms().to_be_bytes();
+    let due_keys = |body: &[u8]| -> Result<Vec<u8>> {
+        let cells = registers::cells::<R::Layout>(&account, item, body)?;
+        let mut cells = cells.as_slice();
+        let is_due = |cell: &Cell| cell.register == schedule.number && cell.key.first_chunk() <= Some(&now);
+        let due = core::iter::from_fn(|| Cell::read(&mut cells)).filter(is_due);
+        Ok(due.flat_map(|cell| cell.key).copied().collect())
+    };
     // The host has checked this too, but an example or a test has no host.
-    let (mut ledger, cells) = (Ledger::new(storage), registers::cells::<R::Layout>(&account, item, &body)?);
-    let (mut cells, now) = (cells.as_slice(), ledger.time_ms().to_be_bytes());
-    let is_due = |cell: &Cell| cell.register == schedule.number && cell.key.first_chunk() <= Some(&now);
-    core::iter::from_fn(|| Cell::read(&mut cells)).find(is_due).ok_or_else(not_due)?;
+    let keys = due_keys(&body)?;
+    if keys.is_empty() {
+        return Err(not_due());
+    }
     let record = match item.entry {
         Some(key) => Record::Entry(&account, key, decode(&body)?),
         None => Record::Header(&account, decode(&body)?),
     };
     R::due(&mut ledger, *schedule, record)?;
+    // Otherwise a fee that forgets to move its date on would be charged until the account is empty.
+    if !R::LONG_JOBS.contains(schedule)
+        && let Some(body) = ledger.storage.get(place)
+        && due_keys(&body)? == keys
+    {
+        return Err(still_due());
+    }
     Ok(ledger.declared)
 }
 

@@ -87,6 +87,8 @@ pub trait Runtime {
 
     /// The registers that must be complete before these rules take over. A guard may name only these.
     const NEEDS: &[Register] = &[];
+    /// The schedules whose [calls](Self::due) may leave their record due as before, to go on with it in the next call.
+    const LONG_JOBS: &[Register] = &[];
     /// What is stored.
     type Layout: Layout;
     /// What a transaction's JSON holds.
@@ -103,8 +105,8 @@ pub trait Runtime {
     /// Runs a call. If it fails, none of its writes happen.
     fn execute(ledger: &mut Ledger<Self::Layout>, signer: Signer, call: Self::Call) -> Result<()>;
 
-    /// Runs the call for a record that a [schedule](Register::due) lists under a time which has come. The host calls again
-    /// for as long as the record stays due, so either finish with it or leave it a step nearer to that.
+    /// Runs the call for a record that a [schedule](Register::due) lists under a time which has come. The call fails if it
+    /// leaves the record listed there as before, unless the schedule is in [`LONG_JOBS`](Self::LONG_JOBS).
     fn due(
         _ledger: &mut Ledger<Self::Layout>,
         _schedule: Register,
