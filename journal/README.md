@@ -225,6 +225,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
 | [two-features-at-once-pass.md](bugs/checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
 | [rehearsal-waited-for-a-quorum.md](bugs/checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
+| [a-scheduled-call-that-stays-due.md](bugs/checks/a-scheduled-call-that-stays-due.md) | A scheduled call that forgot its date was repeated without end |
+| [examples-hid-a-trap-in-the-cells.md](bugs/checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
 
 ### Clients
 

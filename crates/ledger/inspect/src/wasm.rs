@@ -20,10 +20,9 @@ impl Wasm {
         self.0.instance().map_err(|fault| fault.to_string())
     }
 
-    fn counted(&self, records: &Records) -> Result<Counted, String> {
-        let (mut instance, declared, mut counted) =
-            (self.instance()?, &self.0.manifest().registers, Counted::default());
-        for ((account, key), body) in records.iter().filter(|_| !declared.is_empty()) {
+    fn counted(&self, instance: &mut Instance, records: &Records) -> Result<Counted, String> {
+        let (declared, mut counted) = (&self.0.manifest().registers, Counted::default());
+        for ((account, key), body) in records {
             let (record, mut cells) = (record(account, key, body), Vec::new());
             output(instance.cells(record, |output| {
                 cells.extend(output);
@@ -79,8 +78,9 @@ impl Module for Wasm {
             self.instance()?,
             Session::new(self.0.manifest().registers.clone(), <_>::default(), <_>::default()),
         );
-        let writes =
-            output(instance.execute_in_place(signer, call, &mut Stored(records, block, self), true))?;
+        let mut stored = Stored(records, block, self, None);
+        let writes = output(instance.execute_in_place(signer, call, &mut stored, true))
+            .map_err(|why| stored.3.unwrap_or(why))?;
         let mut after = records.clone();
         for (place, body) in writes.iter() {
             let place = (place.account.to_owned(), place.entry.unwrap_or_default().to_vec());
@@ -89,16 +89,18 @@ impl Module for Wasm {
                 None => after.remove(&place),
             };
         }
-        if writes.requests().next().is_some() {
-            writes.requests().for_each(|request| drop(guards.answer(request)));
-            guards.judge(&self.counted(&after)?)?;
+        // As on a chain, a call also fails if it writes a record whose cells are faulty.
+        writes.requests().for_each(|request| drop(guards.answer(request)));
+        if !self.0.manifest().registers.is_empty() {
+            guards.judge(&self.counted(&mut instance, &after)?)?;
         }
         *records = after;
         Ok(())
     }
 
     fn query(&self, records: &Records, block: Block, query: &str) -> Result<String, String> {
-        output(self.instance()?.query(query, &mut Stored(records, block, self)))
+        let mut stored = Stored(records, block, self, None);
+        output(self.instance()?.query(query, &mut stored)).map_err(|why| stored.3.unwrap_or(why))
     }
 
     fn convert(&self, old: &Records) -> Result<Records, String> {
@@ -124,7 +126,8 @@ fn output<T>(ran: Result<Metered<T>, impl ToString>) -> Result<T, String> {
     ran.map_err(|fault| fault.to_string())?.result.map_err(|failure| failure.to_string())
 }
 
-struct Stored<'a>(&'a Records, Block, &'a Wasm);
+/// The last field says why it stopped a call.
+struct Stored<'a>(&'a Records, Block, &'a Wasm, Option<String>);
 
 impl Ledger for Stored<'_> {
     fn get(&mut self, PlaceRef { account, entry }: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
@@ -142,11 +145,44 @@ impl Ledger for Stored<'_> {
         register: &abi::Register,
         request: abi::Request<'_>,
     ) -> Result<Option<Vec<u8>>, Abort> {
-        let counted = self.2.counted(self.0).map_err(|_| Abort)?;
+        let counted = self.2.instance().and_then(|mut instance| self.2.counted(&mut instance, self.0));
+        let counted = counted.map_err(|why| {
+            self.3 = Some(why);
+            Abort
+        })?;
         Ok(Session::new(vec![*register], counted, <_>::default()).answer(request))
     }
 
     fn block(&self) -> Block {
         self.1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TALLY: &[u8] = include_bytes!("../../../../runtimes/dist/faulty/tally.wasm");
+    const TAG: &str = r#"{"edit": {"account": "ann", "tag": 7}}"#;
+
+    /// The test module, with cells that trap on an account which has that tag.
+    fn trapping() -> Wasm {
+        let (mut code, marker) = (TALLY.to_vec(), b"tally-switches");
+        let switches = code.windows(marker.len()).position(|it| it == marker).unwrap() + marker.len();
+        code[switches + 4] = 7;
+        Wasm::compile(&code).unwrap()
+    }
+
+    #[test]
+    fn a_trap_in_the_cells_fails_a_call_or_a_query_with_its_cause() {
+        let (sound, faulty, mut records) = (Wasm::compile(TALLY).unwrap(), trapping(), Records::new());
+        let mut call =
+            |module: &Wasm, call| module.call(&mut records, Block::default(), abi::Signer::Operators, call);
+        call(&faulty, r#"{"open": {"account": "ann", "owner": 1, "cash": 0}}"#).unwrap();
+        assert!(call(&faulty, TAG).unwrap_err().contains("planted"));
+
+        call(&sound, TAG).unwrap();
+        let answer = faulty.query(&records, Block::default(), r#"{"total": {"register": 1, "key": 1}}"#);
+        assert!(answer.unwrap_err().contains("planted"));
     }
 }
