@@ -53,7 +53,7 @@ def test_a_node_that_cannot_start_exits_though_nobody_reads_why(devnet):
 def test_a_panic_whose_report_nobody_reads_still_starts_the_node_again(devnet):
     stop(devnet.homes[1])
     # Consensus panics on storage that it cannot open.
-    for folder in list((devnet.homes[1] / "consensus").glob("*-metadata")):
+    for folder in list((devnet.homes[1] / "consensus").glob("*-packed-blocks")):
         shutil.rmtree(folder)
         folder.touch()
     with unread(devnet.homes[1]) as (node, log):

@@ -25,7 +25,12 @@ class Machines(ExitStack):
 
     def on(self, home):
         return {
-            "env": os.environ | {"STEPWISE_MEMORY_DIR": self.memories.get(home, ""), "STEPWISE_THREADS": "1"}
+            "env": os.environ
+            | {
+                "STEPWISE_MEMORY_DIR": self.memories.get(home, ""),
+                "STEPWISE_THREADS": "1",
+                "STEPWISE_API_OPEN": "true",
+            }
         }
 
     def start(self, *homes):
