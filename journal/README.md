@@ -91,6 +91,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [keeping-history.md](decisions/keeping-history.md) | Packing the history, and archiving it |
 | [sync-in-place.md](decisions/sync-in-place.md) | A state sync that works in place, over several connections |
 | [registers.md](decisions/registers.md) | Indexes, sums and pots in the host |
+| [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
 
 | File | Findings of |
 |---|---|
