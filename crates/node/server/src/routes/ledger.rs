@@ -147,6 +147,9 @@ pub async fn outcome(
 ) -> Result<Json<TransactionStatus>, Refusal> {
     let (transaction, state) = (extract::transaction(&body)?, app.node.serving()?);
     viewer.acts_for(&transaction.signer)?;
+    if i64::try_from(transaction.expires.max(transaction.starts.unwrap_or(0))).is_err() {
+        return Err(extract::malformed("a height may be 2^63-1 at most").into());
+    }
     let id = transaction.id(state.chain_id());
     match app.queries.read(&app.node, move || state.ending_of(&transaction)).await? {
         Some(ending) => Ok(Json(ending)),
