@@ -92,6 +92,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [sync-in-place.md](decisions/sync-in-place.md) | A state sync that works in place, over several connections |
 | [registers.md](decisions/registers.md) | Indexes, sums and pots in the host |
 | [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
+| [tools-that-stream.md](decisions/tools-that-stream.md) | Offline tools that need little disk |
 
 | File | Findings of |
 |---|---|
