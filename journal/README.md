@@ -168,6 +168,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts keep a fold from being staged (open) |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
+| [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
 
 ### Checks
 
@@ -452,6 +453,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sudden-overload-expires-accepted.md](bugs/pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
 | [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
+| [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expire in 250 ms blocks |
 
 ### Recovery
 
