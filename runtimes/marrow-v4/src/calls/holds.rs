@@ -93,11 +93,7 @@ impl Capture {
     /// Runs the call. No limit can refuse it, since the hold has counted against that already.
     pub fn execute<B: Clearing>(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<()> {
         let Self { account: id, hold, to, amount, currency, reference } = self;
-        let (account, held, terms) = take(ledger, (&id, hold, currency), &to, reference)?;
-        if signer != Signer::Member(B::owner(&account)) {
-            require(terms.to.is_some(), "the signer does not own the account")?;
-            owned_account(ledger, &to, signer)?;
-        }
+        let (account, held, terms) = take(ledger, signer, (&id, hold, currency), &to, reference)?;
         require(terms.price.is_none(), "a hold with a price can only be exchanged")?;
         let amount = amount.map_or(held, |amount| amount.0);
         require(amount <= held, "the amount is more than the hold")?;
@@ -137,7 +133,7 @@ impl Exchange {
     /// Runs the call.
     pub fn execute<B: Clearing>(self, ledger: &mut Ledger<B>, signer: Signer) -> Result<Payer> {
         let Self { account: id, hold, to, amount: Integer(amount), currency, price, reference } = self;
-        let (account, held, terms) = take(ledger, (&id, hold, currency), &to, reference)?;
+        let (account, held, terms) = take(ledger, signer, (&id, hold, currency), &to, reference)?;
         require(held == amount && terms.price == Some(price), "the hold has another amount or price")?;
         pay(ledger, (&id, account), &to, currency, amount)?;
         let buyer = owned_account(ledger, &to, signer)?;
@@ -160,14 +156,21 @@ fn prepare_hold(
     prepare_money::<LayoutV4>(currency, amount, places)
 }
 
-/// Releases a hold whose terms let it be paid to `to` now. It gives the new header, and the hold's amount and terms.
+/// Releases a hold that the signer may pay to `to` now. It gives the new header, and the hold's amount and terms.
 fn take<B: Clearing>(
     ledger: &mut Ledger<B>,
+    signer: Signer,
     (account, id, currency): (&str, HoldId, Code),
     to: &str,
     reference: Option<Reference>,
 ) -> Result<(B::Header, u128, Terms)> {
     let header = ledger.header(account)?.ok_or("the account does not exist")?;
+    if signer != Signer::Member(B::owner(&header)) {
+        // The errors below tell of the hold's terms, so for anybody but its owner and its payee it does not exist.
+        owned_account(ledger, to, signer)?;
+        let payee = B::find_hold(ledger, account, &id.key())?.and_then(|mut it| B::terms(&mut it).to.take());
+        require(payee.is_some_and(|payee| payee.as_bytes() == to.as_bytes()), "the hold does not exist")?;
+    }
     let mut hold = named_hold(ledger, account, id, currency)?;
     let terms = core::mem::take(B::terms(&mut hold));
     require(terms.expires_ms.is_none_or(|time| time > ledger.time_ms()), "the hold has expired")?;
