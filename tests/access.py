@@ -20,8 +20,8 @@ def run_recipe(page, language, folder, more="", **variables):
 class PrivateNet(Devnet):
     """The members `bank` and `rival` have the keys 0 and 1. The plain listeners stay open."""
 
-    def __init__(self, folder):
-        super().__init__(folder, accounts=200)
+    def __init__(self, folder, modules=()):
+        super().__init__(folder, accounts=200, modules=modules)
         self.chain = self.run("status")["chain_id"]
         self.bank, self.rival = self.run("keys", "show", "net/keys")["public"][:2]
         self.run("devnet", "down", "--dir=net")

@@ -30,6 +30,11 @@ def test_a_bank_outlives_its_keys(tmp_path, hsm):
         assert "cannot revoke itself" in net.attempt_as("bank", "keys", "revoke", hsm, *by_hsm).stderr
         assert "not among" in net.attempt_as("bank", "keys", "revoke", net.rival, *by_hsm).stderr
 
+        unnamed = net.attempt_as("bank", "tx", "send", calls.open_account("x"), "--key=hsm.key")
+        assert unnamed.returncode == 1 and net.bank in unnamed.stderr
+        unnamed = client.sign(Key.load(tmp_path / "hsm.key"), calls.open_account("x"))
+        assert isinstance(client.settle(unnamed, never_sent=True), Rejected)
+
         # A second run of either would fail, since the hold's id would be in use.
         ran, waiting = (client.sign(first, calls.place_hold("ours", hold, 0)) for hold in [1, 2])
         outcome = client.settle(ran)

@@ -177,6 +177,8 @@ def test_a_mirror_refuses_an_opening_that_is_malformed_or_lacks_an_account(net):
     (net.folder / "bad.jsonl").write_text(first + "\n{}\n")
     database = net.postgres.new_database()
     assert "line 2" in mirror(net, database, "init", "--chain-id", net.chain, "--balances=bad.jsonl").stderr
+    one = ["--balances=genesis.jsonl", "--owner", net.client.account("payee").value.owner]
+    assert "is of the whole ledger" in mirror(net, database, "init", "--chain-id", net.chain, *one).stderr
     assert "init" in mirror(net, database, "run").stderr
 
     (net.folder / "short.jsonl").write_text(first)

@@ -41,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     for command, its_parser in parsers.items():
         its_parser.set_defaults(command=command)
     parsers[init].add_argument("--chain-id", required=True, metavar="HASH", help="the chain to follow")
-    parsers[init].add_argument("--owner", metavar="KEY", help="follow only this member's accounts")
+    parsers[init].add_argument(
+        "--owner", type=str.lower, metavar="MEMBER", help="follow only this member's accounts"
+    )
     opening = parsers[init].add_mutually_exclusive_group(required=True)
     opening.add_argument("--balances", metavar="FILE", help="the output of `stepwise snapshot balances`")
     opening.add_argument(
@@ -73,9 +75,9 @@ def run(options: argparse.Namespace) -> None:
                     now = database.progress(connection)
                     if options.until is not None and now.complete_height >= options.until:
                         return
-                    database.apply(
-                        connection, now.next, client.feed(now.next, PAGE_CALLS, WAIT_SECONDS, owner=now.owner)
-                    )
+                    page = client.feed(now.next, PAGE_CALLS, WAIT_SECONDS, owner=now.owner)
+                    require_owner(now.owner, page.owner, "the feed that this certificate gets")
+                    database.apply(connection, now.next, page)
         except (psycopg.OperationalError, Unavailable) as error:
             log.warning("trying again after this: %s", error)
             time.sleep(REST_SECONDS)
@@ -100,11 +102,20 @@ def opening(options: argparse.Namespace) -> Iterator[Balances]:
                 yield balances
         for number, line in enumerate(file, 1):
             try:
-                yield Balances.parse(json.loads(line))
+                balances = Balances.parse(row := json.loads(line))
             except (ValueError, LookupError, TypeError):
                 raise ValueError(
                     f"line {number} of {file.name} is not from `stepwise snapshot balances`"
                 ) from None
+            require_owner(options.owner, row.get("owner"), file.name)
+            yield balances
+
+
+def require_owner(wanted: str | None, found: str | None, source: str) -> None:
+    """A balance whose postings the feed leaves out would go wrong in silence."""
+    if found != wanted:
+        its, ours = (f"the member {it}" if it else "the whole ledger" for it in (found, wanted))
+        raise database.Unfit(f"{source} is of {its}, and the mirror of {ours}; see `init --owner`")
 
 
 def connect(options: argparse.Namespace) -> psycopg.Connection:

@@ -149,9 +149,11 @@ class FeedPage:
     """Store `next` together with the effects of `calls`.
 
     `caught_up` says that the feed has now given every block that this client has heard of.
+    `owner` is the member to whose accounts a filter or a certificate has narrowed the page.
     """
 
     calls: list[FeedCall]
     next: str
     complete_height: int
     caught_up: bool
+    owner: str | None = None

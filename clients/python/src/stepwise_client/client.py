@@ -21,7 +21,7 @@ from .statements import Statements
 LIFETIME_BLOCKS = 50
 RESEND_BLOCKS = 3
 MAX_CALL_BYTES = 128 << 10
-FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far")}
+FLAWS = {PROBLEM + name for name in ("bad-call", "not-member", "expiry-too-far", "forbidden")}
 
 
 class Client:
@@ -174,9 +174,10 @@ class Client:
         """
         heights = []
 
-        def parse(body: Json) -> tuple[list[FeedCall], str, int]:
+        def parse(body: Json) -> tuple[list[FeedCall], str, int, str | None]:
             heights.append(int(body["height"]))
-            return [FeedCall.parse(call) for call in body["calls"]], body["next"], body["complete_height"]
+            calls = [FeedCall.parse(call) for call in body["calls"]]
+            return calls, body["next"], body["complete_height"], body.get("owner")
 
         asked = {"from": cursor, "limit": limit, "account": account, "owner": owner}
         request = Request("/v1/feed", {name: it for name, it in asked.items() if it is not None}, wait=wait)
@@ -184,13 +185,13 @@ class Client:
             request.parameters["past_corrections"] = "true"
         self._nodes.forget_lost_heights(self._deadline())
         try:
-            calls, following, complete = self._nodes.concur(request, parse, self._deadline() + wait)
+            calls, following, complete, owner = self._nodes.concur(request, parse, self._deadline() + wait)
         except Refused as refusal:
             if loss := re.search(r"a recovery gave up the blocks after (\d{1,19})", refusal.detail):
                 self._nodes.gave_up_after(int(loss[1]), self._deadline())
             raise
         self._nodes.saw(min(complete, max(heights)))
-        return FeedPage(calls, following, complete, caught_up=complete >= max(self.height, *heights))
+        return FeedPage(calls, following, complete, complete >= max(self.height, *heights), owner)
 
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout

@@ -131,13 +131,15 @@ impl Index {
         for (run, heights) in coverage.of(period.from..=period.to)? {
             let places = period.next.max(Place(*heights.start(), 0))..=Place(*heights.end(), u32::MAX);
             for place in if places.is_empty() { Vec::new() } else { find(run, places, to_search + 1)? } {
-                if page.calls.len() == limit || bytes >= PAGE_BYTES || to_search == 0 {
+                // A full page ends at a call that the reader may see, since `next` gives that call's place away.
+                let mut call = self.call(run.id, place)?;
+                let is_shown = reader(&mut call)?;
+                if to_search == 0 || is_shown && (page.calls.len() == limit || bytes >= PAGE_BYTES) {
                     period.next = place;
                     return Ok(PeriodCalls { next: Some(period.to_string()), ..page });
                 }
-                let mut call = self.call(run.id, place)?;
                 to_search -= 1;
-                if reader(&mut call)? {
+                if is_shown {
                     bytes += call.bytes();
                     page.calls.push(call);
                 }

@@ -35,7 +35,7 @@ impl Nodes {
             .await
         {
             Err(Error::Refused(problem))
-                if [Cause::BadCall, Cause::NotMember, Cause::ExpiryTooFar]
+                if [Cause::BadCall, Cause::NotMember, Cause::ExpiryTooFar, Cause::Forbidden]
                     .iter()
                     .any(|it| problem.is(*it)) =>
             {

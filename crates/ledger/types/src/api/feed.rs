@@ -146,6 +146,9 @@ pub struct FeedPage {
     pub complete_height: Height,
     /// The node's latest block.
     pub height: Height,
+    /// The member to whose accounts `owner` or a certificate has narrowed the page. Absent with `account`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<PublicKey>,
 }
 
 /// The member that a header's exported row names as its `owner`.

@@ -18,6 +18,15 @@ pub struct AllBalances {
     owner: Option<PublicKey>,
 }
 
+/// It names the filter, so that a mirror can tell which feed continues these balances.
+#[derive(serde::Serialize)]
+struct Line {
+    #[serde(flatten)]
+    balances: Balances,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    owner: Option<PublicKey>,
+}
+
 impl AllBalances {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         anyhow::ensure!(!output.json, "it prints one JSON document for each account, so leave --json out");
@@ -30,7 +39,8 @@ impl AllBalances {
                 let totals = totals.with_context(|| {
                     format!("account {account:?} waits for a repair; use a later snapshot")
                 })?;
-                serde_json::to_writer(&mut out, &Balances::new(account, state.height(), hash, totals))?;
+                let balances = Balances::new(account, state.height(), hash, totals);
+                serde_json::to_writer(&mut out, &Line { balances, owner: self.owner })?;
                 writeln!(out)?;
             }
             anyhow::Ok(())

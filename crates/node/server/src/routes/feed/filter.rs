@@ -48,6 +48,11 @@ impl<'a> Filter<'a> {
         self.subject.account.is_none() && self.subject.owner.is_none()
     }
 
+    /// The member to whose accounts it is narrowed, unless it is narrowed to one account.
+    pub fn owner(&self) -> Option<PublicKey> {
+        self.subject.owner.filter(|_| self.subject.account.is_none())
+    }
+
     fn wants(&mut self, account: &str) -> Result<bool, Fault> {
         Ok(match (&self.subject.account, self.subject.owner) {
             (Some(wanted), _) => wanted == account,
@@ -62,8 +67,12 @@ impl<'a> Filter<'a> {
             return Ok(true);
         }
         let (reader, mut fault) = (self.subject.reader, None);
-        call.narrow(|account| self.wants(account).map_err(|error| fault = Some(error)) == Ok(true), reader);
         let is_signer = self.subject.account.is_none() && call.signer == self.subject.owner;
+        call.narrow(
+            |account| self.wants(account).map_err(|error| fault = Some(error)) == Ok(true),
+            reader,
+            is_signer,
+        );
         fault.map_or(Ok(is_signer || call.postings.as_ref().is_some_and(|it| !it.is_empty())), Err)
     }
 }

@@ -70,7 +70,8 @@ impl Reading<'_> {
         if next != from {
             next.after = if state.rules().version >= 4 { hash_at(next)? } else { None };
         }
-        Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height() }))
+        let owner = self.filter.owner();
+        Ok(Ok(FeedPage { calls, next, complete_height: next.height - 1, height: state.height(), owner }))
     }
 
     /// Adds the rest of the block that the page has come to.

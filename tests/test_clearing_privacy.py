@@ -1,0 +1,60 @@
+"""What references, holds and a mirror show to a member with its own certificate."""
+
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+from access import PrivateNet
+from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, follower, own_ports, running
+from postgres import Postgres
+from stepwise_client import Key
+
+
+@pytest.fixture(scope="module")
+def net(tmp_path_factory):
+    modules = ["marrow-v2", "marrow-v3", "marrow-v4"]
+    with PrivateNet(tmp_path_factory.mktemp("clearing"), modules=modules) as network:
+        network.send("bank", {"open": {"account": "ours"}})
+        network.send("rival", {"open": {"account": "theirs"}})
+        yield network
+
+
+def test_no_error_tells_a_right_guess_at_anothers_hold_from_a_wrong_one(net):
+    hold = {"account": "theirs", "hold": 1, "amount": 0, "to": "theirs", "price": {"amount": 4}}
+    net.send("rival", {"place_hold": hold | {"reference": "DEAL"}})
+    client, key = net.client("bank"), Key.load(net.folder / "net/keys/0.key")
+    guesses = [{}, {"hold": 2}, {"amount": 1}, {"reference": "other"}]
+    outcomes = [client.settle(client.sign(key, json.dumps({"exchange": hold | it}))) for it in guesses]
+    assert {it.error for it in outcomes} == {"the signer does not own the account"}
+
+
+def test_a_search_does_not_point_at_anothers_payment_with_the_same_reference(net):
+    home, (port,) = net.folder / "indexed", own_ports(1)
+    api, url = follower(net, home), f"https://localhost:{port}"
+    net.add_listener(home, port)
+    for who, account in [("bank", "ours"), ("rival", "theirs")]:
+        paid = net.send(who, {"transfer": {"from": account, "to": account, "amount": 0, "reference": "X"}})
+    path = f"/v1/payments?reference=X&limit=1&to={paid['height']}"
+    with running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "indexed.log"):
+        eventually("the index", lambda: fetch(f"http://{api}{path}"))
+        pages = [net.ask(who, path, url=url).json() for who in ["bank", "operator"]]
+    assert [(len(it["calls"]), bool(it["next"])) for it in pages] == [(1, False), (1, True)]
+
+
+def test_a_mirror_of_the_whole_ledger_takes_no_page_from_a_members_feed(net):
+    (net.folder / "all.jsonl").write_text(attempt("snapshot", "balances", net.folder / "marrow-v4").stdout)
+    variables = os.environ | {"PYTHONPATH": f"{ROOT}/clients/python/src:{ROOT}/clients/mirror/src"}
+    options = {"cwd": net.folder, "env": variables, "capture_output": True, "timeout": HANG_SECONDS}
+    with Postgres() as postgres:
+        common = ["--database", postgres.new_database(), "--node", ",".join(net.urls), "--tls-ca=ca.crt"]
+
+        def mirror(who, *arguments):
+            command = [sys.executable, "-m", "stepwise_mirror", *arguments, *common]
+            command += [f"--tls-cert={who}.crt", f"--tls-key={who}.key"]
+            return subprocess.run(command, check=False, **options)
+
+        assert mirror("bank", "init", "--chain-id", net.chain, "--balances=all.jsonl").returncode == 0
+        assert f"is of the member {net.bank}" in mirror("bank", "run", "--until=1").stderr.decode()
+        assert mirror("operator", "run", "--until=1").returncode == 0
