@@ -141,6 +141,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-postings.md](decisions/replaced-tests-postings.md) | Tests that postings changed |
 | [replaced-tests-tools.md](decisions/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
 | [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
+| [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
 
 ## Bugs
 
@@ -278,6 +279,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
 | [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
 | [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
+| [legs-by-alias.md](bugs/clients/legs-by-alias.md) | An excerpt tells a batch's legs apart by their text |
+| [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
+| [what-a-member-could-learn.md](bugs/clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
 
 ### Clocks
 
