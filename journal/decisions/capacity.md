@@ -75,3 +75,9 @@ The fastest machine took about 7 µs a call and the slowest 10.5, of which the c
 
 Three times in 20 blocks, three leaders in a row lost their views. The profile pointed at the pool, whose ordering of a long backlog was no part of a leader's estimate.
 A leader now starts earlier by what its last offers took, and the pool looks up no id on the state that it is level with.
+
+## On two cores, against 0.6.0
+
+[One run each](../../docs/reference/performance.md#payments) with 20,000 transfers a second offered carried 9,800 at `d6cb4ba` and 11,900 with 0.6.0. So the aim of 20,000 was missed, and this run shows no gain. The runs had different cores and neighbours, and the cause of the difference was not found.
+
+Headers took 56 to 69 ms, against 67 to 72 with 0.6.0 and 38 to 44 for the peer. That is 1.5 to 1.7 times the peer's time. But 0.6.0 takes only 1.6 to 1.8 times in this benchmark, so most of the fall from the earlier 6.6 is the method of measuring.

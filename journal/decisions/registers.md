@@ -47,3 +47,7 @@ Of the model's 37 mistakes, eight concern only the way back. [The patch](../../e
 - Deleting runs and retired registers is not staged.
 - A failed guard makes the later guesses on its accounts run again, one by one.
 - `prepare` cannot name a place through an index, so a call that reads one runs alone.
+
+## On a live network
+
+[At 20 million accounts](../../docs/reference/performance.md#indexes-and-sums), the migration took 114 s with an index and a sum and 30 s without, in each of two runs. That is 3.8 times. In one run, two validators overran the budget of 2 s on block H + 5, with 2,165 and 2,568 ms.

@@ -14,3 +14,7 @@ What was left is that adopting a step took about 0.5 ms at every size, and a ste
 A block must hold four, so larger ones also raise the least block weight, on which three tests of overload rely. Their blocks now hold four times as many calls. They pass, but the flood test in `brakes.rs` failed once on an overloaded machine, with ten blocks that swept nothing.
 
 Not tried: counting a migration's 12 blocks at full speed in seconds. After them staging gets 70% of the spare time, so that a returning validator can catch up.
+
+## At the full load
+
+[A run at 3,000 transfers a second](../../docs/reference/performance.md#short-blocks-and-syncs) and 10 million accounts came before the larger steps. With 500 ms blocks the p99 was 0.7 s, but the migration took 63 and 66 s against 18 s with 6 s blocks. That is 3.5 to 3.7 times, and the aim was 3. With 250 ms blocks the traffic did not fit, and 2,603 accepted calls never ran. It was not repeated with the larger steps.

@@ -31,3 +31,7 @@ It is Python, since it then shares the client's failover, witnesses and certific
 Its first version took the hash of block 0 from a genesis folder, which no chain shares, and so never started.
 
 The simulator checks postings, but does not run the index, whose store has threads and files of its own. The index's tests use scripted chains and real processes.
+
+## Measured
+
+[The feed](../../docs/reference/performance.md#postings-and-statements) gave 224,000 to 312,000 calls a second after standard traffic, and 220,000 to 231,000 after larger blocks. The aim was 250,000, which two of those six reads reached. The index kept up with 10,000 transfers a second. The run for a page among 100 million postings gave no result in 11 minutes.
