@@ -142,6 +142,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-tools.md](decisions/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
 | [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
 | [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
+| [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
 
 ## Bugs
 
