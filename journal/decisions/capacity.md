@@ -1,7 +1,7 @@
 # Twice the payments
 
 **Decision.** The trie keeps its files and its roots, and a block edits its cached branches in place. The longest chain of calls runs first. No result of a block changed.
-That made a call about 13% cheaper, where the targets needed about half. The last sections say what was reached, and what binds now.
+That made a call in a block alone about 13% cheaper, where the targets needed about half. **Live validators carry no more than with 0.6.0.** The last sections say what was reached, and what binds now.
 
 ## Method
 
@@ -81,3 +81,17 @@ A leader now starts earlier by what its last offers took, and the pool looks up 
 [One run each](../../docs/reference/performance.md#payments) with 20,000 transfers a second offered carried 9,800 at `d6cb4ba` and 11,900 with 0.6.0. So the aim of 20,000 was missed, and this run shows no gain. The runs had different cores and neighbours, and the cause of the difference was not found.
 
 Headers took 56 to 69 ms, against 67 to 72 with 0.6.0 and 38 to 44 for the peer. That is 1.5 to 1.7 times the peer's time. But 0.6.0 takes only 1.6 to 1.8 times in this benchmark, so most of the fall from the earlier 6.6 is the method of measuring.
+On the busy machine, one pair gave 155 ms against the peer's 63, which is 2.5 times.
+
+Side by side and in overload, the median block held 56,000 and 79,000 calls, against 62,000 and 80,000 with 0.6.0. A call's execution took 12.3 and 9.4 µs against 11.6 and 10.5, and its commit 4.4 and 2.4 against 2.4 and 2.2.
+Since 0.6.0 a call has also gained postings, and its block is packed. That these took back the gain is likely, and was not measured.
+9,000 transfers a second were carried with a p99 of 7.2 s, and all 891,010 writes and 267,330 reads were checked.
+
+A provisional call costs 23% more on `marrow`, against a limit of 15%. Nothing was tried to lower that.
+
+## What binds now
+
+- **Other threads slow the block.** In one two-core profile the cores were idle for half of the time. But a voter took 14 to 24 µs a call while clients sent, and about 12 once they had stopped.
+  Admission, the API, the pool and consensus took twice the processor time of the blocks. Keeping more of that out of a block's second is the first thing to try.
+- **Signatures.** Without IFMA they are a quarter to a third of a voter's block, and the check at the door costs half as much as the whole block.
+- **The commit** is 15 to 25%, and more cores shorten it little.

@@ -3,6 +3,7 @@
 **How it showed.** On 60 two-core validators, of which one ran at half speed, traffic was doubled for two minutes with no migration. Blocks held 22,000 to 27,000 of 40,000 calls, and then 13,000 to 20,000 of the usual 20,000.
 Waits grew to 210 s, and 120,000 payments never ran. The median machine used under half of its budget. The slowest used 55 to 115%, and passed it twice.
 
-**Cause.** Blocks follow the lowest offer, and the usual traffic alone fills what the slowest machine offers. Larger blocks would pass its budget, so the cure is cheaper calls. None was tried.
+**Cause.** Blocks follow the lowest offer, and the usual traffic alone fills what the slowest machine offers. Larger blocks would pass its budget, so the cure is cheaper calls.
+[One attempt](../../decisions/capacity.md) left live blocks as large as they were. Among four quiet validators, one at half speed allowed 45,000 calls a block. The 60 machines were not run again.
 
 **Test.** `known_issue_a_backlog_drains_beside_a_validator_at_half_speed`, on modelled machines with about those costs.
