@@ -18,7 +18,6 @@ use stepwise_vm::Manifest;
 
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
 pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Result<()> {
-    stepwise_client::governance::check_safe_protocol(chain)?;
     if mode == Mode::Provisional {
         ensure!(
             manifest.layout != chain.layout || chain.provisional.is_some(),

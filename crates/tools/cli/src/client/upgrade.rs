@@ -265,6 +265,7 @@ impl Propose {
         self.draft.module = Some(manifest.clone());
         let choose = |chain: &Governance| {
             let mode = Mode::forward(self.provisional);
+            stepwise_client::governance::check_safe_protocol(chain)?;
             check_follows(chain, &manifest, mode)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
             let terms = |height| Upgrade {
