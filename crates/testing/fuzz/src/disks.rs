@@ -26,7 +26,7 @@ fn damage(disks: &[&dyn Disk], edits: &[u8]) {
     for &[file, kind, a, b, c, ref bytes @ ..] in edits.as_chunks::<EDIT_BYTES>().0.iter().take(4) {
         let named = |disk: &&dyn Disk| disk.list().unwrap().into_iter();
         let files = Vec::from_iter(disks.iter().flat_map(|disk| named(disk).map(move |name| (disk, name))));
-        let (disk, name) = &files[usize::from(file) % files.len()];
+        let Some((disk, name)) = files.iter().cycle().nth(file.into()) else { return };
         let Ok(file) = disk.open(name) else { continue };
         let size = file.size().unwrap();
         let offset = u64::from(u32::from_le_bytes([a, b, c, 0])) % (size + 1);

@@ -217,7 +217,10 @@ impl Chain {
 
     /// The same. Shorter blocks have smaller steps.
     pub fn on_v2_at(block_time: Duration) -> Self {
-        let mut chain = Self::on(ledger_with_a_large_account(), Options::default(), params(block_time));
+        let step_weight =
+            params(BLOCK_TIME).step_weight / (BLOCK_TIME.as_millis() / block_time.as_millis()) as u64;
+        let params = Params { step_weight, ..params(block_time) };
+        let mut chain = Self::on(ledger_with_a_large_account(), Options::default(), params);
         chain.authorize(crate::MARROW_V2);
         chain.decide(Action::Pace(Ceiling::default()));
         chain.sweep();
