@@ -29,6 +29,9 @@ A profile was flat: 38% in the kernel, of which half was switching and waking th
 
 The second and third rows are one run each, of a lightly optimized build on a busy machine. The first is `scripts/benchmarks/peers.py` on an idle 32-core machine, alternating with 0.6.0.
 
+With all three, one run of fef68f21 took 163, 266 and 348 ms among 60, 250 and 500. That is 0.54 and then 0.33 ms a peer, so **the target is missed.**
+Among 500 it was no better than the first row alone, which took 323 ms, against 372 for 0.6.0. What is left for each peer is the shard, the clock and the tip.
+
 ## Wrong guesses
 
 - We expected the votes to matter most. They come in bursts, which are cheap. The messages that come alone cost more, since each wakes a thread.
