@@ -93,6 +93,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [registers.md](decisions/registers.md) | Indexes, sums and pots in the host |
 | [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
 | [tools-that-stream.md](decisions/tools-that-stream.md) | Offline tools that need little disk |
+| [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
 
 | File | Findings of |
 |---|---|

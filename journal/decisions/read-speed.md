@@ -1,6 +1,6 @@
 # Reads and proofs on one core
 
-The aim was 30,000 plain reads a second on a core, and 3,000 with a proof. Proofs reached it. **Plain reads did not.** [The figures](../../docs/reference/performance.md#reads) come from `scripts/benchmarks/reads.py`.
+The aim was 30,000 plain reads a second on a core, and 3,000 with a proof. Proofs reached it. **Plain reads did not.** [The figures](runs-from-0.5-to-0.7.md#reads) come from `scripts/benchmarks/reads.py`.
 
 ## Proofs
 

@@ -10,7 +10,7 @@ The script is `scripts/benchmarks/whole_job.py`.
 
 ## The answer
 
-Yes: every step ran, for 33 core-hours. [performance.md](../../docs/reference/performance.md#the-whole-job) has the figures. The script still failed, and the run showed more:
+Yes: every step ran, for 33 core-hours. [runs-from-0.5-to-0.7.md](runs-from-0.5-to-0.7.md#the-whole-job) has the figures. The script still failed, and the run showed more:
 
 - **The rehearsal's projection was wrong,** at 258 blocks where the chain took 41. [That is fixed](../bugs/checks/rehearsal-waited-for-a-quorum.md), and was not run again at this size.
 - **One validator overran the budget three times,** by up to 4,220 ms, in the first nine blocks of traffic. Its host withheld more processor time than any other's. The second snapshot ran in those blocks too, and the causes were not separated.

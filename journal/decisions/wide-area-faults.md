@@ -534,7 +534,7 @@ the old disk in 41 s, and the empty one in 56. The budget was passed in 14 of 8,
 ran its calls three to four times slower than usual, perhaps because the host had taken their idle memory. Warming again after an absence was not tried. `verify` and the final export were
 not judged, since the client's disk filled and its follower pruned.
 
-**40eee17, with 1,500-byte packets,** is the run that the docs describe. The network's tunnels then run on the validators' two cores, and a block of standard traffic took about 570 ms against 445.
+**40eee17, with 1,500-byte packets,** has [its results below](#the-run-of-40eee17). The network's tunnels then run on the validators' two cores, and a block of standard traffic took about 570 ms against 445.
 That left too little room above the traffic to clear the backlog of a power loss in the fold. The first blocks after one are also small: 1,000, 4,000, 8,000 and 11,000 calls.
 
 ### What is missing
@@ -542,3 +542,44 @@ That left too little room above the traffic to clear the backlog of a power loss
 - A third run, of 5b7c0f6 on capped disks, was prepared and never started. The machines stood idle for 25 minutes meanwhile.
 - So the last two changes, 70d6d45 and 5b7c0f6, have met the simulation and the tests, but no separate machines.
 - The second round's page was written from its two judges' output and the validators' logs. The times to get level were not worked out for it.
+
+## The run of 40eee17
+
+This was 0.5.0, from v1 through `marrow-v2` and the fold to `marrow-v3`, with 1,500-byte packets. A model that wrote none of the code ran it, and fixed its faults and rules beforehand.
+
+**No answer was wrong, and no final payment was lost. Two checks failed:**
+
+- **After the power loss, the fold did not carry the traffic.** Its blocks held about 17,000 of the 20,000 calls offered, so payments waited for minutes and some expired.
+- **Validators passed the budget 34 times.** Most had just been hit by a fault, and the worst took 5,559 ms. Two had not, and took 2,350 and 2,108 ms.
+
+### What is promised, and what held
+
+`load` judges its own traffic. An [outside checker](../../scripts/outside-checker), which shares no code with Stepwise, polls
+every validator. It pays between its own accounts and the giant one, and keeps books on them. Where a cell has two counts, `load`'s is first.
+
+| Promise | Verdict |
+|---|---|
+| 1. A final transaction is never lost or reverted | Held: 2,729,216 of `load`'s were final. All 114 answers from just before a power loss still stood after it |
+| A payment that is resent runs before it expires | **Broken.** Of `load`'s, 366 were accepted and expired, and 102,327 were never accepted. 424 of the checker's 4,308 never ran |
+| 2. One state root at each height | Held |
+| 3. Only the authorized code runs, from exactly its height | Held at 14 and 49 |
+| 4. Every block keeps its budget | **Broken**, as above |
+| 4. A read is right or a retryable refusal | Held: 849,655 and 194,518 |
+| 5. The result equals the offline migration | Held: `verify` passed for both upgrades |
+| 5. Each item is converted once, and progress resumes | Held. The giant's holds in a final export equal the checker's books |
+| The giant account waits 10 blocks at most in a fold | Held: read at H + 2, and paid at H + 3 |
+
+### Faults
+
+| Migration | H to F, faults included | Faults, in order |
+|---|---|---|
+| v2, blocks 14 to 38 | 164 s | Two staged files damaged; power lost on all, and again as they restarted; 19 killed for 18 s |
+| The fold, blocks 49 to 128 | 80 blocks, with a ceiling from 58 to 94 so that every fault met it | 19 killed for 30 s across H; two staged files damaged; power lost twice on all; 19 paused for 30 s; an old disk and an empty one; 12 clocks an hour off; a validator replaced; region C cut off for 45 s; a split without a quorum for 40 s |
+
+A power loss drops unsynced writes. A node took at most 3.0 GB of memory and 5.2 GB of disk.
+
+### Limits
+
+- **Two cores leave little room in a fold at 3,000 transfers a second.** The slowest validator sets what a block holds, so the backlog of an outage may not clear before the fold ends. Plan it for a quiet hour, or with more cores.
+- Slow disks were not tried.
+- Full disks, one-way cuts and lying validators were not tried here. The simulation has those.
