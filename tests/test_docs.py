@@ -75,8 +75,8 @@ def test_named_commands_and_options_exist():
     assert found(dead_commands, MANUAL) == []
 
 
-def test_the_readme_lists_every_page_and_the_journal_every_entry():
-    for index, folder in [("README.md", "docs/"), ("journal/README.md", "journal/")]:
+def test_the_index_lists_every_page_and_the_journal_every_entry():
+    for index, folder in [("docs/README.md", "docs/"), ("journal/README.md", "journal/")]:
         text = (ROOT / index).read_text()
         names = [name.removeprefix(folder) for name in PAGES if name.startswith(folder) and name != index]
         assert [name for name in names if not re.search(rf"[(/]{name}\)", text)] == []
