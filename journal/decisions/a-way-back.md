@@ -73,3 +73,34 @@ Each mistake of `experiments/planted-bugs/way-back.patch` was run from seed 0 up
 ## The cost once items were cheaper
 
 At c2547d5c a provisional call cost 3.4% more on `standin`, and **24.5%** more on `marrow`, against a limit of 15%. A conversion cost 14% and 38% more.
+
+## Corner cases of a return
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+| On | The node checks that | Otherwise |
+|---|---|---|
+| Every conversion | The inverse gives back exactly the old bytes | The item is parked, intact |
+| Every record that a call writes | The inverse accepts it, the old code finds the same money in the result, and converting the result gives exactly the written bytes | The call fails with `the upgrade is provisional, and this call cannot run until the operators confirm it` |
+
+| The next module | The way back |
+|---|---|
+| Changes only the rules | Stays open. A return undoes both upgrades |
+| Converts the same layouts and has an inverse, as a repair should | Stays open. Its inverse gets only the records that every earlier one refuses |
+| Is a repair with no inverse, and is enacted before F | **Closes.** Nothing checks what that module converts |
+| Changes the layout again | **Closes.** If that upgrade is provisional, it has its own way back |
+
+`upgrade propose` warns when a module would close the way, and notes that in the proposal file, so `upgrade show` and an offline `approve` warn too. No signature covers the note: an `approve` that
+contacts a node checks for itself, and needs `--code` to judge a repair. Once such an upgrade is pending, the status shows its height as `provisional.closes_at_height`.
+Propose a repair with `--provisional` to have the chain refuse it if it has no inverse.
+
+- A new migration starts at the first key, and `migration.is_return` is true. Its `total` counts only the items that had reached the new layout.
+- It parks nothing, and items that were parked can be used at once.
+- It is not paused, even if the first migration was. It can be paused and paced as usual, and takes `--items-per-block`.
+- Holds on calls stay in force until they are lifted.
+- `layout` in the status falls. A waiting transaction whose call the old code lacks ends as `failed`.
+
+`upgrade confirm` holds from the block after its decision, and cannot be undone. It is refused while a return is pending.
+Items that were parked for their round trip stay parked. A repair that is enacted after the confirmation converts them without that check.
+
+- Two mistakes can cancel. A conversion and an inverse that both swap two fields pass the round trip, and garble the records that were made after H. `rehearse --provisional` and `verify` see that, since they compare the old code's answers after the return with the new code's before it.

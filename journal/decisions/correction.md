@@ -43,3 +43,44 @@ That is 2.5 hours for 20 million headers and 15 for Marrow's 120 million, by ari
 a corrected state is the better way. Sending only the bytes that differ, in the transactions' share, would be ten to a hundred times faster, and was not built.
 
 No header shows a correction, so `verify` reads blocks to the tip whenever the running module is not the one that migrated and takes the call.
+
+## What the tools check, and their limits
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+`prepare` fails if the module's conversion gives other rows or answers than the old code did at H-1, so give it the rehearsal's `--accept`. It and `verify` also fail if a call writes:
+
+| `--accept` kind | What |
+|---|---|
+| `untouched-header`, `-entry`, `-setting` | Anything but its right version, to a record that no call has changed |
+| `unnamed-header`, `-entry`, `-setting` | To a record that needs no correction |
+| `merged-header.FIELD`, `merged-entry.FIELD`, `merged-setting.FIELD` | Another value to a field that was not wrong. Or, but in an entry, anything but the right one to a wrong field that has not changed |
+| `merged-entry-added`, `merged-entry-gone` | An entry that calls had removed, or the removal of one that they had written |
+
+Only the author knows how any other field should merge, and the report names that as not covered.
+
+A record can have its wrong bytes and yet be another, such as a new hold under a released one's id. So `prepare` replays the blocks from the first snapshot to the second, and
+notes what calls wrote. A node must still hold those blocks. If none does, `--assume-untouched` takes equal bytes for an untouched record.
+
+Nothing shows what calls write after the second snapshot. **So a correction runs only under the hold that this snapshot has.** `correction propose` and `send` refuse a file if all calls were not held there, or if the hold was lifted
+or an operators' call ran since. Nodes refuse those two motions until the correction is finished or stopped. If payments cannot wait, give `--without-hold` to `propose` and `send`:
+a record that calls rewrite with its wrong bytes is then overwritten, and `verify` fails and names it.
+
+| If it stops because | Do |
+|---|---|
+| A call failed on a record that changed after `prepare` | Enact a module that can merge it, and send the same file again |
+| The operators passed `correction stop` | Propose the same file again, and send it |
+| They stopped it, and lifted the hold | Hold all calls again, and prepare it on a new snapshot. It gets the same root. If `prepare` names records that were rewritten meanwhile, have their owners change them first |
+| The correction is itself wrong | If none of its calls has run, stop it. Otherwise finish it. Then prepare the next on a new snapshot: a file fits only the corrections that its snapshot had |
+| `prepare` says that the module would leave accounts miscounted | Have its author allow for removed entries. The `marrow-v3-correction` of 0.5.0 does not |
+| The file is lost | Run `correction prepare` with the same module. If calls were not held, give it the same snapshots too |
+| A call needs a parked item | Repair the item |
+
+- Only the latest migration can be corrected, and each call must keep the money.
+- While a correction is unfinished, no other is authorized and the layout does not change, unless it was stopped before its first call. Protocol 3 enforces that, and the hold. Under protocol 2, nodes refuse such
+  motions, but a Byzantine leader can take them, so `correction propose` needs protocol 3.
+- `export`, `migrate` and `genesis from-snapshot` refuse a snapshot with such a correction, unless given `--skip-correction`. `genesis from-snapshot --correction FILE` runs the remaining calls instead, if the file was prepared on that snapshot or under its hold.
+- `prepare` needs as much scratch space as `verify`, and about 64 bytes of memory for each record that was written or corrected since H.
+- A call holds up to 128 records and 32 KiB, or one record whose two versions fit 63 KiB. Where a fold misplaced money within an account, that account's wrong records must fit one call.
+- A block takes 3 MiB of calls. By arithmetic, 20 million of Marrow's accounts take about 2.5 hours at 6 s blocks. A record stays wrong until its call has run.
+- The feed lists a correction's calls with their postings, so members' balances stay right. Before protocol 4 it does not, and by default stops before them. Tell members who keep a copy of other fields to take a new export.

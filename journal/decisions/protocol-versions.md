@@ -48,3 +48,15 @@ now voids every single action that was drafted before it. Never forgetting would
 
 Version 1 hashes the node's English. Leaving the text out of the hash would let a peer alter the errors in receipts that it serves. So
 version 2 stores a code and its values, and the words are added where a person reads them.
+
+## What each protocol adds to governance
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+| Protocol | Adds |
+|---|---|
+| 2 | Changes of roster, holds on calls, corrections, several open motions, checked totals and larger blocks |
+| 3 | Blocks with unsafe motions are invalid, and every module's totals must be checkable. Open motions no longer share limited room. A migration can overtake new items, and changes of protocol and roster keep their full notice during one |
+| 4 | Changes of the block time and long-lived transactions. Provisional upgrades, objections that replace a validator's report that it is ready, and a larger allowance for the sweep. A migration ends under any ceiling, and a fold starts with the largest accounts. Approvals from before an accepted loss are invalid |
+
+**`upgrade propose` and `correction propose` need protocol 3 or later.** Under the earlier ones, a Byzantine leader can run a correction twice, or apply a cancellation to the wrong change.

@@ -39,3 +39,36 @@ The limit is therefore a field of an account, subtracted in the sum that the gua
 
 `marrow-jobs` first charged its fee before every member's call, but not before an expiry. A hold that expired after the cut-off then raised the balance on which the fee was worked out, and the treasury got 300 cents where one run gives 260.
 The host cannot see such a mistake, so the guide names it.
+
+## Corner cases of work across accounts
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+Reading each member's limit from a setting would make payments run one by one, since `prepare` does not know the signer. So `marrow-v4` subtracts the limit in the sum itself, and `marrow-v4.1` guards against zero.
+
+| Topic | Rule |
+|---|---|
+| Timing | A call is never early, and may be late. So a rule that must start exactly on time compares `ledger.time_ms()` itself, as `capture` does. A schedule that is being built starts after F |
+| Long jobs | A call fails if it leaves its record listed as before, so a forgotten date cannot repeat a fee. If a job needs several calls, add `const LONG_JOBS: &[Register] = &[SCHEDULE];` to `impl Runtime`, and keep your place in the record. It then gets up to about 64 calls in a block, and nothing checks that they ever end |
+| Failure | A failed call changes nothing, and is tried again in later blocks. It holds up no other record, and neither does a parked one. An alert fires once a record is 10 minutes overdue |
+| Share of a block | Scheduled calls run first, one by one. They get a tenth of a full block, and half of the room that payments leave. Schedules share that equally |
+| Holding them | `upgrade hold` stops them too. `--kind due` stops only scheduled calls, and `--kind expiry` only that schedule. Hold them if the validators' clocks are wrong, since a hold that has expired stays released |
+| Examples | A step with `signer = "schedule"` runs the call with that text. It fails with `the record is not due` before its `time_ms`. In a test, `TestLedger::run_due` runs one call for each record that is due |
+| `rehearse` | After the migration it moves the clock to where every schedule has begun, up to a year from today. It then runs up to 100 blocks of scheduled calls under traffic, and fails if one of them does |
+
+Do not let payments write to the account that collects the fees, or they would run one by one. `marrow-jobs` moves the fee to a bucket `owed` of the same header, and only the scheduled call takes it to the treasury.
+It sweeps small dormant balances in the same way. For interest, store the amount that is due as a plain number, and let the scheduled call pay it.
+
+Marrow stores no date of last use. So the conversion gives every account the end of a period of notice, and any call by its owner moves that on.
+
+A merge moves the available money at once, and leaves a header that names the other account. The rules follow it, so both ids keep working. Scheduled calls then move the holds, 24 at a time.
+Until its turn, a hold is found under the old id only. One whose id the other account uses too stays where it is, and its money follows when it ends.
+
+The rounding shows in postings and audits as the asset `rounding`, in the rate's last decimal place: here 0.00001 lipa. Its bucket is `down` if holders have lost in all, and `up` if they have gained.
+No tool can tell that the declared rate is the one you meant, so have somebody else read it where `runtime check` prints it. A call that declares one of the assets with `may_change_total`, such as an issue, is checked as if there were no rate.
+
+After F, a call gets all the money under one key with `ledger.take(FUND, key, asset, bucket)`, and must credit exactly that much. `ledger.in_pot` only reads it. A later layout cannot drop a pot that still has money.
+The totals of `rehearse` and `verify` count that money in its bucket, and an export ends with a row for each key. `load` does not know of your gifts, and reports the lower balances as wrong answers if it runs across H.
+
+Of 34 migrations from other ledgers and banks, 32 fit these means. That count is model-labelled from short descriptions, and five of them were built. The other two are Filecoin's FIP-0045 and FIP-0076.
+Each joins the records of several accounts, and the new rules need the result from their first block. Here a total or an index is complete only at F, and calls run after H. An account also cannot be deleted, but only emptied.

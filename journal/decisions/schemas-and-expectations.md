@@ -54,3 +54,32 @@ Of ten more mistakes in the guide's two upgrades, one then passed: a count that 
 `upgrade propose` shows every problem, and refuses only a module that fails its own examples. Going back from `marrow-v2.1` to `marrow-v2` is a remedy that operators may need at once, and the drill must be able to enact a wrong conversion.
 
 An inverse conversion can be checked by the same `Upgrade::between` with its sides swapped. An index or a scheduled call is one more member of the schema, and one more kind of step.
+
+## How the tools vary examples
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+The file named by `inherits` supplies its examples, invariants and `rows`, so what every earlier version promised stays tested. Your own replace those of the same name.
+Inherited examples lose their `writes`, unless you set `inherits_writes = true` for a variant of the same version.
+
+The table `[conversion]` counts only when the old layout is its `from_layout`, so one that is left over excuses nothing. Whatever it does not name must keep its path and its value.
+
+`changes.accept` lists the kinds of difference that clients are meant to see. It counts only after a runtime whose `NAME` is in `changes.from`, which may not hold your own.
+An accepted kind passes with any new value, so keep the list short. The option `--accept KIND` of `runtime check`, `rehearse` and `verify` does the same for one run. Only the option excuses a missing example of what a call writes.
+In a kind, `{}` stands for any text, as in `"fails: over the limit of {}"`. Validators object to any difference in live payments that the module itself does not declare.
+
+The tools also run your examples in other ways. They repeat each request in every example's ledger, and with other signers, accounts and numbers, such as those next to each stored one. None may trap or break an invariant, and those of the running version must end alike under both modules. And they change one stored value at a time in the running
+version's example ledgers, convert each such ledger, and make that example's next request of both modules, with and without each optional argument. The values include those around each number that `[conversion]` compares with.
+Ledgers that break an old invariant are left out. If a field replaces dropped ones or changes its type, each old call must store what the conversion makes of its old result.
+
+They also combine the running version's examples. After each call that succeeds, they run the rest of every example, as it is and with that call's account, signer and arguments. So an example of a hold in dollars and one of a hold
+that expires also test a hold in dollars that expires. They repeat each call with other numbers too, and run the rest of its example after it. Every request in these histories must end alike under both modules.
+
+A case that needs three examples at once is not tried, and arguments are matched only by their names. Give such a case an example.
+
+Errors are found in your source: they are the strings inside `Err`, `require`, the guards of a sum, `ok_or`, `ok_or_else` and `map_err`, written there or in a `&str` constant.
+List one that no example can cause, such as a conversion's, in `[untested_errors]`, as `"its text" = "the reason"`.
+
+A changed record may have the same bytes as `wrong`, such as a new entry under a removed one's key. Nor do the versions show whether a call set a field to its wrong value or left it.
+Where `unless_set` fails for that, `prepare` names the call. Look in the feed for calls that set the field since H, and take `right` if there is none. Otherwise have the module tell those records apart.
+If a header counts or sums its entries, write `adjust_header` too: removing a wrong entry has already taken it out of the count.

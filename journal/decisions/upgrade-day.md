@@ -134,3 +134,75 @@ and 1.57 for large ones.
 - A conversion that scrambles an owner passes the holdings check, and a repair never sees an item that converted. Only the rehearsal
   catches it.
 - Steps stay large if the operators lower the block weight, because the step weight is fixed at genesis.
+
+## Corner cases of motions
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+- A relative height joins a motion that is up to half that distance earlier. For example, `--height +1000` at block 100 joins an open motion for block 1,000.
+- If a recent decision has already done the same, the command prints that decision, signs nothing, and exits with 0.
+- `call` refuses to repeat a call that ran in the last 14,400 blocks, or within `--valid-for` if that is longer. To repeat it on purpose, give `--again-after N` with the decision that the refusal names.
+
+### Which nodes a command believes
+
+Name at least three nodes, run by different banks. A command believes only what more than a third of them agree on, and otherwise exits with 4.
+If you name two, it needs both, but believes one while the other is down.
+
+A node may be a little behind. So before a verdict such as "decided" or "not authorized", each node must catch up with a quorum of validators, and the nodes must show the same height. `--height +N` counts from there.
+A node of 0.6.0 cannot do that on request, so the command then waits 20 s, or 7 block times if that is longer. Near a lock height, give `cancel` its `--change`, which avoids the wait.
+
+`upgrade status` and `upgrade parked` do not wait, and print the height that they describe. The status takes its names, its counters and its list of who is not ready from a single node.
+
+`upgrade ready` does not count a validator that has stopped voting since it reported ready. Only a validator can see that, so name one if you give an `--at-least` above the quorum.
+
+### Cancelling
+
+`upgrade cancel` withdraws the latest change that can still be cancelled. To pick another, give `--change upgrade`, `protocol`, `roster` or `block-time`. The command asks for that option whenever it could mistake your meaning.
+A cancellation expires at its target's lock height, and can never withdraw a different change.
+
+Under protocols 1 and 2, **cancel several changes newest first.** Otherwise one may be out of reach until the later ones have ended.
+If nodes refuse further approvals of a cancellation that 0.5.0 or an older protocol drafted, those who signed it must run this release's command.
+
+While a correction runs under a hold on all calls, `lift` and `call` need `correction stop` first.
+
+The command refuses a kind that the running code does not have, since a misspelt one would stop nothing. `--any-kind` overrides that, for example for a call that an upgrade will add.
+
+Holding one kind needs a module that says which calls contain others. Modules built before 0.5.0 do not, apart from `marrow-v1`, so under those, hold all calls.
+Validators are not ready for such a module while single kinds are held, and nodes refuse to hold a single kind once it is uploaded.
+
+4. Watch `stepwise upgrade status`, which shows who is not ready. The change lapses unless a quorum of the old validators, a quorum of the new ones and every newcomer report ready in the 20 blocks before the lock height.
+   A validator that `node may-stop` has allowed to stop is not ready. A newcomer needs disk space for any pending upgrade, and a release with the chain's present and pending protocols.
+
+- A node that was off during several changes must still reach one validator that it knows. If none is left, add a present one under `[peers]`.
+- A change can delay a short block by about half a second.
+
+A validator is not ready for shorter blocks if its disk would spend over half of the new budget on an empty block.
+
+| Term | After the change |
+|---|---|
+| The budget, the block weight and the weight of a step | Scale with the block time, except that a step shrinks only as far as a block needs to hold 32. A migration that is open keeps its limit for small accounts, so its steps scale only as far as that allows |
+| The notice, a repair's notice, and the time from the lock height | Keep their length in seconds. They never fall below 5, 3 and 2 blocks |
+| A change that is already authorized | Keeps its height and its time. So shorter blocks can start only after it, and a motion for an earlier height is refused |
+| A change that is authorized while this one is pending | Needs its full notice in seconds, whether this one takes effect or lapses |
+| Expiries of transactions and motions, and ceilings | Stay as they were signed, in blocks. Pass `upgrade pace` to adjust a ceiling |
+
+After an accepted loss, a proposal file also has the `branch` of `/v1/upgrade`. Each approval then needs a `branch_signature`, which signs the SHA-256 of `stepwise-motion-branch-v1`, the motion's hash and the branch.
+So draft and sign again any file from before the loss. Approvals that are still on chain remain valid.
+
+An `upgrade` action has a `mode` of `provisional` or `return`, unless it is final. A `confirm` action names the first height of the upgrade that it confirms.
+
+One upgrade and one change each of protocol, roster and block time can be pending at a time. An operator may be the first to approve at most 8 open motions, but can always approve those of others.
+Under protocols 1 and 2 all open motions share about 4 MB, and an approval that does not fit has to wait.
+
+A decision makes some older open motions *void*, so that a late approval cannot undo or repeat it. Draft a void motion again if you still want it.
+
+| This | Voids the older open motions |
+|---|---|
+| Any decision | On the same subject, such as the ceiling, the holds or the next code, which includes returns and confirmations. Each distinct call or change of members is a subject of its own. Under protocol 1, a decision voids all open motions |
+| Lifting every hold, or an operators' call | For a correction |
+| Removing members | To add members |
+| Adding a member | To remove that member |
+| The expiry of a decided call or change of members | For calls and changes of members that were drafted before that decision. The chain forgets the decision then, and could no longer recognize a repeat. It also forgets such decisions once it remembers over 65,536 motions and added keys |
+
+A motion that cannot be carried out, such as a pause with no migration, is still decided, and its decision records the `refusal`.
+The command then exits with 3, as it does if its motion is void, has lapsed or has been undone.
