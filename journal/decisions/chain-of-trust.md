@@ -32,3 +32,21 @@ proof-of-stake chains have, would make a saved proof worthless after a time, and
 Every start, and every `proof get`, checks every set's proofs of possession: 2 ms of a core for each validator of each epoch, by the consensus crate's figure.
 Sixty changes of sixty validators would take 7 s of a core, and add about 2 MB of hex to each proof. Both are projections. Remembering keys that
 were checked, and letting a client name the term that it knows, would remove them.
+
+## What each client is safe from
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+A client does not need the third assumption once it has seen the handover that removed those keys:
+
+| Client | It is safe from a former quorum if |
+|---|---|
+| A running node | It has seen that handover, which it never forgets. Until it has caught up to that height, the old keys can still make it halt |
+| `node join`, `node follow` and `snapshot save` | An honest node that has seen the handover is among those that answer. The command refuses if their histories differ |
+| A node with an empty disk, or `verify` | It starts from a trusted snapshot that was taken after the removal |
+| `proof get`, `proof check` | `--since FILE` names a proof that you saved after the removal |
+| `stepwise_client::Verifier` | It has checked such a proof |
+
+Such a client refuses every proof from before that handover, because the old keys could have forged it. To check an older proof, leave out `--since`.
+
+A node or `verify` that has not seen the handover asks up to 16 peers, so the former validators cannot just hide their removal. But if they forge a handover of their own, it follows whichever arrives first.

@@ -16,3 +16,18 @@ A lying node can still replace a client's checkpoint by an older one. So does an
 **Cursors** end in the hash of the last block read only from protocol 4 on. Before that a node of 0.6.0 may get the cursor, and would refuse it as malformed.
 
 A block that the operators gave up in an accepted loss is replaced without a refusal. The feed already tells members of that loss, and a refusal would leave every client stuck until it is restarted.
+
+## What a node does with a checkpoint
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+Every route for transactions, queries, proofs, single blocks and the feed checks it. The routes for status and governance ignore it, as do nodes of 0.6.0.
+
+| The node | What happens |
+|---|---|
+| Has the block, or has pruned that height | It answers, and gives a later checkpoint if it has one |
+| Has not reached the block within 2 seconds | It refuses with `not-yet`. If it is behind by two blocks or more, it serves nobody until it has caught up |
+| Has another block at that height | It refuses with `other-history`. The seal proves that the validators have finalized two histories, so the node halts, and shows both seals to its peers. A seal from before the latest change of validators or recovery halts nothing |
+| Finds that the seal is forged, or that the operators gave the block up in an accepted loss | It answers, and gives its own checkpoint in place of yours |
+
+You may also send only `HEIGHT-HASH`, with the `hash` of `/v1/blocks/HEIGHT`. A node with another block there then refuses you with `other-history`, also after an accepted loss, and goes on serving others.

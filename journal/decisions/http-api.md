@@ -93,3 +93,46 @@ down. The client now asks `/readyz` before each attempt, so such a node does not
 Each of these seven made a test fail: ignoring `Retry-After`; trusting a refusal after a lost answer; not
 charging for large bodies; not draining a refused body; letting spare connections use every lane; `/readyz`
 saying yes on a stale node; and drafting a fresh motion for each operator.
+
+## Every limit on requests
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+| What | Limit |
+|---|---|
+| A call or a query | 128 KiB |
+| A body of transactions or governance | 8 MiB |
+| A recovery | Two full blocks in hex, and 1 MiB beside them. All that arrive at once share that room. Blocks are decoded only after the operators' signatures are checked |
+| An array | 10,000 transactions, and 100,000 in all arrays being checked |
+| Headers | 32 KiB |
+| `wait` | 60 seconds |
+| Connections | 16,384, or half the limit on open files. A few more may each ask once for governance or status |
+| An idle connection; an answer that nobody reads | 75 seconds; 15 seconds |
+
+Each kind of request has room of its own, so a flood of one leaves the others free. Each also takes 30,000 requests a second from one address, by default.
+No kind gets more than half of the connections. Past a limit the answer is `busy`.
+
+| Kind | Requests at once | Bodies in memory |
+|---|---|---|
+| Sending transactions | 8,192 | 64 MiB |
+| Queries and checks | 8,192 | 64 MiB |
+| Outcomes and blocks | 8,192 | 128 MiB |
+| The feed | 1,024 | 128 MiB |
+| Proofs | 64 | 64 MiB |
+| `/v1/sync` | 128 | 128 MiB |
+| Sending governance | 256 | 32 MiB |
+| Changes of keys, of 8 KiB each | 256 | 2 MiB |
+| `/v1/tip` | 1,024 | 32 MiB |
+| Status, upgrade and metrics | 1,024 | 32 MiB |
+
+| Parameter or field | Meaning |
+|---|---|
+| `from` | A block's height, or the `next` of the page before, which is a string and means the same on every node. A successor chain refuses its predecessor's, and a chain that gave up blocks one that has read past them. From protocol 4 on, `next` ends in the hash of the last block that was read, and a node with another block there answers `other-history` |
+| `account`, `owner` | Only the calls and postings of one account or member. A page has the field `owner` if that filter or a certificate has narrowed it to all of one member's accounts |
+| `past_corrections` | `true` reads on through a correction before protocol 4. It suits a reader that only wants the outcomes of calls |
+| `limit` | Up to 10,000 calls, by default 1,000. A page also ends after 4 MiB, 1,000 blocks or 20,000 filtered calls, so it may be short or empty |
+| `complete_height` | The last block whose calls all come before `next`. You have caught up when it reaches the highest `height` that any node has shown |
+| `time_ms` | The block's timestamp. It can go back, so order calls by `height` and `index` |
+| `call` | The text that was signed. If the call failed, it need not be JSON |
+| `signer`, `nonce` | Null unless a member sent the call |
+| `references` | The call's payment references, if it has any |

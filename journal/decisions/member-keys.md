@@ -28,3 +28,24 @@ A successor chain's genesis document listed only ids, which would have revived e
 ## PKCS#11
 
 A key file holds an RFC 7512 URI in place of a seed, so every `--key` option and folder works unchanged. An external signing command was the alternative, but it would have left each bank to write the PKCS#11 part. Every signature from a token is verified before use, since its public and private objects are found separately.
+
+## Corner cases of keys
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+A key cannot revoke itself, so a member always keeps a key that works. A change counts from the block after the one that holds it. It is no transaction, so neither an overload nor a hold on calls delays it.
+
+Nothing that a thief signs can void that motion. To stop a thief before a new key exists, pass `upgrade remove-members` first, then `member-keys`, and `add-members` last. Removal and readmission leave a member's keys as they are, and so does a successor chain.
+
+Such a file works as the `--key` of `tx`, `keys`, `upgrade` and `recover`, as `--operator-key` of `ceremony card`, and in Python's `Key.load`. Validators' keys, and the keys that `load` and `devnet` use, must be seeds. `load` signs only with first keys, and fails if one is revoked while it runs.
+
+| In the URI | Meaning |
+|---|---|
+| `module-path` | The vendor's library. The program loads and runs it, so trust a key file as you would a program |
+| `token`, `serial`, `manufacturer`, `model` | Together they must match exactly one token |
+| `object`, `id` | Together they must match exactly one Ed25519 key pair. `type` is ignored |
+| `pin-source`, `pin-value` | A file with the PIN, or the PIN itself. Without either, `STEPWISE_PKCS11_PIN` gives it |
+
+Any other attribute is an error. The file may have 16 KiB.
+
+A change whose number is used gets `superseded`. A node keeps 2 waiting changes for each member, and 256 in all.

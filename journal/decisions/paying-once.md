@@ -51,3 +51,21 @@ Five tests of sending in `crates/tools/client/tests/retry.rs` scripted one node'
 A liar that answers each request just within the timeout slows the Python client's search of 100 blocks. Reads and the feed believe one node, and a liar's height can make a Python client refuse the others' reads.
 
 A nonce that a bank chose itself names no chain. That was [mended later](../bugs/clients/own-nonce-on-successor.md).
+
+## Corner cases of repeats and outcomes
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+A `tx send` with `--nonce` or `--signed` may be a repeat. So a flaw that nodes find in it gives 4 until the transaction has expired, and then 3. A nonce that `tx send` chose names
+its chain and member, and is never signed with others. Any other nonce needs `--chain-id` and a key file, not a folder. Store that chain id with the payment. If `tx send` exits with 4 and printed no nonce, it sent nothing, and it sends no new payment whose nonce it cannot write to stderr. `tx status` seldom confirms an expiry: repeat `tx send` for that.
+
+Only a loss that the operators accept after a disaster undoes a final outcome. Even then, what `failed` or `expired` can run only in a block that the recovery keeps.
+
+The chain stores its outcome in the state. Send the transaction to `POST /v1/outcome`, and any node answers `succeeded`, `failed` or `expired` for certain, even one that has never seen it or its block.
+That lasts through height `expires` + (`expires` - `starts`) + 100. Later the answer may be `unknown`, and you search the blocks from `starts` to `expires` as above.
+
+| URLs | Must agree |
+|---|---|
+| 1 | That one, so it should be a follower that you run yourself |
+| 2 | Both. While one gives no status, has pruned the block, or has shown no new block for 5 block times and 5 seconds, the other's word is enough for a success or a page. A failure or an expiry always waits for both |
+| 3 or more | More than a third: 2 of three to five, 3 of six to eight, and so on |

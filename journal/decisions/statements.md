@@ -35,3 +35,37 @@ The simulator checks postings, but does not run the index, whose store has threa
 ## Measured
 
 [The feed](runs-from-0.5-to-0.7.md#postings-and-statements) gave 224,000 to 312,000 calls a second after standard traffic, and 220,000 to 231,000 after larger blocks. The aim was 250,000, which two of those six reads reached. The index kept up with 10,000 transfers a second. The run for a page among 100 million postings gave no result in 11 minutes.
+
+## Corner cases of postings and statements
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+Its postings have an `entry`, which is the hold's sub-key in hex, and their amounts are those of that one hold. An upgrade may change sub-keys or merge holds with no posting, since that changes no balance.
+
+| A call's `origin` | It is |
+|---|---|
+| `member` | A signed transaction |
+| `operators` | A motion's call |
+| `schedule` | A call that the rules ran by themselves, such as a hold's expiry, interest or a redenomination |
+| `correction` | A call that corrects a wrong conversion |
+| `conversion` | Money that an upgrade moved from one account to a pot. All of these come first in the upgrade's first block, however long the migration takes |
+
+The feed skips no conversion. If an account is parked in such an upgrade, the feed and new statements wait for its repair. Once a later upgrade has retired the pot, the feed answers 410 for that block.
+
+An account's owner is the `owner` in its row. If a module lets that change, the account's whole history passes to the new owner.
+
+With a member's certificate the feed is always filtered. Another's call then comes as an *excerpt*: `excerpt` is true, `nonce` is null, and `call` keeps only the JSON objects that name one of your accounts and at most one counterparty.
+So you see the payer, the amount and the reference of your own leg of a batch, and not the other legs.
+The node recognizes a leg by the ids in the postings. If a module accepts aliases, as `marrow-jobs` does, a leg that uses one can be missed or shown to another payee. Its postings are still right.
+
+`--csv` prints a row for each balance and posting. There, a reference that a spreadsheet could take for a formula, or that begins with `'`, gets a `'` in front.
+
+Without `--to`, it ends with the latest block. A day ends after the last block whose timestamp is in it or earlier, so consecutive days share no block and leave none out.
+If wrong clocks have stamped blocks in the future, ask again once they are corrected: those blocks then count towards the day of the next sound one.
+
+A crash or a restore leaves no gap, as long as the follower gets every later block. After a recovery that gives up blocks, no answer shows those blocks, and the follower reads every balance again.
+A client believes the follower that answers, and gets no proof. Run two followers, so that one's outage leaves no gap in both.
+
+A page has `limit` calls: 100 by default, and at most 1,000 or 4 MiB. Pass `next` as `after` until it is null. A member's certificate reaches only its own accounts and payments.
+
+The mirror refuses a file that was made with another `--owner`. It stops with an error if a certificate narrows its feed, or if it meets money that its opening balances lack. A new member must open an account first.
