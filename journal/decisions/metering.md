@@ -113,3 +113,84 @@ fields would take 48, and no transfer or release can overflow.
 
 Holdings count each asset's original smallest unit. One scale for all assets, such as 18 decimals,
 would overflow 128 bits for large supplies, and `holdings` cannot read a currency's settings anyway.
+
+## Every limit, price and encoding
+
+These details were true when the manual was shortened for 0.7.0, and are too rare for it.
+
+This cannot see money that goes to the wrong account. A module without the section `stepwise-buckets` runs unchecked. So protocol 3 refuses its upload, and
+`upgrade propose` refuses it under protocol 2. The SDK always writes that section. `marrow-v1` has none, but the host knows its buckets, and checks it from protocol 3 on.
+
+The custom section `stepwise` is the manifest, 38 bytes: the ABI version, flags (1: converts, 2: also
+gives holdings of the previous layout, 4: converts by a fold, 8: its `convert` is *located*), the layout, the previous layout, and a
+name padded with zeros.
+
+The section `stepwise-registers` declares indexes, sums and pots, which need protocol 4. It has 8 slots of 36 bytes, and the unused ones are zeros. A slot is a number from 1, a kind (1: index, 2: sum, 3: pot),
+the length of a key, flags (1: entries feed it, 2: starts empty, 4: a schedule, 8: the module needs it complete), and a padded name. A *located record* is a 16-bit layout, the settings byte, the lengths of the key and of the id, those two, and the body. An entry's id is empty.
+
+The section `stepwise-rate` has 73 bytes, which are zeros unless the module declares a rate. Otherwise they are the old and the new asset in 32 padded bytes each,
+the rate's digits as a number of 8 bytes, and how many of those are decimals.
+
+The section `stepwise-buckets` has 8 slots of 34 bytes, and the unused ones are zeros. A slot is a role (1: money, 2: sum,
+3: detail), the bucket's decimals below the asset's unit (up to 18), and its name padded with zeros. A section of any other form counts as absent.
+
+| Export | Input | Output | Gas limit |
+|---|---|---|---|
+| `prepare` | Call | Up to 64 places to prefetch, each a short id and a key | 20 million. A node refuses a call that takes over 7.5 million, since `execute` reads it again |
+| `execute` | 0 and a member's id, 1 for the operators, or 2 for a scheduled call; call | The assets whose totals it may change, as shorts. The first 4 KiB are read | 10 million, and as much for the check of totals |
+| `kinds` (optional) | Call | The kinds of call inside it, as shorts, for a motion that holds one kind | 20 million |
+| `query` | Request | One line of JSON | 50 million |
+| `convert` (if it converts, and not by a fold) | Item, old body | New body | 5 million |
+| The same, if it is located | Located record | New body; up to 8 gifts, each a pot's number, a short key and a holding; the gifts' length in 32 bits | 5 million |
+| `cells` (if it has an index or a sum) | Located record | Up to 8 of: a register's number, a term (0: listed, 1: plus, 2: minus), a short key, and for a sum a 128-bit amount | 2 million |
+| `revert` (optional, beside `convert`) | Item, new body | Old body. Only a provisional upgrade calls it | 5 million. The check of one call's writes may use 10 million in all |
+| `fold_begin` (if it folds) | A byte that is 1 in the settings account, old header | A zero byte, accumulator | 5 million |
+| `fold_step` (likewise) | Optional accumulator (present), key, old body | Up to 8 of: key, optional body (present); a zero byte; accumulator | 5 million |
+| `fold_finish` (likewise) | Accumulator | The same, with the new header in the accumulator's place | 5 million |
+| `holdings` | Item, body | Up to 256 of: short asset, short bucket, 128-bit amount | 2 million |
+| `import` | Optional header, row | Optional header (present), key, the entry's body if the key is not empty | 20 million |
+| `export` | Short id, item, body | One line of JSON, or nothing | 20 million |
+
+| Of a module | Limit |
+|---|---|
+| Size | 2 MiB |
+| Memory | Fixed, 256 KiB to 4 MiB |
+| Registers; a register's key | 8; 64 bytes, or 40 in a pot or an index of entries |
+| Functions; types; table slots | 4,096; 512; 4,096 |
+| Imports, exports, globals, data segments, element segments | 64 each |
+| One function: size; parameters; locals | 128 KiB; 32; 512 |
+| One function: nested blocks; operands; targets of a branch | 1,024; 1,024; 4,096 |
+| One function: bytes times (locals + operands) | 4,194,304 |
+| One function: the sum over its blocks of the assignments in each, up to its number of locals | 65,536 |
+
+| Of a call | Limit |
+|---|---|
+| Account id; sub-key; body or accumulator | 255 bytes of UTF-8; 64 bytes; 64 KiB |
+| Input; an answer or a row | 256 KiB; 512 KiB |
+| Reads; writes | 1,024; 256 |
+| Guards, and takes from pots | 256 together |
+| A reason or a panic's message | Cut to 200 bytes, with control characters as spaces |
+| Call stack | 512 KiB. A frame counts 128 bytes, and 8 for each local and for each instruction of its function other than `local.get`, `local.set` and `local.tee` |
+
+| For | Gas |
+|---|---|
+| Entering a module | 500, and 1 for every 4 bytes of input |
+| `block`, `loop`, `else`, `end` | 0 |
+| `call`, `br_table` | 8 |
+| `call_indirect`, division, remainder | 16 |
+| `memory.copy`, `memory.fill` | 32, and 1 for every 4 bytes |
+| Any other instruction | 1 |
+| `get`, `next` | 2,000, and 1 a byte of id, key and what is returned |
+| `put`, `delete` | 4,000, and 10 a byte of id, key and body; 2,000 more for an entry |
+| `block` | 216 |
+| `register` | 2,000, 10 a byte of the request, and 1 a byte of the answer |
+| The check of totals | Each call of `holdings`, and 10 a byte of its output |
+| A trap or a panic | 50,000, up to the limit |
+
+Each run of instructions without a branch is paid for before it starts, so a trap pays for its whole
+run. A call that runs out of gas uses exactly its limit.
+
+Gas bounds work, not time: ordinary code takes about 0.1 ns a unit, and scattered stores over 20 times that. Compiling `marrow-v2` takes about 0.2 s, and a module near the limits can take minutes.
+`cargo run --release -p stepwise-vm --example speed` times each entry point.
+
+A call gets 6 MiB of native stack, so a program that embeds `stepwise-vm` should give its threads 16 MiB. On x86-64 a validator works out the most that a module's compiled frames can take, and is not ready for one that could pass that. Marrow's take 194 KiB at most.
