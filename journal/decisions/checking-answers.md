@@ -103,3 +103,15 @@ the roots agreed, the offline root matched, and no answer was wrong or lost. The
 
 `crates/tools/cli/tests/devnet/faults.rs` also enacts a module that reverses every owner's key on real validators. Holdings are unchanged and
 all roots agree, and the books catch it.
+
+## What 0.7.0 excuses
+
+The report's `excused` field counts what would otherwise have failed the run:
+
+| Kind | Counts |
+|---|---|
+| `paused_blocks` | Blocks that exceeded the budget only by the length of a pause. At one height, this excuses fewer than a third of the nodes |
+| `restaged_blocks` | Blocks that exceeded the budget only by their wait for staging, on a node that was catching up |
+| `skipped_in_fault`, `skipped_in_silence` | Blocks that a node did not show or time during a fault, or from 10 blocks before a silence until 50 after it |
+| `on_parked_account` | Transactions that never ran because `load` found their account or hold parked, which means that its conversion failed |
+| `of_removed_member`, `expired_under_hold`, `refused_under_hold` | Transactions that never ran because the operators removed their signer or held such calls |

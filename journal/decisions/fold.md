@@ -246,3 +246,54 @@ Each was run against the engine's 11 tests of folds and seeds 0 to 29, of which 
 
 The property test uses the sound `marrow-v3`, so it cannot see the three bugs that need a faulty one. Without a planted bug,
 seeds 0 to 359 passed: 144 of them folded, with 609 demands.
+
+## The rules under protocol 4
+
+A module that declares a fold converts whole accounts: `begin` on the header, `step` on each
+entry in key order, then `finish`. It can re-key, split, drop or total entries. An old account never changes
+after H, so the result does not depend on how the work is cut. The cursor passes headers only, and takes each
+account's entries with it.
+
+| | A small account | A large account |
+|---|---|---|
+| Is | One whose conversion weighs up to 4 million units, or one step if that is less | Any other: with `marrow-v3`, from about 2,400 holds or 2 MB |
+| The sweep | Converts it at once, beside others on all cores | Gives it a job, which takes steps until it is done |
+| A call | Converts it in memory. A write stores all of it | Stays out of blocks until the job is done, and then runs |
+| A query | Converts it in memory | Gets a retryable `converting` refusal |
+
+A **job** is replicated state, so it survives a restart or a state sync. It stores the new entries under the
+account's next generation, which nothing reads. Its last step writes the header that names that generation,
+and drops the old entries. The account's items stay `remaining` until then. `/v1/status` lists the open jobs
+under `migration.converting`.
+
+**Giants go first.** From protocol 4 on, a fold starts with a job for each of its 64 largest *giants*. A giant has at least one entry for every 250 units of a step's weight,
+and at least a 1,024th of all entries. Validators stage these jobs from block H - 1 on. If block H or H + 1 finishes one, that same block can run the account's calls. After that, they run in the block after the job's last.
+One core calls a job's steps in order, while the others check and store the results.
+
+Some blocks before H, each node reads all entries once, to learn which accounts have none and to bring the rest into the page cache. It skips this if the entries take more than 2 GiB and more than the headers.
+The first call on each old account then reads its entries from the disk, so blocks just after H are slower.
+
+**Demand** moves a job ahead of the cursor. A node that refuses a query sends the message `{"demand": ACCOUNT}` to the leaders. A leader that has to leave out a member's or the
+operators' call *urges* every large account that the call names, with a message that only leaders can add.
+
+- Either is valid only for a large account that is neither converted nor parked, so it needs no signature.
+- Up to 64 accounts are urged at once, and 64 more are in demand. The urged take turns, a step each, then the others, and then the sweep goes on.
+- Before protocol 3 a leader adds demands, and all 64 places take equal turns. So it takes a demand from others only while fewer than 8 are taken.
+- Such an account counts as converted `on_access`. A pause or a ceiling on items does not hold it up. A ceiling
+  on steps does, and so does the block's budget, of which validators give it at least 45%.
+- Nodes keep its transactions pending, and pass them on in their old order once it is converted. If one still waits for another large account, those behind it wait too, but a call that
+  arrives after the conversion does not. One whose
+  expiry comes first expires, so set expiries 50 blocks ahead. `rehearse` reports the longest wait.
+
+The host adds up the holdings of all old items and of all new ones. If the sums differ, a call traps or runs
+out of gas, or two new entries have one key, the whole account is parked, intact. `parked` counts all its
+items, `/v1/parked` lists it once, and the sweep pauses itself past 1,000 accounts. A repair of a fold must be
+a fold, and starts each parked account again, even in a pause.
+
+| Work in a fold | Units |
+|---|---|
+| An old item | As in the sweep, with the gas of its step and of all holdings |
+| A new entry, besides its bytes | 300 |
+| A byte of holdings, where an item's differ from those made from it | 10 |
+| A job's turn, which may go on for a whole step's weight. Under protocol 1 it gets only the rest of its step | 4,000 |
+| A further page that a job's entries land in, or an account's page of entries on access | 32,000 |

@@ -20,3 +20,11 @@ Callers only gather facts: `chain` from peers, and `admin` from named nodes and 
 | "Abandoned" with no side | A node halts on the word of a third of its peers if its own branch was abandoned, but needs a quorum if each side has a recovery that the other lacks |
 
 The design review hoped to save 600 lines. None were saved: the callers' messages and their gathering of facts were most of the code.
+
+## After a loss that 0.5.0 signed
+
+On such a chain, the abandoned branch keeps its valid signatures until the next accepted loss. Nodes recognize an old home because it lacks the recovery, or because its last block has an earlier timestamp.
+
+- A fork can look the same. If a halted home turns out to hold the history that you want to keep, stop the other nodes, and delete its `halted.json`.
+- State sync needs the blocks that link the peers' state to the node's own. If they are pruned, check that the peers are on the live chain, and restore a snapshot of theirs.
+- Nodes do not detect forks by seals, but clients still notice a block that has changed.

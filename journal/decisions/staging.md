@@ -108,3 +108,37 @@ The holds then take what the disk needs, at 80% of one rate for reads and writes
 | 250 MB/s | 2.6 h | 3.8 h |
 
 All three sizes fitted in memory, and had one engine. A higher block weight would shorten the headers to about 40 minutes, and lengthen the heaviest block in proportion.
+
+## Its bounds in 0.7.0
+
+| Bound on staged work, unless a block waits for it | Value |
+|---|---|
+| Ahead of the cursor | Two slots of the node's own staging, or three blocks at the allowance or the ceiling if that is less |
+| On disk | A fifth of the ledger's size, or 2 GiB if that is more. In a fold, large accounts can add as much again |
+| Free space | It stops while the device has under 512 MiB |
+| Writes under way | About 8 MiB, so a commit does not queue behind more |
+
+| Event | What is staged |
+|---|---|
+| A restart, a repair or a change of protocol | Is dropped, and staged again from the cursor |
+| A pause | Is dropped, but for accounts in demand |
+| A staged file is written to, cut or removed, or a write fails | Is dropped, and staging starts again at once. A block waits for what is not ready by then |
+| The same, between a block's execution and its commit | The commit fails. The node starts again by itself, and runs the block again |
+| The device corrupts a page without a trace in the file system | The page fails its hash when it is read, as any stored page does |
+
+## What a migration cost
+
+| 20 million `standin` accounts on two cores | To `marrow-v2` | The fold to `marrow-v3` |
+|---|---|---|
+| Staging, in core-µs an item | 0.86 | 2.6 |
+| Adopting a step | 0.6 ms, for 31,000 items | 0.9 ms, for 19,000 |
+| The heaviest block, with nothing staged | 3.9 s, 1.7 GB of memory | 3.8 s, 1.1 GB |
+
+In a fold, the first write to an old account converts all of it. If it has entries, that also reads their page and changes it. So calls cost more until the sweep has passed their accounts.
+With 10 million accounts, 19,800 standard calls took 214 ms outside a migration. In a fold they took 363 ms in block H, 321 ms in the next, and about 235 ms in the five after that.
+
+These are medians of three runs on an AMD EPYC virtual machine, without signatures, and from before the store's third format. performance.md has whole validators.
+Add `--mode fixed --blocks 1` for the heaviest block:
+
+    MIMALLOC_PURGE_DELAY=-1 taskset -c 4,5 cargo run --release -p stepwise-offline --example upgrade_blocks -- \
+        SNAPSHOT runtimes/dist/marrow-v2.wasm SCRATCH

@@ -41,3 +41,18 @@ The side connections are split off inside the library's handshake trait, so its 
 On the receiving side, requests no longer wait for the importer's lock, and chunks are hashed outside the shared thread pool, whose threads a checkpoint blocks on the disk. These changes were not timed one by one.
 
 Together they [gave](runs-from-0.5-to-0.7.md#other-times) 287 to 378 MiB/s for 3.7 GiB over 180 ms, 77 on a link of 90 MiB/s, and 101 on a disk of 125. For 1.2 GiB they gave 206 MiB/s, where 0.6.0 gave 123.
+
+## The bounds in 0.7.0
+
+A node downloads its peers' state if its own is missing or damaged, or if they have pruned its next block. A validator also does so if that is faster than running the blocks that it missed.
+The node fetches only what differs from what it has, and writes that in place. So it goes on from where it was after a crash, if its peers drop the state or prune the next block, and if a migration passes meanwhile.
+Plan for 1.3 times the state, at the larger of its old and new sizes, and for at least 600 MB more than the state. With room for under 1.125 times its old state, the node removes that first.
+
+A node gives up its state only once over a third of its peers offer a later one. If fewer do, they may be Byzantine, and a recovery may need the old state.
+The node then fetches all differences beside its own state, which takes room for both and starts again after a restart. If there is no room, it waits and says so.
+
+The node also stores the blocks that it missed. If it has no history, or its peers no longer have those blocks, it gets only the outcomes of the last 100 and up to 64 MiB of recent blocks, so its history has a gap.
+
+A peer cannot free a state's disk space while it serves that state. It therefore stops after 2 idle minutes, after 12 hours, or before half of its free disk is gone, and the download goes on from a later state.
+
+Over long distances TCP limits a connection to about 20 MiB a second. So a validator downloads over four further connections to each of up to 12 peers, on their usual port. A peer of 0.6.0 serves over one.
