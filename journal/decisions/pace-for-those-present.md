@@ -41,3 +41,46 @@ The slack goes by a quorum's rate and not the slowest's, so a network that follo
 
 A fast validator adopts all that it has staged, and the block may take only a part: 200 to 380 ms a block on 60 machines. It has that time to spare, and the slowest discards nothing.
 Adopting less would lower its offer, and with it the third that liars must leave.
+
+## The rules with their constants
+
+Each validator **stages** a migration in its idle time: it converts items ahead of the cursor, up to two slots of its own work. A block only **adopts** staged steps, which links their pages into the state.
+
+1. **Offer.** Before each block, a validator adopts its staged steps, times that, and offers the calls that fit beside each number of them in 75% of its budget.
+   Steps always get a *floor* of 5%, or 45% while a payment waits for them. It also states its *rate*: the steps that it stages for each block. It offers 1.25 budgets before the slot, and again halfway from there.
+2. **Size.** The leader takes waiting calls first, and then steps, both within the **lowest offer of those who are present**. An offer stands for one more block, and after that a silent validator counts for nothing.
+   A slow validator and a Byzantine one look alike, so the f lowest offers are raised to **half the calls and a third of the pace** of the next lowest, or a sixth in a full block.
+   If earlier leaders took less than that, it adds up to half as much again. If no quorum offers that much, it takes an eighth of the pace, or a sixteenth in a full block.
+3. **Vote.** A validator casts its first vote once it has staged the block's steps. It waits for up to a quarter of a budget's staging, or a slot's after a fault, and otherwise withholds the vote.
+   Each failed proposal halves the steps of the next, down to none. After those of f + 1 leaders at one height, it votes anyway.
+4. **Catch up.** A node stages a final block's steps before it runs that block, or a validator fetches the state if that is faster. Once that wait has lasted a budget, a validator neither votes nor answers.
+   Until then, one that resumes from a pause still answers at its old height, unless it is stale.
+   It asks the sweep to **ease** to a third whenever one and a half block times for each block that it lacks would bring it within four blocks of its deadline. It asks at once if it is much slower than the others, or has had no fault.
+   At first the sweep eases to an eighth, for as long as the blocks that the validator missed keep the average at a third, and for ten blocks at most.
+5. **Leave slack.** A migration's first 12 blocks take all that is staged. After those, the rate counts only 70% of what is left of a slot once the calls have been taken off twice, and no block exceeds a quorum's rate
+   unless a payment waits for its steps. A missed block and an eased one then fit in one slot together.
+
+Blocks convert items themselves only on access, in the retry of parked items, and on a node whose stager cannot work: with under 512 MiB of free disk, or after it has failed for two block times. Low offers for such steps are raised to a quarter.
+
+| Case | Result |
+|---|---|
+| Up to f validators are away | They cost neither steps nor calls |
+| One returns | If it is as fast as a quorum, it has caught up within its absence plus ten blocks, however large the state is. A slower one needs a state that it can fetch in that time. It may also pass its budget in full blocks that were sized without it |
+| One is up to three times as slow at staging | The sweep follows it, so it never falls behind |
+| One is slower still | It falls behind, and counts among the f until it is faster or the migration has ended |
+| Up to f are Byzantine | The sweep keeps a third of its pace, or a sixth in full blocks. Many of them leading in a row can cost more, since at most one block's pace is made up for |
+| f are away, and one more is Byzantine | The sweep keeps an eighth of its pace, as long as that one votes |
+| A Byzantine leader ignores the offers | Its block gets no quorum, unless a quorum has piled up its steps. It can then put the f slowest behind by two slots of the others' staging |
+
+A validator plans with calls at the second highest cost of the last 12 blocks. Until it has seen a block, it goes by a **probe**, a short test of its own machine.
+
+| Case | The leader |
+|---|---|
+| A few more calls wait than fit | Takes them all, if that is up to an eighth more |
+| A backlog waits | Takes as many as its last blocks without one held, within that eighth. After a restart it goes by the last four stored blocks, from its fourth block on |
+| Calls are dearer than usual | Runs them against a clock, and stops where the slowest validator would reach 90% of its budget. The first 4,096 always run |
+| Calls write more than usual | Counts the pages that they change, for the roots and the commit, and stops at the same point. The first 500 always run |
+| The first block of new code | Gives steps up to a quarter of the budget, and leaves calls twice their usual room, since nothing shows yet what they cost. For the next six blocks, as after a start, only the last block's cost of a call counts |
+| The first block of a fold | Stops the calls for either reason at 75% |
+| No block came for three block times | Counts on 80% of what each peer offers, for three blocks, since all are busy taking in a backlog |
+| Blocks wait to become final | Halves the steps for each after the first. With eight, the block is empty |

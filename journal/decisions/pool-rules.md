@@ -54,3 +54,30 @@ Beside one member's flood of 25,000 a second, all others' payments ran, but thei
 
 At c2547d5c the slowest payment after 60 s of outage took 76.1, 78.0 and 77.6 s, which misses 75 s. Two of those runs had one block over the budget, which was not traced.
 `outage-in-fold` then held beside a control, and lost none of 188,136 payments. 0.6.0 held too, so that run shows no regression and no fix.
+
+## The rules with their constants
+
+A transfer costs 1, a call of 1 KiB costs 4, and each further 1.5 KiB adds 1. A call is late once it has waited one block longer than *soon*, which is two blocks, or as many as come in 2.5 s if that is more.
+
+A member's **share** is its mean cost in about the last 32 blocks, plus three standard deviations, plus an even part of a quarter of all traffic.
+A block that was nearly full or left a backlog counts a sixty-fourth as much, so a flood hardly raises a share. After a start, a node reads the shares from its stored blocks.
+
+| Round | Runs, oldest first |
+|---|---|
+| 0 | The share of each member that has no late call |
+| 1 | The share of each other member, and one transfer at least |
+| 2 to 5 | A quarter of each share, and one transfer at least, so that busy members can catch up |
+| Each further one | One more transfer's cost of every member |
+
+So a member that sends as usual makes the next block, and those that send over twice as much divide the rest equally. After an outage everybody is late, and the oldest calls go first.
+A call is as old as its arrival, or older if it expires within 50 blocks of that.
+
+After round 0, accepted calls get every other place, with the nodes taking turns. So what a node has accepted runs in time, even if another validator lies about the calls that it forwards.
+
+A node answers 202 if all of these hold, and otherwise 503 `queued`. The call is kept either way.
+
+- The member has no late call at this node.
+- The member has at most eight transfers waiting here, or a share for each block that comes soon. Or else the whole queue fits those blocks, and the last block had room and left nothing late.
+- The node's accepted calls would run before this one expires, even at a seventh of the node's rate. The member's own calls count twice.
+
+A node's **rate** is an even part of a block, or what recent blocks took from it if that is more. An accepted call can therefore expire only if blocks suddenly hold far less than expected on a chain where every node is flooded, or if it sleeps for most of its life or until a repair.
