@@ -39,3 +39,18 @@ Once more, with `d6bea2b`. Every check held again.
 | The whole command's processor time | 408, 393, 421 s | 662, 697, 782 s |
 
 In these two sets, four of six migrations took the fifth block, against two of six with 0.5.0.
+
+## The costs that its changelog listed
+
+- In the pace's model, one silent validator slows the sweep to a sixth, until it is back or removed. **Liars can hold it to a twentieth, down from a quarter.** In a migration the first vote comes one message later.
+- Protocol 3 checks the totals of `marrow-v1`, so a transfer weighs 3% more. Measured, a call takes 6% more processor time, and the migration to v2 as long as before or one block longer.
+- A follower gives a payment to a second validator after three or four blocks, so that an array keeps its order.
+- A leader whose home has never heard a silent validator fills its blocks with half the calls, until that one is back or removed.
+- Each vote to finalize is noted a second time on disk before it leaves.
+- After a recovery, a node serves clients only from the first new block.
+- A follower's answer to a payment takes twice as long, and `verify` nearly four times the processor time.
+- A new payment from `tx send` or Python first asks more than a third of the named nodes.
+- A node refuses clients after 20 s, or 6⅔ block times, without word of the tip from a quorum or a ready upstream node.
+- 8,192 clients can wait for outcomes at once, down from 16,384. Among eight validators or more, an idle node takes a smaller burst.
+- A newcomer must be up for the 20 blocks before its lock height. A validator that is away blocks a change of protocol, short of `--leave-behind`.
+- A node whose state was damaged also downloads the blocks that it missed. The store's cleaner copies more under large memos.
