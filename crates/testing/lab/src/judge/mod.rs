@@ -57,6 +57,7 @@ pub struct Judge {
     parked: Parked,
     /// The accounts that each block's calls of a correction wrote.
     corrected: BTreeMap<Height, Vec<Name>>,
+    taken: postings::Taken,
     budget: Budget,
     report: Report,
 }
@@ -95,6 +96,7 @@ impl Judge {
             currencies: BTreeSet::new(),
             parked: Parked::default(),
             corrected: BTreeMap::new(),
+            taken: Default::default(),
             budget: Budget::default(),
         };
         for Part { nodes, height, events } in records {
@@ -170,6 +172,7 @@ impl Judge {
             Event::Corrected { height, accounts } => {
                 self.corrected.entry(height).or_default().extend(accounts.iter().map(|it| names.add(it)))
             }
+            Event::Taken { height, postings } => self.taken.add(height, postings),
             Event::Interrupted => report.notes.push("The run was stopped early by a signal.".to_owned()),
             Event::CutShort(why) => report.fail(Check::Coverage, format!("the run was cut short: {why}")),
             Event::End { height, .. } => blocks.end_record(height),

@@ -6,11 +6,33 @@ use super::{
 };
 use crate::report::{Check, Report};
 use serde_json::Value;
-use std::iter::Peekable;
+use std::{collections::BTreeMap, iter::Peekable};
 use stepwise_types::{
     Height,
+    api::Posting,
     postings::{CallPostings, Posted, PostingRef},
 };
+
+/// What conversions took from accounts, by height and then by account, asset and bucket. Several records may tell of it.
+#[derive(Default)]
+pub struct Taken(BTreeMap<Height, BTreeMap<[String; 3], [u128; 2]>>);
+
+impl Taken {
+    pub fn add(&mut self, height: Height, postings: Vec<Posting>) {
+        let changes =
+            postings.into_iter().map(|it| ([it.account, it.asset, it.bucket], [it.before.0, it.after.0]));
+        self.0.entry(height).or_default().extend(changes);
+    }
+
+    pub fn book(&mut self, height: Height, books: &mut Books, names: &mut Names, report: &mut Report) {
+        for ([account, asset, bucket], &[before, after]) in &self.0.remove(&height).unwrap_or_default() {
+            let (asset, bucket, mut postings) =
+                (asset.as_bytes(), bucket.as_bytes(), CallPostings::default());
+            postings.push("", PostingRef { account, entry: None, asset, bucket, before, after });
+            books.follow(height, ("", &postings), names, report);
+        }
+    }
+}
 
 impl Books {
     /// Follows the operators' and scheduled calls that come before a block's next transaction.

@@ -64,12 +64,13 @@ impl Judge {
         let mut reached = end;
         for height in opening..=end {
             self.take(cursors, height.saturating_add(self.horizon.lag), traffic)?;
-            let Self { start, names, books, blocks, parked, corrected, horizon, report, .. } = self;
+            let Self { start, names, books, blocks, parked, corrected, taken, horizon, report, .. } = self;
             while let Some((decided, op)) = decrees.next_if(|(decided, _)| *decided <= height) {
                 books.decree(&op, decided > opening && !traffic.writes.has_postings(decided));
             }
             books.doubt(corrected.remove(&height).unwrap_or_default());
             if height > opening {
+                taken.book(height, books, names, report);
                 let Some(order) = traffic.writes.run(height, books, names, report) else {
                     report.fail(Check::Coverage, format!("the order of block {height} is not in the record"));
                     reached = height - 1;

@@ -118,6 +118,7 @@ impl Load {
         let (chain_id, params, first_height) = (genesis.chain_id(), genesis.params, tip.height);
         let session = Session::new(chain_id, params, &clients, recorder, opening.height, tip, void);
         let nodes = clients.iter().map(|client| client.url().to_owned()).collect();
+        let code = opening.code_hash;
         let start = Start {
             format: FORMAT,
             chain_id,
@@ -139,7 +140,7 @@ impl Load {
             watchers: (0..clients.len())
                 .map(|node| watch::watch_node(session.clone(), node, first_height + 1))
                 .collect(),
-            follower: JoinSet::from_iter([watch::follow_order(session.clone())]),
+            follower: JoinSet::from_iter([watch::follow_order(session.clone(), code)]),
             session,
         };
         for node in 0..clients.len() {

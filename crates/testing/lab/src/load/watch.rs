@@ -22,7 +22,7 @@ use stepwise_client::{Client, Error};
 use stepwise_timekeeper::Standing;
 use stepwise_types::{
     Hash, Header, Height, Phase,
-    api::{BlockResults, Cause, Condition, Stage},
+    api::{BlockResults, CallOrigin, Cause, Condition, Cursor, FeedRequest, Issuer, Stage},
     correction::Correcting,
     quorum,
 };
@@ -179,11 +179,13 @@ struct Followed {
     /// No later block that has been seen holds a call of a correction.
     corrected_by: Height,
     probed: parked::Probed,
+    /// The module of the last block in the record.
+    code: Hash,
 }
 
 /// Records each block's order, and the decisions up to it. Returns only if no node can give one.
-pub async fn follow_order(session: Arc<Session>) -> anyhow::Error {
-    let mut followed = Followed::default();
+pub async fn follow_order(session: Arc<Session>, code: Hash) -> anyhow::Error {
+    let mut followed = Followed { code, ..Followed::default() };
     let mut tip = session.tip.subscribe();
     loop {
         let height = *session.ordered.borrow() + 1;
@@ -218,6 +220,10 @@ async fn record_block(
     let header = client.block(height, POLL).await?.header;
     let BlockResults { results, postings, .. } = client.results(height, Duration::ZERO).await?;
     record_governance(session, client, &header, followed).await?;
+    if header.code_hash != followed.code {
+        record_taken(session, client, height).await?;
+        followed.code = header.code_hash;
+    }
     let strangers: HashSet<Hash> = {
         let open = session.open.lock();
         results.iter().map(|result| result.id).filter(|id| !open.contains_key(id)).collect()
@@ -252,7 +258,7 @@ async fn record_governance(
     session: &Session,
     client: &Client,
     header: &Header,
-    Followed { decisions, correction, corrected_by, probed }: &mut Followed,
+    Followed { decisions, correction, corrected_by, probed, .. }: &mut Followed,
 ) -> Result<()> {
     let chain = client.governance().await?;
     ensure!(chain.height >= header.height, "the node's state is behind its blocks");
@@ -276,6 +282,25 @@ async fn record_governance(
         session.recorder.add(Event::LockedIn(pending.terms));
     }
     parked::follow(session, client, header, probed).await
+}
+
+/// Records the money that the upgrade in a block takes from accounts. The feed lists that before the block's calls.
+async fn record_taken(session: &Session, client: &Client, height: Height) -> Result<()> {
+    let mut from = Cursor { height, index: 0, conversions: None, issuer: Issuer::Client, after: None };
+    loop {
+        let request = FeedRequest { from, limit: 1000, account: None, owner: None, past_corrections: true };
+        let page = client.feed(&request, Duration::ZERO).await?;
+        let (taken, later): (Vec<_>, Vec<_>) = (page.calls.into_iter())
+            .partition(|it| it.height == height && it.origin == Some(CallOrigin::Conversion));
+        let postings = Vec::from_iter(taken.into_iter().filter_map(|it| it.postings).flatten());
+        if !postings.is_empty() {
+            session.recorder.add(Event::Taken { height, postings });
+        }
+        from = page.next;
+        if !later.is_empty() || from.height > height {
+            return Ok(());
+        }
+    }
 }
 
 /// Sends a final transaction again, which must not run it again, and asks every node for its status.

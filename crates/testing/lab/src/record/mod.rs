@@ -97,6 +97,8 @@ pub enum Event {
     Replayed { node: usize, height: Height },
     /// The accounts that this block's calls of a correction wrote.
     Corrected { height: Height, accounts: Vec<String> },
+    /// Money that the upgrade in this block took from accounts, before the block's calls.
+    Taken { height: Height, postings: Vec<stepwise_types::api::Posting> },
     /// A signal ended the standard traffic before its time.
     Interrupted,
     /// Why the run did less than it was asked to.

@@ -18,6 +18,22 @@ fn a_currency_from_before_the_opening_has_the_snapshots_issuer_and_supply() {
 }
 
 #[test]
+fn the_books_follow_the_money_that_a_conversion_takes() {
+    let taken = |before: &str| {
+        let posting =
+            json!([{"account": "a", "asset": "MRW", "bucket": "available", "before": before, "after": "97"}]);
+        Event::Taken { height: 1, postings: serde_json::from_value(posting).unwrap() }
+    };
+    let wrong_reads = |events: &[Event]| {
+        let report = after(|run| run.extra.extend([events, &[read_a(1, account("a", 37))]].concat()));
+        report.problems.iter().filter(|it| it.detail.contains("37") || it.detail.contains("starts")).count()
+    };
+    assert_eq!(wrong_reads(&[]), 1);
+    assert_eq!(wrong_reads(&[taken("100"), taken("100")]), 0);
+    caught(with(taken("99")), Check::Answers, "starts from 99");
+}
+
+#[test]
 fn what_a_correction_may_have_changed_is_unproven_and_no_other_answer_is() {
     let corrected = |height, id: &str| Event::Corrected { height, accounts: vec![id.to_owned()] };
     assert!(with(corrected(2, "a")).passed);
