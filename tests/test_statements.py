@@ -188,6 +188,8 @@ def test_a_mirror_refuses_an_opening_that_is_malformed_or_lacks_an_account(net):
 
     (net.folder / "ids.json").write_text(json.dumps(["payee", ODD[0]]))
     assert sorted(mirrored(net, new_mirror(net, "--accounts=ids.json")).values()) == [100, 126]
+    stranger = ["--chain-id", net.chain, "--accounts=ids.json", "--owner", "ab" * 32]
+    assert "'payee' is of the member" in mirror(net, net.postgres.new_database(), "init", *stranger).stderr
 
 
 def test_statements_lead_from_the_genesis_to_the_last_snapshot_and_equal_the_feed(net):

@@ -99,6 +99,8 @@ def opening(options: argparse.Namespace) -> Iterator[Balances]:
             for account in accounts:
                 balances = client.statements.balance(account, height)
                 height = balances.height
+                if options.owner:
+                    require_owner(options.owner, balances.owner, f"the account {account!r}")
                 yield balances
         for number, line in enumerate(file, 1):
             try:

@@ -23,11 +23,13 @@ class Balances:
     height: int
     block_hash: str
     amounts: Amounts
+    owner: str | None = None
 
     @classmethod
     def parse(cls, body: Json) -> "Balances":
         """Reads `/v1/balance`, or a line of `stepwise snapshot balances`."""
-        return cls(body["account"], int(body["height"]), body["block_hash"], _amounts(body["balances"]))
+        amounts = _amounts(body["balances"])
+        return cls(body["account"], int(body["height"]), body["block_hash"], amounts, body.get("owner"))
 
 
 @dataclass(frozen=True)

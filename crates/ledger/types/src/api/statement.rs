@@ -80,6 +80,9 @@ pub struct Balances {
     pub block_hash: Hash,
     /// By asset and bucket. A bucket that is not listed holds nothing.
     pub balances: Vec<Balance>,
+    /// The member that owns the account now. A snapshot's balances name it only if they are narrowed to that member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<crate::PublicKey>,
 }
 
 /// A page of the calls of a period, in the order in which they ran. It is the answer of `GET /v1/payments`.
@@ -122,6 +125,6 @@ impl Balances {
             bucket,
             amount: Amount(amount),
         });
-        Self { account: account.to_owned(), height, block_hash, balances: balances.collect() }
+        Self { owner: None, account: account.to_owned(), height, block_hash, balances: balances.collect() }
     }
 }

@@ -18,15 +18,6 @@ pub struct AllBalances {
     owner: Option<PublicKey>,
 }
 
-/// It names the filter, so that a mirror can tell which feed continues these balances.
-#[derive(serde::Serialize)]
-struct Line {
-    #[serde(flatten)]
-    balances: Balances,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    owner: Option<PublicKey>,
-}
-
 impl AllBalances {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         anyhow::ensure!(!output.json, "it prints one JSON document for each account, so leave --json out");
@@ -40,7 +31,8 @@ impl AllBalances {
                     format!("account {account:?} waits for a repair; use a later snapshot")
                 })?;
                 let balances = Balances::new(account, state.height(), hash, totals);
-                serde_json::to_writer(&mut out, &Line { balances, owner: self.owner })?;
+                // It names the filter, so that a mirror can tell which feed continues these balances.
+                serde_json::to_writer(&mut out, &Balances { owner: self.owner, ..balances })?;
                 writeln!(out)?;
             }
             anyhow::Ok(())
