@@ -149,7 +149,8 @@ impl Call {
     }
 }
 
-fn stored_id(ledger: &Ledger<Records>, name: &str) -> Result<String> {
+/// The id of the account that has this new number, or else the name itself.
+pub fn stored_id(ledger: &Ledger<Records>, name: &str) -> Result<String> {
     Ok(numbers::find(ledger, name)?.unwrap_or_else(|| name.into()))
 }
 

@@ -10,6 +10,7 @@ mod charges;
 mod layout;
 mod merges;
 mod numbers;
+mod queries;
 
 pub use layout::{Account, Records};
 
@@ -17,7 +18,7 @@ use alloc::string::String;
 use marrow_common::rows::Row;
 use marrow_v2::Currency;
 use marrow_v3::rows;
-use marrow_v4::{Hold, LayoutV4, Query, registers};
+use marrow_v4::{Hold, LayoutV4, registers};
 use stepwise_sdk::{Context, Imported, Ledger, Places, Record, Register, Result, Runtime, Signer, Upgrade};
 
 #[cfg(feature = "module")]
@@ -38,7 +39,7 @@ impl Runtime for Jobs {
     const LONG_JOBS: &[Register] = &[changeover::SCHEDULE, merges::SCHEDULE];
     type Layout = Records;
     type Call = calls::Call;
-    type Query = Query;
+    type Query = queries::Query;
     type Row = Row;
 
     fn prepare(call: &Self::Call, places: &mut Places) -> Result<()> {
@@ -61,15 +62,8 @@ impl Runtime for Jobs {
         merges::forward(ledger, id)
     }
 
-    fn query(ledger: &Ledger<Records>, mut query: Query) -> Result<String> {
-        match &mut query {
-            Query::Account(query) => calls::resolve(ledger, &mut query.account, None)?,
-            Query::Hold(query) => calls::resolve(ledger, &mut query.account, Some(query.hold))?,
-            Query::Holds(query) => calls::resolve(ledger, &mut query.account, None)?,
-            Query::HoldCounts(query) => calls::resolve(ledger, &mut query.account, None)?,
-            Query::Currency(_) | Query::Accounts(_) | Query::Position(_) => {}
-        }
-        query.answer(ledger, |account| account.hold_counts)
+    fn query(ledger: &Ledger<Records>, query: Self::Query) -> Result<String> {
+        query.answer(ledger)
     }
 
     fn import(header: Option<Account>, row: Row) -> Result<Imported<Records>> {

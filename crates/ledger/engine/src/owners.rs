@@ -1,7 +1,7 @@
 //! Whose account something is, under any module: the member that the `owner` of its header's row names.
 
 use crate::{
-    Conversion, Fault, State,
+    Conversion, Fault, QueryError, State,
     item::{Item, account_key},
     ledger::{Halted, Ledger},
 };
@@ -27,7 +27,17 @@ impl State {
         self.owners()?.of(account)
     }
 
-    /// The same for many accounts.
+    /// The ids that a name has stood for, oldest first, if the module answers the query `account_ids` for it.
+    pub fn account_ids(&self, name: &str) -> Result<Option<Vec<String>>, QueryError> {
+        match self.query(&serde_json::json!({"account_ids": name}).to_string()) {
+            Ok(ids) => Ok(serde_json::from_str(&ids).ok()),
+            // No call has yet been able to read a register that is being built.
+            Err(QueryError::Rejected(_) | QueryError::Building(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// [`Self::owner_of`] for many accounts.
     pub fn owners(&self) -> Result<Owners<'_>, Fault> {
         Ok(Owners { state: self, conversion: self.conversion()?, instance: self.runtime()?.instance()? })
     }

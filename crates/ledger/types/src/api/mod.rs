@@ -3,6 +3,7 @@
 //! Answers may gain fields, so readers ignore those they do not know.
 
 mod checkpoint;
+mod excerpt;
 mod feed;
 mod final_call;
 mod health;
@@ -18,6 +19,7 @@ mod trial;
 mod upgrade;
 
 pub use checkpoint::*;
+pub use excerpt::*;
 pub use feed::*;
 pub use final_call::*;
 pub use health::*;

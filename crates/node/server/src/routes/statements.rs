@@ -43,8 +43,11 @@ pub async fn balance(
     Extension(viewer): Extension<Viewer>,
     Parameters(request): Parameters<BalanceRequest>,
 ) -> Result<Json<Balances>, Refusal> {
-    ask(app, viewer, Some(request.account.clone()), move |index, chain, _| index.balance(chain, request))
-        .await
+    ask(app, viewer, Some(request.account.clone()), move |index, chain, _| {
+        let owner = chain.state.owner_of(&request.account)?;
+        Ok(Balances { owner, ..index.balance(chain, request)? })
+    })
+    .await
 }
 
 /// Find final calls by their id or a reference
@@ -74,7 +77,7 @@ async fn ask<T: Send + 'static>(
         if account.map(|account| chain.state.has_account(&account)).transpose()? == Some(false) {
             return Err(extract::malformed("no account has this id").into());
         }
-        question(&index, &chain, &mut |call| Ok(filter.keeps(call)?))
+        question(&index, &chain, &mut |call| Ok(filter.keeps(call)??))
     };
     let read = move || match answer() {
         Ok(answer) => Ok(Ok(answer)),

@@ -1,10 +1,10 @@
 //! Chooses the calls and postings that a reader has asked for, and may see.
 
 use super::Cache;
-use stepwise_engine::{Fault, Owners, State};
+use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
     Hash, PublicKey,
-    api::{Cause, FinalCall, Problem},
+    api::{Accounts, Cause, FinalCall, Problem},
 };
 
 /// What a request is about.
@@ -24,6 +24,9 @@ pub struct Filter<'a> {
     cache: &'a Cache,
     latest: Hash,
     owners: Owners<'a>,
+    state: &'a State,
+    /// Whether the module has any, once it has been asked.
+    has_aliases: Option<bool>,
 }
 
 impl<'a> Filter<'a> {
@@ -40,7 +43,7 @@ impl<'a> Filter<'a> {
             return Ok(Err(Problem::new(Cause::Forbidden, "the member owns no account with this id")));
         }
         subject.owner = subject.reader.or(subject.owner);
-        Ok(Ok(Self { subject, cache, latest: state.header().hash(), owners }))
+        Ok(Ok(Self { subject, cache, latest: state.header().hash(), owners, state, has_aliases: None }))
     }
 
     /// Whether it lets everything through.
@@ -53,26 +56,41 @@ impl<'a> Filter<'a> {
         self.subject.owner.filter(|_| self.subject.account.is_none())
     }
 
-    fn wants(&mut self, account: &str) -> Result<bool, Fault> {
+    /// Narrows a call, and says whether it concerns the subject.
+    pub fn keeps(&mut self, call: &mut FinalCall) -> Result<Result<bool, Problem>, Fault> {
+        if self.is_open() {
+            return Ok(Ok(true));
+        }
+        let is_signer = self.subject.account.is_none() && call.signer == self.subject.owner;
+        match call.narrow(self, self.subject.reader, is_signer) {
+            Ok(()) => Ok(Ok(is_signer || call.postings.as_ref().is_some_and(|it| !it.is_empty()))),
+            Err(QueryError::Fault(fault)) => Err(fault),
+            // The account may be a third party's, so it is not named.
+            Err(_) => {
+                let detail =
+                    format!("a call in block {} names an account that is not converted yet", call.height);
+                Ok(Err(Problem::new(Cause::Parked, detail)))
+            }
+        }
+    }
+}
+
+impl Accounts for Filter<'_> {
+    type Error = QueryError;
+
+    fn is_wanted(&mut self, id: &str) -> Result<bool, QueryError> {
         Ok(match (&self.subject.account, self.subject.owner) {
-            (Some(wanted), _) => wanted == account,
+            (Some(wanted), _) => wanted == id,
             (None, None) => true,
-            (None, owner) => self.cache.owner(self.latest, &mut self.owners, account)? == owner,
+            (None, owner) => self.cache.owner(self.latest, &mut self.owners, id)? == owner,
         })
     }
 
-    /// Narrows a call, and says whether it concerns the subject.
-    pub fn keeps(&mut self, call: &mut FinalCall) -> Result<bool, Fault> {
-        if self.is_open() {
-            return Ok(true);
+    fn behind(&mut self, text: &str) -> Result<Vec<String>, QueryError> {
+        if self.has_aliases.is_none() {
+            self.has_aliases = Some(self.state.account_ids("")?.is_some());
         }
-        let (reader, mut fault) = (self.subject.reader, None);
-        let is_signer = self.subject.account.is_none() && call.signer == self.subject.owner;
-        call.narrow(
-            |account| self.wants(account).map_err(|error| fault = Some(error)) == Ok(true),
-            reader,
-            is_signer,
-        );
-        fault.map_or(Ok(is_signer || call.postings.as_ref().is_some_and(|it| !it.is_empty())), Err)
+        let ids = if self.has_aliases == Some(true) { self.state.account_ids(text)? } else { None };
+        Ok(ids.unwrap_or_default())
     }
 }

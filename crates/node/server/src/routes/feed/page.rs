@@ -130,7 +130,7 @@ impl Reading<'_> {
         }
         let mut call = call.at(header.height, page.next.index, header.time_ms);
         (page.passed, page.next.index) = (page.passed + 1, page.next.index.saturating_add(1));
-        if self.filter.keeps(&mut call)? {
+        if self.filter.keeps(&mut call)?.map_err(End::Refused)? {
             page.bytes += call.bytes();
             page.calls.push(call);
         }
