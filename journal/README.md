@@ -235,6 +235,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rehearsal-waited-for-a-quorum.md](bugs/checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
 | [a-scheduled-call-that-stays-due.md](bugs/checks/a-scheduled-call-that-stays-due.md) | A scheduled call that forgot its date was repeated without end |
 | [examples-hid-a-trap-in-the-cells.md](bugs/checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
+| [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
+| [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
 
 ### Clients
 

@@ -113,6 +113,30 @@ class Devnet:
 
         return eventually(what, look)
 
+    def lock_in(self, *options):
+        """Proposes an upgrade, and gives its height once it is certain.
+
+        If it lapses with no validator against it, the machine was too busy to compile it, and it is proposed again.
+        """
+        heights = []
+
+        def look():
+            chain = self.run("upgrade", "status")
+            if chain["pending"]:
+                return chain["pending"]["stage"] == "locked-in"
+            if heights:
+                ended = chain["ended"]
+                if not ended or ended["upgrade"]["terms"]["height"] != heights[-1]:
+                    return False
+                if ended["ending"] == "enacted":
+                    return True
+                assert not any(it["obstacle"] for it in ended["upgrade"]["validators"]), ended
+            heights.append(self.run("devnet", "upgrade", "--dir=net", *options)["height"])
+            return False
+
+        eventually("the upgrade to lock in", look)
+        return heights[-1]
+
     def await_phase(self, phase):
         return self.status_when(phase, lambda status: status["migration"]["phase"] == phase)
 

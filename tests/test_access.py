@@ -32,7 +32,7 @@ def net(tmp_path_factory):
         hold = {"account": SECRET, "hold": "1", "amount": "0", "memo": SECRET}
         network.other = network.send("rival", {"place_hold": hold})
         code = RUNTIMES / "marrow-v2.wasm"
-        network.run("devnet", "upgrade", "--dir=net", "--code", code, "--items-per-block=1")
+        network.lock_in("--code", code, "--items-per-block=1")
         network.await_phase("migrating")
         network.run("upgrade", "pause", "--key=net/operators")
         network.run("upgrade", "call", json.dumps({"open": {"account": SECRET}}), "--key=net/operators/0.key")

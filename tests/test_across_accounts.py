@@ -47,7 +47,7 @@ class Network:
 
     def upgrade(self, module, *options):
         code = RUNTIMES / f"{module}.wasm"
-        height = self.run("devnet", "upgrade", "--dir=net", "--code", code, *options)["height"]
+        height = self.devnet.lock_in("--code", code, *options)
         self.devnet.status_when(module, lambda status: status["height"] >= height)
         assert (ended := self.run("upgrade", "status")["ended"])["ending"] == "enacted", ended
         return height
@@ -65,6 +65,10 @@ class Network:
         while page["complete_height"] < last:
             page = json.loads(fetch(f"{self.devnet.apis[0]}/v1/feed?from={page['next']}"))
             yield from (call for call in page["calls"] if call["height"] <= last)
+
+
+def signed_calls(url):
+    return [call for call in json.loads(fetch(url) or '{"calls": []}')["calls"] if call["signer"]]
 
 
 def money(rows):
@@ -148,6 +152,8 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
 
         number = net.ask("account", account=others[0])["number"]
         assert net.ask("account", account=number) == net.ask("account", account=others[0])
+        payees = {number: others[0], giant: "merged", others[1]: others[1]}
+        legs = [{"from": "treasury", "to": name, "amount": 1, "reference": name} for name in payees]
         listed, page = [], {"next": None}
         while not listed or page["next"]:
             page = net.ask("accounts", owner=bank, after=page["next"], limit=7)
@@ -155,6 +161,11 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
         position = net.ask("position", owner=bank)
         last = net.run("snapshot", "save", "--out=end")["height"]
         calls = list(net.feed(last))
+        net.succeed(giant, "batch", {"transfers": legs})
+        for name, account in payees.items():
+            url = f"{devnet.apis[0]}/v1/feed?from={last + 1}&account={account}"
+            [paid] = eventually("the leg", lambda url=url: signed_calls(url))
+            assert paid["references"] == [name]
         assert net.run("verify", "--snapshot=marrow-v3")["offline_root_matches"]
         for node in range(4):
             devnet.status_when("every node to follow", lambda status: status["height"] >= last, node)

@@ -8,7 +8,7 @@ from harness import attempt, fetch
 
 
 def test_a_node_that_names_a_later_height_and_gives_no_blocks_prevents_a_pass(devnet):
-    devnet.run("devnet", "upgrade", "--dir=net")
+    devnet.lock_in()
     end = devnet.await_phase("finished")
     devnet.status_when("later blocks", lambda status: status["height"] > end["height"] + 3)
     answer = json.loads(fetch(f"{devnet.apis[0]}/v1/upgrade"))

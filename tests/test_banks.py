@@ -92,7 +92,7 @@ def migrating(tmp_path_factory):
         network.sent += [send(network, transfer(5)), send(network, transfer(2**62))]
         network.run("proof", "get", ACCOUNT, "--out=before.json", *trust(network))
         network.refusal = ask(network.apis[0], "/v1/query", USD).json()
-        network.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
+        network.lock_in("--items-per-block=1")
         network.await_phase("migrating")
         network.sent.append(send(network, transfer(7)))
         yield network

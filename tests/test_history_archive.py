@@ -21,6 +21,9 @@ class Folder:
         path.mkdir()
         self.location, self.env, self.outage = path, BARE, nullcontext
 
+    def names(self):
+        return os.listdir(self.location)
+
     def read(self, name):
         return (self.location / name).read_bytes()
 
@@ -42,11 +45,16 @@ class Bucket:
         self.env = BARE | KEYS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{s3_port}", "AWS_ALLOW_HTTP": "true"}
         self.outage = lambda: frozen(server.pid)
 
+    def names(self):
+        listing = urllib3.request("GET", f"{self.files}/?limit=9999", headers={"Accept": "application/json"})
+        return [os.path.basename(entry["FullPath"]) for entry in listing.json()["Entries"]]
+
     def read(self, name):
         return urllib3.request("GET", f"{self.files}/{name}").data
 
     def write(self, name, content):
-        return urllib3.request("PUT", f"{self.files}/{name}", body=content, timeout=60).status == 201
+        url = f"{self.files}/{name}"
+        eventually("a write", lambda: urllib3.request("PUT", url, body=content, timeout=60).status == 201)
 
     def remove(self, name):
         urllib3.request("DELETE", f"{self.files}/{name}")
@@ -84,7 +92,7 @@ def archive(request, tmp_path):
     with running(command, tmp_path / "weed.log", signal.SIGKILL, cwd=tmp_path / "weed", env=BARE) as server:
         bucket = Bucket(server, ports["s3.port"], ports["filer.port"])
         eventually("S3", lambda: fetch(f"{bucket.env['AWS_ENDPOINT_URL']}/status") is not None)
-        eventually("the bucket", lambda: bucket.write("README", b"Other files do no harm."))
+        bucket.write("README", b"Other files do no harm.")
         yield bucket
 
 
@@ -102,8 +110,7 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
             assert (refused.returncode, words in refused.stderr) == (3, True), refused.stderr
 
     def archived():
-        spans = re.findall(r"archived blocks first=(\d+) last=(\d+)", (tmp_path / "log").read_text())
-        return [f"{int(first):020}-{int(last):020}.blocks" for first, last in spans]
+        return sorted(name for name in archive.names() if name.endswith(".blocks"))
 
     def feed(api):
         answer = urllib3.request("GET", f"{api}/v1/feed?from=1", retries=False, timeout=60)
@@ -119,8 +126,8 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
     with running(node, tmp_path / "log", cwd=tmp_path, env=archive.env):
         # Its verdict is not wanted, since it also judges the time that blocks take.
         tool("load", "--dir=net", "--rate=20", "--duration=2s")
-        devnet.run("devnet", "upgrade", "--dir=net")
         with archive.outage():
+            devnet.lock_in()
             end = max(120, devnet.await_phase("finished")["height"])
             eventually("blocks", lambda: fetch(f"{api}/v1/blocks/{end}"))
         eventually("files", lambda: len(archived()) > 1 and int(archived()[-1][21:41]) >= end)
@@ -134,7 +141,14 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         original = archive.read(name)
         middle = 44 + int.from_bytes(original[8:12], "little") + 9
         archive.write(name, original[:middle] + bytes([original[middle] ^ 1]) + original[middle + 1 :])
-        status, problem = feed(api)
+
+        def refusal():
+            """The right calls may still come from a copy that the node or the server has kept."""
+            status, answer = feed(api)
+            assert status != 200 or answer["calls"] == calls
+            return status != 200 and (status, answer)
+
+        status, problem = eventually("a refusal", refusal)
         assert status == 503 and name in problem["detail"] and fetch(f"{api}/readyz")
     all_fail_with(name)
     archive.remove(name)

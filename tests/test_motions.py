@@ -6,10 +6,7 @@ import json
 import os
 import pty
 import subprocess
-import threading
 import time
-from contextlib import contextmanager
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from harness import (
@@ -17,63 +14,20 @@ from harness import (
     PROGRAM,
     ROOT,
     RUNTIMES,
-    Devnet,
     attempt,
     eventually,
     fetch,
     follower,
     frozen,
     own_ports,
-    released,
     running,
     stepwise,
 )
+from operators import Operators
+from scripted_nodes import cut_off, get, lying, moment, replaying, scripted
 
 ALL = "--key=net/operators"
 V2 = f"--code={RUNTIMES}/marrow-v2.wasm"
-
-
-class Operators(Devnet):
-    def __init__(self, folder, protocol):
-        self.protocol = protocol
-        super().__init__(folder, accounts=50, options=[f"--protocol={protocol}"])
-
-    def by_0_6_0(self, *arguments):
-        environment = os.environ | {"STEPWISE_NODE": self.apis[0]}
-        return attempt(*arguments, executable=released(), cwd=self.folder, env=environment)
-
-    def is_declined(self, arguments):
-        """This release drafts no upgrade or correction under protocol 2, but must deal with those that 0.6.0 did."""
-        return self.protocol == 2 and arguments[1:2] == ("propose",)
-
-    def run(self, *arguments):
-        if not self.is_declined(arguments):
-            return super().run(*arguments)
-        ended = self.by_0_6_0("--json", *arguments)
-        assert ended.returncode == 0, ended.stderr
-        return json.loads(ended.stdout)
-
-    def attempt(self, *arguments, nodes=None):
-        arguments += ("--node", nodes or self.apis[0])
-        return (
-            self.by_0_6_0(*arguments) if self.is_declined(arguments) else attempt(*arguments, cwd=self.folder)
-        )
-
-    def upgrade(self, *arguments, nodes=None):
-        return self.attempt("upgrade", *arguments, nodes=nodes)
-
-    def each(self, *arguments):
-        """Has each operator in turn run a command, and gives the exit codes."""
-        return [self.upgrade(*arguments, f"--key=net/operators/{key}.key").returncode for key in range(4)]
-
-    def chain(self):
-        return self.run("upgrade", "status")
-
-    def reach(self, height):
-        self.status_when(f"block {height}", lambda status: status["height"] >= height)
-
-    def new_key(self):
-        return self.run("keys", "new", "--out", os.urandom(8).hex())["public"][0]
 
 
 @pytest.fixture(scope="module", params=[4, 3, 2], ids="protocol-{}".format)
@@ -81,67 +35,6 @@ def net(request, tmp_path_factory):
     with Operators(tmp_path_factory.mktemp("motions"), request.param) as network:
         assert network.chain()["protocol"] == request.param
         yield network
-
-
-@contextmanager
-def scripted(answer):
-    """Gives the address of a node whose `answer` to a path is a status and a body."""
-
-    class Scripted(BaseHTTPRequestHandler):
-        def do_GET(self):
-            self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            status, body = answer(self.path.split("?")[0])
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
-
-        do_POST = do_GET
-
-        def log_message(self, *_):
-            pass
-
-    with ThreadingHTTPServer(("127.0.0.1", 0), Scripted) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"127.0.0.1:{server.server_port}"
-        server.shutdown()
-
-
-def get(net, path):
-    return json.loads(fetch(net.apis[0] + path, b"" if path == "/v1/tip" else None) or "null")
-
-
-def moment(net):
-    """What a node shows now."""
-    return {path: get(net, path) for path in ("/v1/status", "/v1/upgrade")}
-
-
-def replaying(moments):
-    """A node that shows one moment after another, and then stays at the last."""
-    rest = itertools.chain(moments, itertools.repeat(moments[-1]))
-    return scripted(lambda path: (200, next(rest)[path]) if path in moments[0] else (503, None))
-
-
-def cut_off(net):
-    return replaying([moment(net)])
-
-
-def lying(net, change=lambda view: None, refusal=None, tip=None):
-    """A node that keeps up, but has `change` forge its view, and drops or refuses every message."""
-
-    def answer(path):
-        if path == "/v1/governance":
-            problem = {"type": f"urn:stepwise:{refusal}", "title": "No", "status": 400, "detail": "a lie"}
-            return (400, problem) if refusal else (202, {"id": "00" * 32})
-        if path.startswith("/v1/code/"):
-            return 200, (RUNTIMES / "marrow-v1.wasm").read_bytes()
-        if path == "/v1/tip" and tip is not None:
-            return 200, {"height": tip}
-        body = get(net, path)
-        if body and path in ("/v1/upgrade", "/v1/parked"):
-            change(body)
-        return (200, body) if body else (503, None)
-
-    return scripted(answer)
 
 
 def test_a_motion_that_is_void_for_good_says_so(net):
@@ -515,7 +408,7 @@ def test_code_that_could_hide_a_held_call_is_not_enacted_under_a_hold_on_one_kin
 
 def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say_again(net):
     for module in ["marrow-v2", "marrow-v3"]:
-        height = net.run("devnet", "upgrade", "--dir=net", f"--code={RUNTIMES}/{module}.wasm")["height"]
+        height = net.lock_in(f"--code={RUNTIMES}/{module}.wasm")
         net.reach(height)
         net.await_phase("finished")
     call = json.dumps({"add_currency": {"currency": "USD", "decimals": 2, "issuer": net.new_key()}})
@@ -553,7 +446,7 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
             )
 
         for code in (f"--code={RUNTIMES}/faulty/marrow-v2-wrong.wasm", right):
-            net.reach(net.run("devnet", "upgrade", "--dir=net", "--skip-trial", code)["height"])
+            net.reach(net.lock_in("--skip-trial", code))
             net.await_phase("finished")
         prepare("unheld")
         net.run("upgrade", "hold", ALL)

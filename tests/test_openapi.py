@@ -46,7 +46,7 @@ def schemathesis(document, api, folder, *more):
 def test_a_migrating_node_keeps_to_its_document(shared_devnet, tmp_path):
     api, document = shared_devnet.apis[0], ROOT / "docs/openapi.json"
     assert json.loads(fetch(f"{api}/openapi.json")) == json.loads(document.read_text())
-    shared_devnet.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
+    shared_devnet.lock_in("--items-per-block=1")
     shared_devnet.await_phase("migrating")
     ended = schemathesis(document, api, tmp_path)
     assert ended.returncode == 0, ended.stdout

@@ -37,7 +37,7 @@ def code(height, module):
 
 
 def enact(net, module, *options):
-    height = net.run("devnet", "upgrade", "--dir=net", "--code", RUNTIMES / module, *options)["height"]
+    height = net.lock_in("--code", RUNTIMES / module, *options)
     net.status_when(module, lambda status: status["height"] >= height)
     return code(height, module)
 

@@ -119,7 +119,7 @@ def upgrade_twice(devnet, bank, go_on):
     """Node 0 stays up for the operators. The bank knows only nodes 1 and 2, and loses each in turn."""
 
     def upgrade(code, layout):
-        devnet.run("devnet", "upgrade", "--dir=net", f"--code={RUNTIMES / code}", "--items-per-block=5")
+        devnet.lock_in(f"--code={RUNTIMES / code}", "--items-per-block=5")
         devnet.status_when(code, lambda status: status["layout"] == layout)
 
     def finish():
