@@ -22,3 +22,4 @@ The list of metrics' names stayed, because a test compares it with a running nod
 ## What following it showed
 
 A model followed the ceremony and a recovery after two lost disks of four, on real processes. Both worked. But new homes ask for a token, which the pages on backups and recovery did not mention, so `snapshot save` failed as it was written.
+On one busy core, the tour's upgrade lapsed before the validators had compiled the module, and the page did not say what to do.
