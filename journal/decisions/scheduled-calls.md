@@ -68,7 +68,7 @@ The rounding shows in postings and audits as the asset `rounding`, in the rate's
 No tool can tell that the declared rate is the one you meant, so have somebody else read it where `runtime check` prints it. A call that declares one of the assets with `may_change_total`, such as an issue, is checked as if there were no rate.
 
 After F, a call gets all the money under one key with `ledger.take(FUND, key, asset, bucket)`, and must credit exactly that much. `ledger.in_pot` only reads it. A later layout cannot drop a pot that still has money.
-The totals of `rehearse` and `verify` count that money in its bucket, and an export ends with a row for each key. `load` does not know of your gifts, and reports the lower balances as wrong answers if it runs across H.
+The totals of `rehearse` and `verify` count that money in its bucket, and an export ends with a row for each key.
 
 Of 34 migrations from other ledgers and banks, 32 fit these means. That count is model-labelled from short descriptions, and five of them were built. The other two are Filecoin's FIP-0045 and FIP-0076.
 Each joins the records of several accounts, and the new rules need the result from their first block. Here a total or an index is complete only at F, and calls run after H. An account also cannot be deleted, but only emptied.
