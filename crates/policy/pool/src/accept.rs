@@ -6,7 +6,7 @@ use crate::{
     entry::{COMMON_COST, Entry, Label},
     queue::{Member, Queue},
 };
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use stepwise_engine::Checked;
 use stepwise_types::{Hash, PublicKey};
 
@@ -14,7 +14,10 @@ use stepwise_types::{Hash, PublicKey};
 const LEAST_CALLS: u64 = 8;
 
 /// What a node has accepted must run in time even if blocks take so many times less than expected.
-const MARGIN: u64 = 7;
+pub const MARGIN: u64 = 7;
+
+/// With less time left, a call may not reach a leader before its last block is built.
+const LEAST_LIFE: Duration = Duration::from_secs(1);
 
 /// A member's calls are tried once it has so many waiting: the next two, and then one in `TRIED_ONE_IN`.
 const TRIED_FROM: usize = 16;
@@ -69,14 +72,16 @@ impl Queue {
     fn runs_soon(&self, Entry { checked, load, .. }: &Entry) -> bool {
         let nothing = Member::default();
         let member = self.members.get(&checked.signer).unwrap_or(&nothing);
+        let blocks_left = checked.expires.saturating_sub(self.height);
         // Every other node may be taking the same flood, which no block can have shown yet.
-        let safe = self.rate() * checked.expires.saturating_sub(self.height) / MARGIN;
+        let safe = self.rate() * blocks_left / MARGIN;
         let soon = self.size.soon_blocks() * self.size.cost();
         // Half of what is safe stays free for members within their share.
         let all_fit = !self.is_crowded && self.sums.load < soon.min(safe / 2);
         let share =
             || (self.size.soon_blocks() * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
         !member.is_behind
+            && self.size.time.as_millis() * u128::from(blocks_left) >= LEAST_LIFE.as_millis()
             // A member's own calls count twice, so the more it sends, the sooner it is stopped.
             && self.sums.accepted_load + member.load + member.held_load + 2 * (load - COMMON_COST) < safe
             && (all_fit || member.load + load <= share())

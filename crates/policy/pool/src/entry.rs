@@ -109,6 +109,11 @@ impl Entry {
         self.wait.is_none() && self.ready_at + size.soon_blocks() < height
     }
 
+    /// Whether half of the blocks between its arrival and when it is due have passed by `height`.
+    pub fn is_overdue(&self, height: Height) -> bool {
+        self.arrival.0.midpoint(self.due()) <= height
+    }
+
     /// Whether leaders are to see it.
     pub fn is_awake(&self) -> bool {
         matches!(self.wait, None | Some(Wait::Leader))

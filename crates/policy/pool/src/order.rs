@@ -10,8 +10,11 @@
 //! After round 0 the rounds alternate with the accepted calls, which the nodes give in turn. So a member's flood
 //! delays only that member, a backlog that all have in proportion runs oldest first, and what a node has accepted runs
 //! whatever other nodes claim.
+//!
+//! Round 0 alone can fill every block. So calls that have waited for half of their life get places beside it.
 
 use crate::{
+    accept::MARGIN,
     entry::{COMMON_COST, Entry},
     queue::Queue,
 };
@@ -23,10 +26,13 @@ use std::{
     sync::Arc,
 };
 use stepwise_engine::Checked;
-use stepwise_types::Hash;
+use stepwise_types::{Hash, PublicKey};
 
 /// A second share is dealt over so many rounds, so that a small member's few extra calls do not wait for all of it.
 const CATCH_UP_ROUNDS: u64 = 4;
+
+/// Urgent calls get so many places for each one of round 0.
+const URGENT_PLACES: u64 = 3;
 
 /// Whether a transaction could be in the coming block.
 pub type CanRun<'a> = &'a dyn Fn(&Checked) -> bool;
@@ -52,26 +58,44 @@ impl Queue {
 
         let mut nodes = BTreeMap::new();
         let mut in_turn =
-            Vec::from_iter(all.map(|(node, it)| (add(nodes.entry(node).or_default(), it.cost), it)));
-        in_turn.sort_by_key(|(before, entry)| (*before, entry.number));
+            Vec::from_iter(all.map(|(node, it)| (add(nodes.entry(node).or_default(), it.cost), node, it)));
+        in_turn.sort_by_key(|(before, _, entry)| (*before, entry.number));
         let mut by_age =
-            Vec::from_iter(in_turn.iter().map(|(_, entry)| ((entry.due(), entry.arrival), *entry)));
-        by_age.sort_by_key(|(age, _)| *age);
+            Vec::from_iter(in_turn.iter().map(|&(_, node, it)| ((it.due(), it.arrival), node, it)));
+        by_age.sort_by_key(|(age, ..)| *age);
+        let urgent = self.urgent(by_age.iter().map(|&(_, node, entry)| (node, entry)));
 
         let mut members = HashMap::with_hasher(RandomState::default());
-        let mut rounds = Vec::from_iter(by_age.into_iter().map(|(_, entry)| {
+        let mut rounds = Vec::from_iter(by_age.into_iter().map(|(.., entry)| {
             let signer = &entry.checked.signer;
             let turn = members.entry(*signer).or_insert_with(|| Turn::new(self.shares.of(signer)));
             (turn.round(entry, self), entry)
         }));
         rounds.sort_by_key(|(round, _)| *round);
 
-        let accepted = in_turn.iter().filter(|(_, entry)| entry.is_accepted);
+        let mut accepted = in_turn.iter().map(|(.., entry)| *entry).filter(|entry| entry.is_accepted);
         let mut block = Block { most, ..Block::default() };
         block.ids.reserve(most.min(rounds.len()));
-        block.share([&mut rounds.iter().take_while(|(round, _)| *round == 0).map(|(_, entry)| *entry)]);
-        block.share([&mut rounds.iter().map(|(_, entry)| *entry), &mut accepted.map(|(_, entry)| *entry)]);
+        let mut first_round = rounds.iter().take_while(|(round, _)| *round == 0).map(|(_, entry)| *entry);
+        block.share([(1, &mut first_round), (URGENT_PLACES, &mut urgent.into_iter())]);
+        block.share([(1, &mut rounds.iter().map(|(_, it)| *it)), (1, &mut accepted)]);
         block.calls
+    }
+
+    /// The overdue calls that get places beside round 0, accepted ones first: each member's share, and what each node
+    /// needs to keep its promises. So a flood, or a node that lies about its calls, gains no more than that.
+    fn urgent<'a>(&self, calls: impl Iterator<Item = (Option<&'a PublicKey>, &'a Entry)>) -> Vec<&'a Entry> {
+        // This is the rate at which half of a life runs all that a node accepts beyond members' shares.
+        let (owed, mut nodes, mut members) = (self.even_part() / MARGIN, BTreeMap::new(), BTreeMap::new());
+        let mut has_place = |node, entry: &Entry| {
+            let signer = entry.checked.signer;
+            let (taken, share) = members.entry(signer).or_insert_with(|| (0, self.shares.of(&signer)));
+            let is_owed = entry.is_accepted && add(nodes.entry(node).or_default(), entry.cost) < owed;
+            add(taken, entry.cost) < *share || is_owed
+        };
+        let mut overdue = Vec::from_iter(calls.filter(|(_, entry)| entry.is_overdue(self.height)));
+        overdue.sort_by_key(|(_, entry)| !entry.is_accepted);
+        overdue.into_iter().filter(|&(node, entry)| has_place(node, entry)).map(|(_, entry)| entry).collect()
     }
 
     /// Clients' calls that are awake and `can_run`: in rounds `by_share`, or else all in one round, and so oldest first.
@@ -133,14 +157,15 @@ struct Block<'a> {
 }
 
 impl<'a> Block<'a> {
-    /// Takes an equal cost from each line until all have ended, and each call once.
-    fn share<const N: usize>(&mut self, lines: [&mut dyn Iterator<Item = &'a Entry>; N]) {
-        let mut lines = lines.map(|line| (Some(0), line));
+    /// Takes from two lines until both have ended, and each call once. Their costs are in the ratio of their places.
+    fn share(&mut self, [first, second]: [(u64, &mut dyn Iterator<Item = &'a Entry>); 2]) {
+        let mut lines = [(Some(0), second.0, first.1), (Some(0), first.0, second.1)];
         while self.calls.len() < self.most
-            && let Some((taken, line)) = lines.iter_mut().filter(|it| it.0.is_some()).min_by_key(|it| it.0)
+            && let Some((taken, price, line)) =
+                lines.iter_mut().filter(|it| it.0.is_some()).min_by_key(|it| it.0)
         {
             let next = line.find(|entry| self.ids.insert(entry.checked.id()));
-            *taken = taken.zip(next).map(|(taken, entry)| taken + entry.cost);
+            *taken = taken.zip(next).map(|(taken, entry)| taken + *price * entry.cost);
             self.calls.extend(next.map(|entry| &entry.checked));
         }
     }

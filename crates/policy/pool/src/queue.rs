@@ -234,7 +234,12 @@ impl Queue {
 
     /// The cost that this node can count on in each block: an even part, or what blocks have been taking from it.
     pub(crate) fn rate(&self) -> u64 {
-        self.carried.max(self.size.cost().div_ceil(self.size.validators.max(1) as u64))
+        self.carried.max(self.even_part())
+    }
+
+    /// A block's cost, divided among the validators.
+    pub(crate) fn even_part(&self) -> u64 {
+        self.size.cost().div_ceil(self.size.validators.max(1) as u64)
     }
 
     pub(crate) fn put(&mut self, entry: Entry) {

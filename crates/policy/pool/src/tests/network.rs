@@ -1,7 +1,7 @@
 //! Many queues that forward to each other, with leaders in turn. Each sees only a part of every member's calls.
 
 use super::*;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// The usual calls in a block, and how many members send them. The busiest has 15% of them.
 const USUAL: usize = 455;
@@ -20,14 +20,19 @@ struct Network {
     waits: BTreeMap<u16, Height>,
     /// The calls that the last leader was sent.
     forwarded: usize,
+    block_time: Duration,
 }
 
 impl Network {
     /// So many validators, after calm blocks of the usual traffic.
     fn new(validators: usize) -> Self {
+        Self::with_block_time(validators, blocks_of(0).time)
+    }
+
+    fn with_block_time(validators: usize, block_time: Duration) -> Self {
         let (nodes, (open, waits)) =
             ((0..validators).map(|_| Queue::default()).collect(), Default::default());
-        let mut network = Self { nodes, height: 0, numbers: 0.., open, waits, forwarded: 0 };
+        let mut network = Self { nodes, height: 0, numbers: 0.., open, waits, forwarded: 0, block_time };
         network.block(2 * USUAL);
         for _ in 0..12 {
             network.send_usual(1);
@@ -47,6 +52,17 @@ impl Network {
     fn send(&mut self, member: u16, calls: usize, blocks_left: Height) {
         for _ in 0..calls {
             self.send_to(draw(!self.numbers.start) as usize % self.nodes.len(), member, blocks_left);
+        }
+    }
+
+    /// Sends each call that was only queued so many blocks ago to another node, with its usual expiry.
+    fn resend_after(&mut self, blocks: Height) {
+        for (&number, (member, sent, is_accepted)) in &mut self.open {
+            if *sent + blocks == self.height && !*is_accepted {
+                let node = draw(number << 8 | blocks) as usize % self.nodes.len();
+                let answer = self.nodes[node].insert(signed(*member, number, *sent + 50, 2), || None);
+                *is_accepted = answer == Some(Answer::Accepted);
+            }
         }
     }
 
@@ -82,7 +98,8 @@ impl Network {
         self.height += 1;
         for node in &mut self.nodes {
             node.finalized(self.height, &receipts, &volume);
-            node.expect(BlockSize { validators, calls: expected, members: 600, ..blocks_of(4 * USUAL) });
+            let size = BlockSize { time: self.block_time, ..blocks_of(4 * USUAL) };
+            node.expect(BlockSize { validators, calls: expected, members: 600, ..size });
         }
         for checked in &block {
             let (member, sent, _) = self.open.remove(&number(checked)).expect("it runs once");
@@ -170,12 +187,54 @@ fn no_payment_expires_after_an_outage_though_blocks_have_little_room_to_spare() 
     assert_eq!([lost_after_an_outage(4, 403, 475), lost_after_an_outage(60, 570, 570)], [0, 0]);
 }
 
-/// Among 60 nodes a small member seldom looks late, so its new calls pass the backlog.
+/// Among 60 nodes a small member seldom looks late, so its new calls pass the backlog until that is overdue.
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_no_payment_expires_after_an_outage_of_60_nodes_with_no_room_to_spare() {
-    let lost = lost_after_an_outage(60, 403, 475);
-    assert!(lost == 0, "known issue: {lost} expired");
+fn no_payment_expires_after_an_outage_of_60_nodes_with_no_room_to_spare() {
+    assert_eq!(lost_after_an_outage(60, 403, 475), 0);
+}
+
+/// Members that are not late can then fill every block by themselves. Clients send queued calls to other nodes.
+#[test]
+fn nothing_accepted_expires_while_blocks_hold_less_than_the_usual_traffic() {
+    let cases = [(4, 250, 400, 400), (20, 250, 275, 275), (4, 6000, 90, 275), (20, 6000, 150, 275)];
+    for (validators, block_ms, held, expected) in cases {
+        let mut network = Network::with_block_time(validators, Duration::from_millis(block_ms));
+        for _ in 0..100 {
+            network.send_usual(1);
+            [15, 30, 39].into_iter().for_each(|blocks| network.resend_after(blocks));
+            network.block_of(held, expected);
+        }
+        network.assert_no_accepted_call_expired();
+    }
+}
+
+#[test]
+fn a_strangers_accepted_burst_runs_though_blocks_then_shrink() {
+    let mut network = Network::with_block_time(4, Duration::from_millis(250));
+    network.block(USUAL * 5 / 4);
+    network.send(STRANGER, USUAL, 50);
+    assert!(network.open.values().all(|(.., is_accepted)| *is_accepted));
+    for _ in 0..50 {
+        network.send_usual(1);
+        network.block(USUAL / 2);
+    }
+    network.assert_no_accepted_call_expired();
+}
+
+/// It forwards a stranger's flood, and labels all of it as accepted long ago.
+#[test]
+fn a_node_gains_little_by_calling_a_flood_overdue() {
+    let mut network = Network::new(4);
+    for _ in 0..30 {
+        let leader = &mut network.nodes[network.height as usize % 4];
+        for number in network.numbers.by_ref().take(USUAL) {
+            leader.insert_copy(key(9), Label(0), signed(STRANGER, number, network.height + 1, 2));
+            network.open.insert(number, (STRANGER, network.height, false));
+        }
+        network.send_usual(1);
+        network.block(600);
+    }
+    assert!(network.longest_wait(0..HONEST) <= 2);
 }
 
 /// Blocks hold a fifth of what nodes expect, and 200 members flood every node.
