@@ -31,7 +31,7 @@ These come from the crate's tests, which run up to 300 real queues against each 
 ## What it costs
 
 - A 202 is rarer. Of a sudden flood over 16 nodes, under 3 blocks' worth is accepted, where 0.6.0 took over 10. The rest is queued, and over 45 blocks' worth runs.
-- A quiet member's new calls pass a general backlog. In the test with 60 nodes, an outage of 30 blocks, and blocks of 89% and then 104% of the traffic, 613 of 68,250 calls expire while queued, which is a known issue. On 4 nodes none expires, nor on 60 with a quarter to spare.
+- A quiet member's new calls pass a general backlog. In the test with 60 nodes, an outage of 30 blocks, and blocks of 89% and then 104% of the traffic, 613 of 68,250 calls expired while queued, until [overdue calls got places of their own](../bugs/pool/accepted-expire-in-short-blocks.md).
 - A new chain has no usual volumes, and neither has a node that has just fetched its state. A node that restarts in a flood takes that flood for usual.
 - A client that resends a queued call to other nodes makes each of them hold and forward it.
 
