@@ -96,6 +96,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
 | [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.7.0, and the test that pins it |
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
+| [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
 
 | File | Findings of |
 |---|---|
@@ -146,6 +147,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
 | [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
 | [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
+| [replaced-tests-dashboard.md](decisions/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
 
 ## Bugs
 

@@ -1,6 +1,7 @@
 """Fixtures that every test of the built program may use."""
 
 import pytest
+from dashboard import opened
 from harness import Devnet
 
 
@@ -16,6 +17,13 @@ def shared_devnet(tmp_path_factory):
     """The same, for all the tests of a file."""
     with Devnet(tmp_path_factory.mktemp("devnet")) as network:
         yield network
+
+
+@pytest.fixture
+def page(devnet):
+    """Node 0's dashboard, in Chromium."""
+    with opened(devnet.apis[0]) as dashboard:
+        yield dashboard
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -72,7 +72,9 @@ def test_no_route_shows_a_member_anything_of_another(net):
     assert [*routes_that_show("bank"), *routes_that_show("monitor"), *routes_that_show("node")] == []
     for path, allowed in [
         ("/metrics", ["monitor", "operator"]),
-        ("/", ["operator"]),
+        ("/", ["bank", "monitor", "operator"]),
+        ("/v1/briefing", ["operator"]),
+        ("/v1/validators", ["operator"]),
         ("/v1/node", ["operator"]),
     ]:
         assert [who for who in ["bank", "monitor", "operator"] if net.ask(who, path).status == 200] == allowed

@@ -1,23 +1,17 @@
-"""The dashboard, in Chromium. Each state is that of a real network.
+"""The dashboard's banners and figures, in Chromium. Each state is that of a real network."""
 
-Set STEPWISE_SCREENSHOTS to a folder to keep pictures of each, as on a desk and on a phone.
-"""
-
-import copy
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import threading
 import time
 from contextlib import contextmanager
-from pathlib import Path
 
 import pytest
+from dashboard import ACCOUNT, MARKUP, OPERATORS, alter, fact, look, notice, row, search, step
 from harness import (
-    HANG_SECONDS,
     PROGRAM,
     ROOT,
     RUNTIMES,
@@ -31,97 +25,12 @@ from harness import (
     running,
     stop,
 )
-from playwright.sync_api import Error, expect, sync_playwright
+from playwright.sync_api import expect
 from stepwise_client import Key, calls
-
-MARKUP = "<img src=x onerror=alert(1)></td><script>alert(2)</script>&amp; Zoë"
-ACCOUNT = "DE50100000000000000001"
-DESK, PHONE = {"width": 1120, "height": 700}, {"width": 360, "height": 700}
-OPERATORS = "--key=net/operators"
-
-# A busy machine brings these about at any time.
-INCIDENTAL = {"over-budget", "blocks-late", "payments-slowed", "no-margin", "not-voting"}
-
-expect.set_options(timeout=HANG_SECONDS * 1000)
-
-
-@pytest.fixture
-def page(devnet):
-    """Node 0's dashboard, which may raise no error or dialog, and ask nobody but a node."""
-    with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=shutil.which("chromium"), args=["--no-proxy-server"]
-        )
-        page, faults, requests = browser.new_page(viewport=DESK), [], []
-        page.set_default_timeout(HANG_SECONDS * 1000)
-        page.on("pageerror", lambda error: faults.append(error))
-        page.on("dialog", lambda dialog: (faults.append(dialog), dialog.dismiss()))
-        page.on("request", lambda request: requests.append(request.url))
-        page.goto(devnet.apis[0])
-        yield page
-        page.unroute_all(behavior="ignoreErrors")
-        assert not faults and all(url.startswith("http://127.0.0.1:") for url in requests)
-
-
-def alter(page, route, change):
-    """Changes the node's real answer."""
-
-    def answer(request):
-        try:
-            response = request.fetch()
-        except Error:
-            return request.abort()
-        body = response.json()
-        if response.ok:
-            change(body)
-        request.fulfill(response=response, json=body)
-
-    page.route(f"**/{route}", answer)
-
-
-def look(page, headline, saying="", recorded=None):
-    """Waits for a banner, checks that the page fits a phone, and gives what a person sees from across the room.
-
-    A state that passes quickly is shown from a `recorded` status.
-    """
-
-    def overlook_incidents(status):
-        status.update(copy.deepcopy(recorded or {}))
-        notices = status["node"]["notices"]
-        kept = [it for it in notices if it["kind"] not in INCIDENTAL or it["headline"] == headline]
-        status["node"]["notices"] = kept or notices
-
-    alter(page, "v1/status", overlook_incidents)
-    banner = page.locator("#banner", has=page.locator(f"#state:text-is('{headline}')"))
-    expect(banner).to_contain_text(saying)
-    seen = banner.evaluate("it => getComputedStyle(it).background")
-    for name, size in [("phone", PHONE), ("desk", DESK)]:
-        page.set_viewport_size(size)
-        # Nothing may be cut off, or scroll sideways. The plot is drawn again at the next refresh.
-        too_wide = "[...document.querySelectorAll('html, section, dl, ul')].filter(it => it.scrollWidth > it.clientWidth)"
-        assert page.evaluate(f"{too_wide}.map(it => it.id)") == []
-        if folder := os.environ.get("STEPWISE_SCREENSHOTS"):
-            page.wait_for_timeout(1200)
-            page.screenshot(path=Path(folder) / f"{headline}-{name}.png", full_page=True)
-    return seen
-
-
-def fact(page, section, name):
-    return page.locator(f"#{section} dt:text-is('{name}') + dd")
-
-
-def notice(page, kind):
-    return page.locator(f"#notices [data-state={kind}]")
 
 
 def metric(devnet, name):
     return float(re.search(f"\nstepwise_{re.escape(name)} (.*)", fetch(f"{devnet.apis[0]}/metrics"))[1])
-
-
-def enact(devnet, module, *options):
-    code = RUNTIMES / module
-    devnet.run("upgrade", "propose", "--code", code, "--height=+40", *options, OPERATORS)
-    devnet.run("upgrade", "upload", "--code", code)
 
 
 def load(devnet, rate):
@@ -161,39 +70,45 @@ def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page)
     code = RUNTIMES / "marrow-v2.wasm"
     devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
     looks.append(look(page, "Upgrade pending", "is not on chain"))
-    expect(page.locator("#stages .reached")).to_have_text(["Authorized"])
-    expect(fact(page, "upgrade", "Approved")).to_contain_text("by 3 operators")
+    expect(page.locator("#timeline [data-step=done] strong")).to_have_text(["Proposal"])
+    expect(step(page, "Proposal", "done")).to_contain_text("by 3 operators")
     devnet.run("upgrade", "upload", "--code", code)
-    expect(fact(page, "upgrade", "Ready")).to_have_text("4 of 4 validators; 3 needed")
-    expect(page.locator("#validators li").first).to_contain_text("node0 (this node) ready (tried all ")
+    expect(step(page, "Lock-in", "current")).to_contain_text("4 of 4 ready; 3 needed")
+    expect(row(page, "node0")).to_contain_text(re.compile(r"\(this node\).*\dreadyall items"))
     devnet.run("upgrade", "cancel", OPERATORS)
-    expect(fact(page, "upgrade", "Outcome")).to_contain_text("cancelled")
+    expect(step(page, "Lock-in", "failed")).to_contain_text("Cancelled")
 
-    devnet.run("devnet", "upgrade", "--dir=net", "--items-per-block=1")
+    devnet.lock_in("--items-per-block=1")
     looks.append(look(page, "Migrating", "Blocks hold no calls; before the upgrade, no calls."))
     expect(page.locator("#left")).to_contain_text("min left")
     devnet.run("upgrade", "pause", "--key=net/operators/1.key")
-    expect(notice(page, "motion-open")).to_contain_text(
-        "1 of 3 approvals to pause the sweep. Not signed: operator0, operator2, operator3."
-    )
-    expect(page.locator("#motion-list")).to_contain_text("Signed: operator1")
+    expect(page.locator("#motion-list .title")).to_have_text("Pause the sweep 1 of 3 approvals")
+    expect(fact(page, "motions", "Signed")).to_have_text("operator1")
+    expect(fact(page, "motions", "Not signed")).to_have_text("operator0, operator2, operator3")
+    said = "1 of 3 approvals to pause the sweep. Not signed: operator0, operator2, operator3."
+    assert said in [it["detail"] for it in devnet.status_when("a status", bool)["node"]["notices"]]
     devnet.run("upgrade", "pause", OPERATORS)
     looks.append(look(page, "Paused", "The operators paused"))
     migration = devnet.await_phase("paused")["migration"]
     expect(page.locator("#done")).to_have_text(f"{migration['swept']:,} of {migration['total']:,} items")
+    expect(page.locator("#left")).to_have_text("paused: the operators paused it")
     devnet.run("upgrade", "hold", "--kind=transfer", OPERATORS)
     looks.append(look(page, "Calls held", "calls of kind transfer"))
     devnet.run("upgrade", "lift", OPERATORS)
 
     stop(devnet.homes[1])
     looks.append(look(page, "No margin", "Not voting: node1."))
-    expect(fact(page, "voters", "May this one stop?")).to_contain_text("No")
+    expect(fact(page, "node", "May it stop?")).to_contain_text("No")
     stop(devnet.homes[2])
     looks.append(look(page, "No quorum", "Not voting: node1, node2."))
     expect(notice(page, "stale")).to_be_visible()
-    expect(page.locator("#chain")).to_be_hidden()
+    for section in ["chain", "upgrade", "migration"]:
+        expect(page.locator(f"#{section}.stale h2:visible")).to_contain_text("Last known, from")
+    expect(page.locator("#validators:not(.stale) #problems")).to_have_text("Unreachable: 2")
     stop(devnet.homes[0])
-    looks.append(look(page, "No answer"))
+    looks.append(
+        look(page, "No answer", re.compile(r"cannot reach node0\. It last answered .* with block \d"))
+    )
     node = [PROGRAM, "node", "--home", devnet.homes[0]]
     with running(node, devnet.folder / "log"):
         look(page, "No quorum", re.compile("Not voting: .*node1, node2"))
@@ -215,15 +130,15 @@ def test_the_page_the_commands_and_the_metrics_give_one_answer(devnet, page):
     devnet.run("upgrade", "propose", "--code", code, "--height=100000", "--unsafe-skip-trial", "--out=motion")
     devnet.run("upgrade", "add-members", devnet.run("keys", "new", "--out=new")["public"][0], OPERATORS)
     devnet.run("upgrade", "approve", "motion", OPERATORS)
-    expect(fact(page, "upgrade", "Approved")).to_contain_text("by 3 operators in decision 1")
+    expect(step(page, "Proposal", "done")).to_contain_text("by 3 operators in decision 1")
     warning = "EVEN IF IT FAILS THE VALIDATORS' TRIAL"
     look(page, "Trial skipped", warning)
-    expect(fact(page, "upgrade", "Terms")).to_contain_text(warning)
+    expect(page.locator("#terms")).to_contain_text(warning)
     assert warning in said("upgrade", "status")[1] and metric(devnet, 'notice{kind="trial-skipped"}') == 1
     devnet.run("upgrade", "upload", "--code", code)
     eventually("all to be ready", lambda: said("upgrade", "ready", "--at-least=4")[0] == 0)
 
-    may_stop = fact(page, "voters", "May this one stop?")
+    may_stop = fact(page, "node", "May it stop?")
     expect(may_stop).to_have_text(re.compile("^Yes"))
     eventually("leave to stop", lambda: said("node", "may-stop", "--home", devnet.homes[3])[0] == 0)
     expect(may_stop).to_have_text(re.compile("^No: .*node3"))
@@ -231,47 +146,62 @@ def test_the_page_the_commands_and_the_metrics_give_one_answer(devnet, page):
     assert "may stop     NO" in said("status")[1] and metric(devnet, "may_stop") == 0
 
     os.kill(devnet.pids[3], signal.SIGKILL)
-    expect(page.locator("#validators .blocked")).to_have_text("node3 down")
-    expect(fact(page, "upgrade", "Ready")).to_contain_text("3 of 4 validators")
+    expect(row(page, "node3").locator(".tag.bad")).to_have_text(["no", "down"])
+    expect(step(page, "Lock-in", "current")).to_contain_text("3 of 4 ready")
     code, text = said("upgrade", "ready", "--at-least=4")
     assert code == 3 and "(node3) DOWN" in text and metric(devnet, "upgrade_ready_validators") <= 3
 
 
 def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
-    enact(devnet, "faulty/marrow-v2-fail-all.wasm")
-    look(page, "Upgrade lapsed", "0 validators were ready")
     code = RUNTIMES / "faulty/marrow-v2-fail-all.wasm"
+    devnet.run("devnet", "upgrade", "--dir=net", "--code", code)
+    look(page, "Upgrade lapsed", "0 validators were ready")
+    expect(step(page, "Lock-in", "failed")).to_contain_text("Lapsed")
     devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
     devnet.run("upgrade", "upload", "--code", code)
     look(page, "Upgrade failing", "Not ready: node0, node1, node2, node3. node0 reports: ")
     devnet.run("upgrade", "cancel", OPERATORS)
 
-    enact(devnet, code, "--unsafe-skip-trial", "--items-per-block=1")
+    devnet.lock_in("--code", code, "--skip-trial", "--items-per-block=1")
     expect(notice(page, "stuck")).to_be_visible()
     parked = look(page, "Items parked", "stepwise upgrade parked")
-    expect(page.locator("#left")).to_have_text("time left unknown")
-    expect(fact(page, "migration", "Items a block")).to_have_text("0")
+    expect(page.locator("#left")).to_contain_text("no estimate")
+    expect(fact(page, "migration", "Sweep and calls, a block")).to_have_text("0 items")
     devnet.run("upgrade", "pace", "--unlimited", OPERATORS)
     assert look(page, "Paused itself", "enact the corrected module") != parked
+
+    items = devnet.run("upgrade", "parked")["items"]
+    expect(page.locator("#parked .range")).to_have_text(f"1 to 20 of {len(items):,}")
+    page.locator("#parked").get_by_text("Next", exact=True).click()
+    expect(page.locator("#parked td").first).to_have_text(items[20]["account"])
+    page.locator("#parked input").fill(items[-1]["account"])
+    expect(page.locator("#parked td").first).to_have_text(items[-1]["account"])
+    devnet.run("upgrade", "propose", "--code", RUNTIMES / "marrow-v2.wasm", "--height=100000", OPERATORS)
+    look(page, "Paused itself", "A repair or a return is pending")
 
 
 def test_it_shows_what_each_trial_has_covered_and_found(devnet, page):
     code = RUNTIMES / "faulty/marrow-v2-trap-transfer.wasm"
     devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
     devnet.run("upgrade", "upload", "--code", code)
-    expect(fact(page, "upgrade", "Tried here on")).to_have_text(re.compile(r"^all \d+ items, and 0 calls"))
-    expect(page.locator("#validators .ready", has_text="(tried all ")).to_have_count(4)
+    expect(step(page, "Full trial", "done")).to_contain_text("100% of the items")
+    expect(page.locator("#validators tr", has_text=re.compile(r"\dreadyall items, 0 calls"))).to_have_count(4)
     with load(devnet, 10):
         look(page, "Upgrade failing", "objects: transaction ")
-    expect(fact(page, "upgrade", "Finding 1")).to_contain_text("planted bug in transfer")
+    expect(page.locator("#evidence li").first).to_contain_text("planted bug in transfer")
+    expect(page.locator("#verdict")).to_contain_text(re.compile("^No-go.*planted bug in transfer", re.DOTALL))
+    expect(page.locator("#timeline [data-step=failed] strong")).to_have_text(["Shadow run"])
 
 
 def test_it_compares_payments_with_those_before_the_upgrade(devnet, page):
     with load(devnet, 50):
-        look(page, "Serving", "with a wait of")
-        enact(devnet, "faulty/marrow-v2-trap-transfer.wasm", "--unsafe-skip-trial", "--items-per-block=1")
+        expect(page.locator("#flows tr", has_text="Median wait")).to_contain_text(re.compile(r"\d s"))
+        devnet.lock_in(
+            "--code", RUNTIMES / "faulty/marrow-v2-trap-transfer.wasm", "--skip-trial", "--items-per-block=1"
+        )
         look(page, "Calls fail", "did before the upgrade")
         expect(page.locator("#periods")).to_contain_text("Before the upgrade")
+        expect(notice(page, "migrating")).to_contain_text("with a wait of")
 
 
 # The least weight of a block grows with the cores.
@@ -316,24 +246,22 @@ def test_the_validator_that_limits_the_pace_is_named(devnet, page):
             time.sleep(0.04)
         time.sleep(0.01)
 
-    enact(devnet, "marrow-v2-padded.wasm")
+    devnet.lock_in("--code", RUNTIMES / "marrow-v2-padded.wasm")
     with repeatedly(stutter):
         look(page, "Migrating", "node3 limits the pace")
-        expect(page.locator("#staged .limits")).to_contain_text("node3")
-        expect(page.locator("#staged li")).to_have_count(4)
+        expect(row(page, "node3")).to_contain_text("Limits the pace")
+        expect(page.locator("[data-title='Staged steps']", has_text=re.compile(r"\d"))).to_have_count(4)
 
 
 def test_a_correction_shows_until_its_last_call(devnet, page):
     devnet.run("snapshot", "save", "--out=before")
-    devnet.run(
-        "devnet", "upgrade", "--dir=net", "--skip-trial", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm"
-    )
+    devnet.lock_in("--skip-trial", "--code", RUNTIMES / "faulty/marrow-v2-wrong.wasm")
     devnet.await_phase("finished")
     devnet.run("upgrade", "hold", OPERATORS)
     devnet.run("snapshot", "save", "--out=now")
     code = RUNTIMES / "marrow-v2-correction.wasm"
     devnet.run("correction", "prepare", "--before=before", "--snapshot=now", "--code", code, "--out=calls")
-    enact(devnet, code)
+    devnet.lock_in("--code", code)
     devnet.status_when("the new code", lambda status: not status["upgrade"])
     devnet.run("correction", "propose", "calls", OPERATORS)
     look(page, "Correcting", "0 of its")
@@ -355,8 +283,37 @@ def test_a_frozen_quorum_shows_before_the_node_is_stale(devnet, page):
 def test_a_change_of_operators_is_announced(devnet, page):
     devnet.run("keys", "new", "--count=1", "--out=newcomer")
     newcomer = (devnet.folder / "newcomer/public.txt").read_text().strip()
-    devnet.run("upgrade", "roster", "--add-operator", newcomer, "--height=100000", OPERATORS)
+    leaver = devnet.run("keys", "show", "net/operators/3.key")["public"][0]
+    change = ["--add-operator", newcomer, "--remove-operator", leaver]
+    devnet.run("upgrade", "roster", *change, "--height=100000", OPERATORS)
     look(page, "Roster change pending", "is due at height 100000")
+    words = f"remove the operators {leaver} (operator3); add the operators {newcomer}"
+    expect(page.locator("#changes")).to_contain_text(words)
+    assert words in attempt("upgrade", "status", "--node", devnet.apis[0]).stdout
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 200, "options": ["--protocol=3"]}], indirect=True)
+def test_changes_of_protocol_and_block_time_show_until_they_are_in_force(devnet, page):
+    def follow(command, field, headline, words):
+        def is_enacted():
+            """On a slow machine a change may lapse, which changes nothing."""
+            devnet.run("upgrade", *command, "--height=+30", OPERATORS)
+            return (
+                eventually("its end", lambda: devnet.run("upgrade", "status")[field]["ending"]) == "enacted"
+            )
+
+        devnet.run("upgrade", *command, "--height=100000", OPERATORS)
+        expect(page.locator("#changes")).to_contain_text(re.compile(f"{words}.*Ready validators: 4"))
+        expect(row(page, "node2")).to_contain_text(f"ready {command[0].replace('-', ' ')}")
+        look(page, headline, "is due at height 100000")
+        devnet.run("upgrade", "cancel", OPERATORS)
+        eventually("the change", is_enacted)
+        expect(page.locator("#changes")).to_be_hidden()
+
+    follow(["protocol", "--version=4"], "protocol_change", "Protocol change pending", "Run protocol 4")
+    expect(fact(page, "chain", "Protocol")).to_have_text("4")
+    follow(["block-time", "450ms"], "block_time_change", "Block time change pending", "every 450 ms")
+    expect(fact(page, "chain", "Block time")).to_have_text("450 ms, with a budget of 150 ms")
 
 
 def decide_edited(devnet, action):
@@ -448,22 +405,26 @@ def test_users_text_stays_text(devnet, page):
     ]
     for call, key in zip(sent, ["genesis/keys/0.key", "genesis/keys", "genesis/keys"]):
         devnet.run("tx", "send", json.dumps(call), "--key", key)
-    enact(devnet, "faulty/marrow-v2-trap-one.wasm", "--unsafe-skip-trial")
+    devnet.lock_in("--code", RUNTIMES / "faulty/marrow-v2-trap-one.wasm", "--skip-trial")
     devnet.run(
         "upgrade", "call", json.dumps({"note": MARKUP}, ensure_ascii=False), "--key=net/operators/0.key"
     )
 
-    def obstruct(chain):
-        (chain["pending"] or chain["ended"]["upgrade"])["validators"][2].update(
-            state="blocked", obstacle=MARKUP
-        )
-
-    alter(page, "v1/upgrade", obstruct)
-    expect(page.locator("#validators .blocked")).to_contain_text(MARKUP)
-    expect(page.locator("#parked-rows td").first).to_have_text(MARKUP)
-    expect(page.locator("#parked-rows td").nth(1)).to_have_text("hold 4096")
+    problem = {"headline": "Not ready", "next_step": "Wait."}
+    report = {"change": "upgrade", "state": "blocked", "obstacle": MARKUP}
+    alter(
+        page,
+        "v1/validators",
+        lambda table: [it.update(reports=[report], problem=problem) for it in table["validators"]],
+    )
+    expect(row(page, "node2")).to_contain_text(MARKUP)
+    expect(page.locator("#parked td").first).to_have_text(MARKUP)
+    expect(page.locator("#parked td").nth(1)).to_have_text("hold 4096")
     assert ", hold 4096: " in attempt("upgrade", "parked", "--node", devnet.apis[0]).stdout
     expect(page.locator("#motion-list")).to_contain_text(MARKUP)
-    expect(notice(page, "motion-open")).to_contain_text(MARKUP)
+    expect(search(page, MARKUP).locator("dd").first).to_have_text(MARKUP)
+    expect(page.locator("#results tbody tr")).to_contain_text([MARKUP, MARKUP])
+    expect(page.locator("#left")).to_have_text("waits for a repair")
     look(page, "Needs repair", "stepwise upgrade parked")
     assert page.locator("img, main script").count() == 0
+    expect(search(page, "a\u202eb")).to_contain_text("Nothing to show for a\\u{202e}b")

@@ -14,7 +14,7 @@ pub struct Upgrade {
     pub(crate) plans: [Plan; 3],
     pub(crate) entries: EntryRules,
     /// A line for each difference, which starts with `+`, `-` or `~`.
-    pub(crate) lines: Vec<String>,
+    pub lines: Vec<String>,
     /// The changes that the author did not declare.
     pub(crate) undeclared: Vec<Problem>,
     /// The added fields that nothing describes.

@@ -1,15 +1,24 @@
 //! Motions in words, as operators read them before they sign.
 
 use crate::{
-    PublicKey,
+    Names, PublicKey,
     governance::{Action, Authorization, Ceiling, ChangeKind, Mode},
 };
 use std::fmt;
 
 impl fmt::Display for Action {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let list = |keys: &[PublicKey]| keys.iter().map(PublicKey::to_string).collect::<Vec<_>>().join(", ");
-        formatter.write_str(&match self {
+        formatter.write_str(&self.in_words(&Names::default()))
+    }
+}
+
+impl Action {
+    /// What it does. Each key stands in full, followed by its name if it has one.
+    pub fn in_words(&self, names: &Names) -> String {
+        let named =
+            |key: &PublicKey| names.0.get(key).map_or(key.to_string(), |name| format!("{key} ({name})"));
+        let list = |keys: &[PublicKey]| keys.iter().map(named).collect::<Vec<_>>().join(", ");
+        match self {
             Self::Upgrade(terms) => format!(
                 "{} code {} from height {}, with layout {} and {}{}",
                 match terms.mode {
@@ -38,7 +47,7 @@ impl fmt::Display for Action {
                 let joining = change
                     .add_validators
                     .iter()
-                    .map(|it| format!("{} at {}", it.validator.identity, it.address));
+                    .map(|it| format!("{} at {}", named(&it.validator.identity), it.address));
                 let parts = [
                     ("remove the validators", list(&change.remove_validators)),
                     ("add the validators", Vec::from_iter(joining).join(", ")),
@@ -77,7 +86,7 @@ impl fmt::Display for Action {
                 format!("let only these keys sign for the member {}: {keys}", terms.member)
             }
             Self::Call(call) => format!("run this call as the operators: {call}"),
-        })
+        }
     }
 }
 

@@ -152,6 +152,15 @@ pub enum TransactionStatus {
     Unknown,
 }
 
+/// What another validator last said of itself, unchecked.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerHealth {
+    /// The blocks by which it was behind this node.
+    pub lag_blocks: Option<u64>,
+    /// The newest protocol that its release has.
+    pub newest_protocol: Option<u32>,
+}
+
 /// A node's condition. It is available in every state.
 #[derive(Clone, Debug)]
 pub struct Health {

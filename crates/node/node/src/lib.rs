@@ -55,7 +55,7 @@ mod wiring;
 
 pub use blocks::Staging;
 pub use env::MIN_FREE_BYTES;
-pub use health::{Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable};
+pub use health::{Failure, Health, PeerHealth, Refused, TransactionStatus, Unanswered, Unavailable};
 pub use links::{Reply, Upstream};
 pub use membership::{Staying, trial_notice_blocks};
 pub use node::Node;

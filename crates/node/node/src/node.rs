@@ -3,7 +3,7 @@
 use crate::{
     blocks::Staging,
     env::Env,
-    health::{Failure, Health, Refused, TransactionStatus, Unanswered, Unavailable},
+    health::{Failure, Health, PeerHealth, Refused, TransactionStatus, Unanswered, Unavailable},
     life::Event,
     membership::Staying,
     wiring::{self, Parts, Role},
@@ -111,6 +111,14 @@ impl Node {
             free_bytes: env.free_bytes(),
             unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
             over_budget_blocks: work.over_budget_blocks(),
+        }
+    }
+
+    /// What another validator last said of itself. Nobody is asked.
+    pub fn peer(&self, peer: &PublicKey) -> PeerHealth {
+        PeerHealth {
+            lag_blocks: self.0.laggards.lag_of(peer),
+            newest_protocol: self.0.protocols.newest_of(peer),
         }
     }
 

@@ -60,6 +60,11 @@ impl Protocols {
         epoch.validators.iter().map(|it| it.identity).filter(|key| !has(key)).collect()
     }
 
+    /// The newest protocol that a peer has lately said that it has.
+    pub fn newest_of(&self, peer: &PublicKey) -> Option<u32> {
+        self.adverts.lock().heard.get(peer)?.protocols.iter().map(|it| it.version).max()
+    }
+
     /// Takes a message from the governance link if it is an advert.
     pub fn hear(&self, peer: PublicKey, message: &[u8]) -> bool {
         let was_too_old = self.is_too_old(&peer);

@@ -5,6 +5,7 @@
 //! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
 
 mod access;
+mod briefing;
 mod cgroups;
 mod checkpoints;
 mod connections;
@@ -25,6 +26,7 @@ mod refusal;
 mod routes;
 mod time_left;
 mod turns;
+mod validators;
 mod views;
 mod voters;
 mod witness;
@@ -88,6 +90,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         desk,
         sent: Sent::default(),
         recent: Recent::default(),
+        schemas: Default::default(),
         testimony: Default::default(),
         tip: Default::default(),
         payments: Payments::default(),
@@ -136,6 +139,7 @@ struct App {
     sent: Sent,
     desk: Desk,
     recent: Recent,
+    schemas: briefing::Schemas,
     testimony: routes::LastTestimony,
     tip: routes::LastRound,
     payments: Payments,

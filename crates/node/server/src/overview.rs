@@ -100,6 +100,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         voters,
         leave: Some(leave),
         applied_height,
+        applied_time_ms: health.header.as_ref().map(|header| header.time_ms),
         lag_blocks: health.network_height.saturating_sub(applied_height),
         since_last_block_ms,
         is_late: voters::is_late(app, &health),
@@ -125,7 +126,7 @@ fn motions(app: &App, state: &State) -> Vec<api::MotionSummary> {
     let (mut open, operators) = (Vec::from_iter(&state.system().ballots.open), &state.epoch().operators);
     open.sort_by_key(|it| Reverse(it.approvals.len()));
     let summarize = |OpenMotion { motion, approvals }: &OpenMotion| {
-        let mut summary = motion.action.to_string();
+        let mut summary = motion.action.in_words(&app.names);
         if summary.len() > SUMMARY_BYTES {
             summary.replace_range(summary.floor_char_boundary(SUMMARY_BYTES).., "…");
         }

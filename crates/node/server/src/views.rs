@@ -85,7 +85,7 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
     let motions = system.ballots.open.iter().map(|open| api::OpenMotion {
         hash: open.motion.hash(),
         motion: open.motion.clone(),
-        summary: open.motion.action.to_string(),
+        summary: open.motion.action.in_words(&app.names),
         approved_by: open.approvals.iter().map(|(operator, _)| *operator).collect(),
     });
     api::Governance {
@@ -211,17 +211,24 @@ fn readiness(
     validators: &[Validator],
     absent: &Absent,
 ) -> (Vec<api::ValidatorReadiness>, Option<usize>) {
-    let all = Vec::from_iter(validators.iter().map(|it| it.identity).map(|identity| {
-        let report = reports.get(&identity);
-        let obstacle = report.cloned().flatten().filter(|_| !reports.is_unconfirmed(&identity));
-        let (name, ready) = (app.names.of(&identity), report == Some(&None));
-        let state = (ready && absent.has(&identity)).then_some(ReadyState::Down);
-        let validator =
-            api::ValidatorReadiness { identity, name, ready, obstacle, state, trial: None, tried: None };
-        api::ValidatorReadiness { state: Some(validator.state()), ..validator }
-    }));
+    let all = Vec::from_iter(validators.iter().map(|it| report_of(app, reports, it.identity, absent)));
     let down = all.iter().filter(|it| it.state() == ReadyState::Down).count();
     (all, absent.is_known().then_some(down))
+}
+
+pub fn report_of(
+    app: &App,
+    reports: &Reports,
+    identity: PublicKey,
+    absent: &Absent,
+) -> api::ValidatorReadiness {
+    let report = reports.get(&identity);
+    let obstacle = report.cloned().flatten().filter(|_| !reports.is_unconfirmed(&identity));
+    let (name, ready) = (app.names.of(&identity), report == Some(&None));
+    let state = (ready && absent.has(&identity)).then_some(ReadyState::Down);
+    let validator =
+        api::ValidatorReadiness { identity, name, ready, obstacle, state, trial: None, tried: None };
+    api::ValidatorReadiness { state: Some(validator.state()), ..validator }
 }
 
 fn ending(ending: &Ending) -> (api::Ending, Option<String>) {

@@ -9,7 +9,7 @@ use stepwise_client::{
 };
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
-    api::{Cause, Governance, Provisional, Status},
+    api::{Cause, Governance, Proposal, Provisional, Status},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
     limits::BLOCK_TIMES_MS,
     reason::{Reason, in_words},
@@ -27,25 +27,29 @@ pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Res
     }
     ensure!(manifest.buckets.is_some() || !chain.rules.in_force().checks_totals, stepwise_vm::UNCHECKED);
     // Only the records show what a repair converts, and the chain takes it either way.
-    let is_migrating = is_migrating(chain) && manifest.layout != chain.layout;
+    let is_migrating = chain.is_migrating() && manifest.layout != chain.layout;
     Chain { is_migrating, ..outline(chain) }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
 }
 
-fn is_migrating(chain: &Governance) -> bool {
-    chain.migration.enactment_height.is_some() && chain.migration.finish_height.is_none()
-}
-
 fn outline(chain: &Governance) -> Chain {
-    let (is_migrating, is_provisional) = (is_migrating(chain), chain.provisional.is_some());
+    let (is_migrating, is_provisional) = (chain.is_migrating(), chain.provisional.is_some());
     Chain { layout: chain.layout, is_migrating, is_provisional, repaired: None }
 }
 
 /// The height of the provisional upgrade that enacting `action` would make final. Of a repair, only its module tells.
 pub fn way_back_closed_by(chain: &Governance, action: &Action, module: Option<&Manifest>) -> Option<Height> {
-    let Action::Upgrade(terms) = action else { return None };
-    let closes =
-        terms.layout > chain.layout || module.is_some_and(|it| outline(chain).loss_of_way_back(it).is_some());
-    chain.provisional.filter(|_| closes && terms.mode != Mode::Return).map(|it| it.enactment_height)
+    chain.way_back_closed_by(action, module.is_some_and(|it| outline(chain).loss_of_way_back(it).is_some()))
+}
+
+/// The proposal of the open or lately decided motion with this hash. No node can pass off another, since it is hashed here.
+pub fn proposal_of(chain: &Governance, hash: Hash) -> Result<Proposal> {
+    let mut motions =
+        chain.motions.iter().map(|it| &it.motion).chain(chain.decisions.iter().map(|it| &it.motion));
+    let motion = motions.find(|it| it.hash() == hash).cloned().with_context(|| {
+        format!("no motion with the hash {hash} is open: it may have expired, or another may have voided it")
+    })?;
+    let closes_way_back_from = chain.way_back_closed_by(&motion.action, false);
+    Ok(Proposal { motion, branch: chain.branch, closes_way_back_from })
 }
 
 /// The terms of a return from the provisional upgrade, given their height.
@@ -105,19 +109,6 @@ fn why_final(chain: &Governance) -> String {
         _ => None,
     });
     format!("the change of layout at height {enacted} {}", fate.as_deref().unwrap_or("is final"))
-}
-
-/// Says so if an upgrade's height leaves the validators too little time to try it on every item.
-pub fn short_notice(chain: &Governance, action: &Action) -> Option<String> {
-    let Action::Upgrade(terms) = action else { return None };
-    let (left, needed) = (terms.height.saturating_sub(chain.height), chain.trial_notice_blocks);
-    (terms.gets_full_trial(is_migrating(chain)) && left < needed).then(|| {
-        format!(
-            "the notice is too short for a full trial: that takes about {needed} blocks from the upload, and height {} is \
-             {left} away. Validators will report on what they have covered by then",
-            terms.height
-        )
-    })
 }
 
 /// A node's status, and the module that its chain runs. A node of 0.6.0 does not serve the module.

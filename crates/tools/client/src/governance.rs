@@ -10,8 +10,9 @@ mod readiness;
 mod views;
 
 pub use drafting::{Plan, Wish, check_safe_protocol, draft, plan};
-pub use proposing::{Proposal, Target, propose};
+pub use proposing::{Target, propose};
 pub use readiness::{check_ready, readiness};
+pub use stepwise_types::api::Proposal;
 pub use views::{parked, present, view};
 
 use crate::{Client, Error, Nodes};

@@ -12,11 +12,13 @@ mod member;
 mod pool;
 mod problem;
 mod proof;
+mod proposal;
 mod statement;
 mod status;
 mod time_left;
 mod trial;
 mod upgrade;
+mod verdict;
 
 pub use checkpoint::*;
 pub use excerpt::*;
@@ -28,11 +30,13 @@ pub use member::*;
 pub use pool::*;
 pub use problem::*;
 pub use proof::*;
+pub use proposal::*;
 pub use statement::*;
 pub use status::*;
 pub use time_left::*;
 pub use trial::*;
 pub use upgrade::*;
+pub use verdict::*;
 
 use crate::{Hash, Nonce, NonceTag, PublicKey, Signature};
 use utoipa::{

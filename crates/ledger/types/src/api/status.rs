@@ -206,6 +206,8 @@ pub struct NodeStatus {
     pub leave: Option<Leave>,
     /// The last block on its disk, which may be old.
     pub applied_height: Height,
+    /// That block's timestamp, in Unix milliseconds. Null until the node has opened a state.
+    pub applied_time_ms: Option<u64>,
     /// The finalized blocks that it has heard of and not applied.
     pub lag_blocks: u64,
     /// The time since it last applied a block.

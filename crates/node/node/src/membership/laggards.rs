@@ -20,18 +20,24 @@ pub struct Laggards {
     env: Arc<Env>,
     life: Arc<Life>,
     voting: Arc<Voting>,
-    /// The validators whose latest answer showed a block near this node's.
-    keeping_up: Mutex<BTreeSet<PublicKey>>,
+    /// The blocks by which each one that answered was behind this node.
+    lags: Mutex<BTreeMap<PublicKey, u64>>,
 }
 
 impl Laggards {
     pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>) -> Self {
-        Self { env, life, voting, keeping_up: Mutex::default() }
+        Self { env, life, voting, lags: Mutex::default() }
+    }
+
+    /// The blocks by which a peer was behind this node, if it answered when it was last asked.
+    pub fn lag_of(&self, peer: &PublicKey) -> Option<u64> {
+        self.lags.lock().get(peer).copied()
     }
 
     /// The other validators that vote and keep up.
     pub fn voters(&self) -> BTreeSet<PublicKey> {
-        &self.voting.voters() & &*self.keeping_up.lock()
+        let (voters, lags) = (self.voting.voters(), self.lags.lock());
+        voters.into_iter().filter(|peer| keeps_up(lags.get(peer).copied())).collect()
     }
 
     /// Asks each connected validator for its latest block: once a period while it keeps up, and more often otherwise.
@@ -40,23 +46,24 @@ impl Laggards {
         loop {
             let period = peer_period(self.env.block_time(), self.life.validators());
             let connected = self.voting.connected();
-            self.keeping_up.lock().retain(|peer| connected.contains(peer));
+            self.lags.lock().retain(|peer, _| connected.contains(peer));
             due.retain(|peer, at| connected.contains(peer) || *at == Duration::MAX);
             for peer in connected {
                 if due.get(&peer).is_none_or(|at| *at <= self.env.host.elapsed()) {
                     due.insert(peer, Duration::MAX);
-                    asking.push(async move { (peer, self.keeps_up(exchange, peer, period).await) });
+                    asking.push(async move { (peer, self.ask_lag(exchange, peer, period).await) });
                 }
             }
             let note_answers = async {
-                while let Some((peer, keeps_up)) = asking.next().await {
-                    due.insert(peer, self.env.host.elapsed() + if keeps_up { period } else { period / 10 });
-                    let mut keeping_up = self.keeping_up.lock();
-                    if keeps_up {
-                        keeping_up.insert(peer);
-                    } else {
-                        keeping_up.remove(&peer);
-                    }
+                while let Some((peer, lag)) = asking.next().await {
+                    due.insert(
+                        peer,
+                        self.env.host.elapsed() + if keeps_up(lag) { period } else { period / 10 },
+                    );
+                    match lag {
+                        Some(lag) => self.lags.lock().insert(peer, lag),
+                        None => self.lags.lock().remove(&peer),
+                    };
                 }
                 std::future::pending::<()>().await;
             };
@@ -64,9 +71,9 @@ impl Laggards {
         }
     }
 
-    async fn keeps_up(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> bool {
-        let least = self.life.height().saturating_sub(Height::from(STALE_BLOCKS));
-        self.env.host.timeout(patience, height_of(exchange, peer)).await.flatten() >= Some(least)
+    async fn ask_lag(&self, exchange: &Arc<Exchange>, peer: PublicKey, patience: Duration) -> Option<u64> {
+        let ours = self.life.height();
+        Some(ours.saturating_sub(self.env.host.timeout(patience, height_of(exchange, peer)).await??))
     }
 
     /// Whether a peer applies, within `patience`, a block that neither it nor this node has now.
@@ -83,6 +90,10 @@ impl Laggards {
         };
         self.env.host.timeout(patience, wait).await.flatten().is_some()
     }
+}
+
+fn keeps_up(lag: Option<u64>) -> bool {
+    lag.is_some_and(|blocks| blocks <= u64::from(STALE_BLOCKS))
 }
 
 /// A peer's word is taken unchecked: a Byzantine validator could as well vote now, and stop later.

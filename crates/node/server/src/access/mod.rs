@@ -62,6 +62,8 @@ pub fn audience(method: &Method, route: &str) -> Audience {
         // A witness checks the validator's signature itself.
         ("GET", "/livez" | "/readyz" | "/openapi.json") | ("POST", "/v1/witness") => Audience::Anybody,
         ("GET", "/v1/status") => Audience::MembersAndMonitors,
+        // The dashboard's files hold no data. It shows what the other routes give its reader.
+        ("GET", page) if page == "/" || page.starts_with("/dashboard/") => Audience::MembersAndMonitors,
         ("GET", "/metrics") => Audience::Monitors,
         // These show nothing of any account or payment.
         ("GET", "/v1/genesis" | "/v1/code/{hash}" | "/v1/blocks/{height}")

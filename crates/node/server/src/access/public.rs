@@ -68,6 +68,7 @@ pub fn public_status(status: Status) -> Status {
             identity: node.identity,
             voting: node.voting,
             applied_height: node.applied_height,
+            applied_time_ms: node.applied_time_ms,
             lag_blocks: node.lag_blocks,
             since_last_block_ms: node.since_last_block_ms,
             is_late: node.is_late,

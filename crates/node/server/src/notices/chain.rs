@@ -3,7 +3,7 @@
 use super::{Finding, Kind, words};
 use stepwise_types::{
     Phase, Progress,
-    api::{Flow, HeldCalls, PausedBy, Payments, RecentBlock, Status},
+    api::{Flow, HeldCalls, PausedBy, Payments, RecentBlock, Stage, Status},
 };
 
 /// The blocks that show whether the sweep advances and the budget is kept.
@@ -39,7 +39,7 @@ impl Chain<'_> {
         let age = self.status.node.since_last_block_ms.filter(|_| self.status.node.is_late)?;
         let (age, usual) = (words::time(age), words::time(self.status.block_time_ms));
         Some(
-            Kind::BlocksLate.because(format!("The last block came {age} ago, and one is due every {usual}.")),
+            Kind::BlocksLate.because(format!("The last block came {age} ago, and one is due every {usual}.")).then("See which validators do not vote, and call their operators. If all vote, check this node's network."),
         )
     }
 
@@ -51,7 +51,7 @@ impl Chain<'_> {
             "{over} of the last {} blocks took this node longer than the budget.",
             self.judged().len()
         );
-        (over > 0).then(|| Kind::OverBudget.because(detail))
+        (over > 0).then(|| Kind::OverBudget.because(detail).then("Check this machine's disk and processor. If several validators are slow in a migration, lower its ceiling with `stepwise upgrade pace`."))
     }
 
     fn correction(&self) -> Option<Finding> {
@@ -123,7 +123,12 @@ impl Chain<'_> {
         (waits || refused_percent > 5.0).then(|| {
             let own =
                 format!("This node refuses {refused_percent:.0}% of calls, and holds back {held_back}.");
-            Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status)))
+            Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
+                match self.status.migration.progress.phase {
+                    Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
+                    _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
+                },
+            )
         })
     }
 
@@ -136,7 +141,7 @@ impl Chain<'_> {
                 .because(format!(
                     "The conversion failed on {parked}, so the sweep stopped. A resume would only park more."
                 ))
-                .then(REPAIR),
+                .then(self.repair()),
             Phase::Paused => Kind::Paused
                 .because(format!("The operators paused the sweep. {payments}"))
                 .then("`stepwise upgrade resume` lets it go on."),
@@ -144,7 +149,7 @@ impl Chain<'_> {
                 .because(format!(
                     "The sweep has ended with {parked} parked. Requests that need one are refused."
                 ))
-                .then(REPAIR),
+                .then(self.repair()),
             Phase::Migrating if self.is_still() => Kind::Stuck
                 .because(format!(
                     "The sweep converted no item in {JUDGED_BLOCKS} blocks, and nobody paused it."
@@ -156,9 +161,24 @@ impl Chain<'_> {
                 }),
             Phase::Migrating => {
                 let limit = migration.limited_because.as_ref().map(|it| format!(" {it}"));
-                Kind::Migrating.because(format!("{payments}{}", limit.unwrap_or_default()))
+                let finding = Kind::Migrating.because(format!("{payments}{}", limit.unwrap_or_default()));
+                let call = "If the sweep is too slow, call that validator's operator.";
+                Finding { next_step: migration.held_by.map(|_| call), ..finding }
             }
         })
+    }
+
+    /// The next step for parked items.
+    fn repair(&self) -> &'static str {
+        match self.status.upgrade.as_ref().map(|it| it.stage) {
+            Some(Stage::LockedIn) => "A repair or a return is locked in. Wait for its height.",
+            Some(_) => "A repair or a return is pending. See it through with `stepwise upgrade ready`.",
+            None if self.status.provisional.is_some() => {
+                "Undo the upgrade with `stepwise upgrade return`, or give the output of `stepwise upgrade parked` \
+                 to the module's author for a repair."
+            }
+            None => REPAIR,
+        }
     }
 
     /// Parked items are no progress. A large account's items count only once its job ends.
@@ -180,7 +200,7 @@ impl Chain<'_> {
             let detail = format!(
                 "The conversion failed on {parked}. Requests that need one are refused until a repair."
             );
-            Kind::Parked.because(detail).then(REPAIR)
+            Kind::Parked.because(detail).then(self.repair())
         })
     }
 }

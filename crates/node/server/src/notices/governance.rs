@@ -177,4 +177,5 @@ fn motion(
 ) -> Finding {
     let absent = words::names(not_signed.iter().map(|it| &it.name), operators.saturating_sub(*approvals));
     Kind::MotionOpen.because(format!("{approvals} of {needed} approvals to {summary}. Not signed: {absent}."))
+        .then("Read it in `stepwise upgrade status`, and sign it with `stepwise upgrade approve --motion HASH`.")
 }

@@ -27,13 +27,15 @@ fn condition(node: &NodeStatus) -> Option<Finding> {
     let reason = sentence(node.reason.as_ref()?);
     Some(match node.condition {
         Condition::Serving => return None,
-        Condition::Syncing => Kind::Syncing.because(format!(
-            "{reason} It has block {}, and knows of {} more.",
-            node.applied_height, node.lag_blocks
-        )),
+        Condition::Syncing => Kind::Syncing
+            .because(match node.applied_time_ms {
+                Some(_) => format!("{reason} It has block {}, and knows of {} more.", node.applied_height, node.lag_blocks),
+                None => format!("{reason} It has yet to open or download its state."),
+            })
+            .then("Wait while its height rises. If it names validators that it waits for, call their operators."),
         // Every other reason for a stop comes with its own remedy.
         Condition::Stale if node.reason != Some(Unavailable::Stale.to_string()) => {
-            Kind::Stale.because(reason)
+            Kind::Stale.because(reason).then("Delete nothing, and agree on that remedy with the other operators.")
         }
         Condition::Stale => Kind::Stale
             .because(reason)
@@ -56,6 +58,8 @@ fn margin(voters: &Voters) -> Option<Finding> {
         0 => Kind::NoMargin
             .because(format!("{count}: one more failure stops the chain. Not voting: {absent}."))
             .then("Stop no validator until one of those is back."),
-        _ => Kind::ValidatorsAway.because(format!("{count}: {spare} more may fail. Not voting: {absent}.")),
+        _ => Kind::ValidatorsAway
+            .because(format!("{count}: {spare} more may fail. Not voting: {absent}."))
+            .then("Call their operators. Each one that is away also slows blocks and a sweep."),
     })
 }

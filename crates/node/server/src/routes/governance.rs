@@ -43,16 +43,18 @@ pub async fn upgrade(
     Parameters(wanted): Parameters<MinHeight>,
 ) -> Result<Json<Governance>, Refusal> {
     let state = app.state_from(wanted.min_height)?;
+    let chain = views::governance(&app, &state);
+    app.system.read(&app.node, move || with_decisions(chain, &state).map(Json)).await
+}
+
+/// Adds what takes the disk.
+pub fn with_decisions(mut chain: Governance, state: &stepwise_engine::State) -> Result<Governance, Fault> {
     let latest = (0..state.system().ballots.sequence).rev().take(LISTED_DECISIONS);
-    let mut chain = views::governance(&app, &state);
-    let add_decisions = move || {
-        chain.decisions = latest.filter_map(|it| state.decision(it).transpose()).collect::<Result<_, _>>()?;
-        for upgrade in chain.pending.iter_mut().chain(chain.ended.as_mut().map(|it| &mut it.upgrade)) {
-            upgrade.approvals = state.decision(upgrade.sequence)?.map(|it| it.approvals.len());
-        }
-        Ok::<_, Fault>(Json(chain))
-    };
-    app.system.read(&app.node, add_decisions).await
+    chain.decisions = latest.filter_map(|it| state.decision(it).transpose()).collect::<Result<_, _>>()?;
+    for upgrade in chain.pending.iter_mut().chain(chain.ended.as_mut().map(|it| &mut it.upgrade)) {
+        upgrade.approvals = state.decision(upgrade.sequence)?.map(|it| it.approvals.len());
+    }
+    Ok(chain)
 }
 
 /// Get a decided motion with its approvals

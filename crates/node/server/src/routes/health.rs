@@ -8,30 +8,12 @@ use crate::{
     overview,
     refusal::Refusal,
 };
-use axum::{
-    Extension, Json,
-    extract::State,
-    http::header,
-    response::{Html, IntoResponse},
-};
+use axum::{Extension, Json, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
 use stepwise_types::{
     Genesis,
     api::{Cause, LeaveRequest, NodeStatus, Problem, Status},
 };
-
-const DASHBOARD: &str = concat!(
-    include_str!("../dashboard/page.html"),
-    "<style>",
-    include_str!("../dashboard/style.css"),
-    "</style><script type=\"module\">",
-    include_str!("../dashboard/script.js"),
-    "</script>"
-);
-
-/// The page can reach nothing but this node.
-const POLICY: &str = "default-src 'none'; connect-src 'self'; img-src data:; \
-    script-src 'unsafe-inline'; style-src 'unsafe-inline'; base-uri 'none'; form-action 'none'";
 
 /// Get the latest finalized block, the migration's progress and the pending upgrade
 ///
@@ -110,10 +92,4 @@ pub async fn metrics(State(app): Shared) -> impl IntoResponse {
     let node = status.as_ref().map_or_else(|| overview::node(&app), |status| status.node.clone());
     let page = app.metrics.encode(&node, status.as_ref(), app.node.traffic());
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
-}
-
-/// Get the dashboard
-#[utoipa::path(get, path = "/", responses((status = 200, description = "A page", body = String, content_type = "text/html")))]
-pub async fn dashboard() -> impl IntoResponse {
-    ([(header::CONTENT_SECURITY_POLICY, POLICY)], Html(DASHBOARD))
 }

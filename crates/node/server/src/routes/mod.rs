@@ -1,6 +1,7 @@
 //! Every route, and the lane in which it runs. `access::audience` says who may use it.
 
 mod blocks;
+mod dashboard;
 mod feed;
 mod governance;
 mod health;
@@ -33,7 +34,7 @@ use bytes::Bytes;
 use std::{num::NonZeroU32, sync::Arc};
 use stepwise_types::{
     api::{Cause, MAX_BODY_BYTES, MAX_RECOVERY_BYTES, Problem},
-    limits::MAX_CALL_BYTES,
+    limits::{MAX_CALL_BYTES, MAX_CODE_BYTES},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -53,12 +54,14 @@ const GOVERNING: Limits = Limits { requests: 256, memory_bytes: 32 << 20, reserv
 const RECOVERING: Limits =
     Limits { requests: 4, body_bytes: MAX_RECOVERY_BYTES, memory_bytes: MAX_RECOVERY_BYTES, reserved: true };
 const CHANGING_KEYS: Limits = Limits { body_bytes: 8 << 10, ..GOVERNING };
+const COMPARING: Limits = Limits { requests: 8, body_bytes: MAX_CODE_BYTES, ..GOVERNING };
 const WATCHING: Limits = Limits { requests: 1024, body_bytes: 0, ..GOVERNING };
 
 pub fn router(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Router<Arc<App>> {
     let (router, document) = routes(requests_per_second, lanes).split_for_parts();
     let document = Bytes::from(openapi::finish(document));
     router
+        .merge(dashboard::files())
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .fallback(async |request| refuse(request, Cause::NotFound))
         .method_not_allowed_fallback(async |request| refuse(request, Cause::WrongMethod))
@@ -81,6 +84,8 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         routes!(governance::upgrade),
         routes!(governance::decision),
         routes!(governance::parked),
+        routes!(dashboard::validators),
+        routes!(dashboard::briefing),
     ];
     Routes::with_openapi(openapi::start())
         .merge(lane(SUBMITTING, vec![routes!(ledger::submit)]))
@@ -94,6 +99,7 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         ))
         .merge(lane(COPYING, vec![routes!(blocks::sync), routes!(governance::code)]))
         .merge(lane(GOVERNING, vec![routes!(governance::govern), routes!(health::leave)]))
+        .merge(lane(COMPARING, vec![routes!(dashboard::compare_module)]))
         .merge(lane(CHANGING_KEYS, vec![routes!(members::change_keys)]))
         .merge(lane(RECOVERING, vec![routes!(recovery::testify, recovery::recover)]))
         .merge(lane(witness::LIMITS, vec![routes!(witness::witness)]))
@@ -102,7 +108,7 @@ fn routes(requests_per_second: NonZeroU32, lanes: &mut Lanes) -> Routes {
         // These take no memory and never wait, so nothing may refuse them.
         .routes(routes!(health::live))
         .routes(routes!(health::ready))
-        .routes(routes!(health::dashboard))
+        .routes(routes!(dashboard::dashboard))
 }
 
 fn refuse(request: Request, cause: Cause) -> Refusal {

@@ -11,16 +11,16 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::{check_is_proposed, running_module, short_notice, way_back_closed_by};
+use stepwise_admin::upgrade::{check_is_proposed, proposal_of, running_module, way_back_closed_by};
 use stepwise_author::Report;
 use stepwise_client::{
     Signer,
     governance::{self, Plan, Proposal, Tally, Wish},
 };
 use stepwise_types::{
-    Signing,
+    Hash, Signing,
     api::Governance,
-    governance::{Action, Approval, Mode},
+    governance::{Action, Approval},
 };
 use stepwise_vm::Manifest;
 
@@ -85,7 +85,7 @@ impl Draft {
                 return Ok(());
             }
         };
-        short_notice(&chain, &motion.action).into_iter().for_each(note);
+        chain.short_notice(&motion.action).into_iter().for_each(note);
         let closes_way_back_from = way_back_closed_by(&chain, &motion.action, self.module.as_ref());
         let proposal = Proposal { motion, branch: chain.branch, closes_way_back_from };
         if let Some(path) = &self.out {
@@ -107,7 +107,11 @@ impl Draft {
 #[derive(clap::Args)]
 pub struct Approve {
     /// The proposal file
-    proposal: PathBuf,
+    #[arg(required_unless_present = "motion")]
+    proposal: Option<PathBuf>,
+    /// Sign the open motion with this hash, which the node supplies, instead of a file
+    #[arg(long, value_name = "HASH", conflicts_with_all = ["proposal", "out"])]
+    motion: Option<Hash>,
     /// An operator's key file, or a folder of them
     #[arg(long, visible_alias = "keys", value_name = "PATH")]
     key: PathBuf,
@@ -128,9 +132,13 @@ pub struct Approve {
 
 impl Approve {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let mut proposal = read_proposal(&self.proposal)?;
-        let is_new_code =
-            matches!(proposal.motion.action, Action::Upgrade(terms) if terms.mode != Mode::Return);
+        let mut proposal = match (&self.proposal, self.motion) {
+            (_, Some(hash)) => {
+                proposal_of(&governance::present(&self.connection.for_writing()?).await?, hash)?
+            }
+            (path, None) => read_proposal(path.as_deref().context("give a proposal file, or --motion")?)?,
+        };
+        let is_new_code = proposal.motion.action.new_code().is_some();
         let mut module = self.code.as_deref().map(read_module).transpose()?;
         if let Some(module) = &mut module {
             check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;

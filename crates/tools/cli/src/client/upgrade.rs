@@ -70,7 +70,7 @@ pub enum Command {
         #[command(flatten)]
         connection: Connection,
     },
-    /// Say who is ready for the pending upgrade and why not. Exits 0 only with a quorum
+    /// Give the go or no-go for the pending upgrade, and say who is ready. Exits 0 only with a quorum
     Ready(Ready),
     /// Show open motions, the pending upgrade and the latest decisions
     Status(Connection),
@@ -316,7 +316,11 @@ pub struct Ready {
 impl Ready {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let pending = governance::readiness(&self.connection.for_writing()?, self.wait).await?;
-        output.print(&pending, format!("{}\n{}", text::pending(&pending), text::validators(&pending)))?;
+        let verdict = pending.verdict(self.at_least);
+        let text = [text::pending(&pending), text::validators(&pending), text::verdict(&verdict)].join("\n");
+        let mut document = serde_json::json!(pending);
+        document["verdict"] = serde_json::json!(verdict);
+        output.print(&document, text)?;
         Ok(governance::check_ready(&pending, self.at_least)?)
     }
 }

@@ -7,8 +7,8 @@ use stepwise_client::governance::nothing_pending;
 use stepwise_types::{
     Height, Names, Phase, PublicKey,
     api::{
-        Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, ReadyState, Scheduled,
-        Stage, ValidatorReadiness,
+        self, Ending, Governance, Migration, ParkedItems, PendingUpgrade, ProtocolStatus, ReadyState,
+        Scheduled, Signal, Stage, ValidatorReadiness, Verdict,
     },
     governance::{Action, Motion},
 };
@@ -75,10 +75,7 @@ pub fn motion(motion: &Motion) -> String {
 
 /// The warning beside a motion that makes the provisional upgrade of this height final.
 pub fn closes_way_back(height: Height) -> String {
-    row(
-        "WARNING",
-        format!("enacting this CLOSES THE WAY BACK from the provisional upgrade of height {height}"),
-    )
+    row("WARNING", api::closes_way_back(height))
 }
 
 pub fn action(action: &Action) -> String {
@@ -148,7 +145,23 @@ pub fn validators(pending: &PendingUpgrade) -> String {
     pending.validators.iter().map(readiness).collect::<Vec<_>>().join("\n")
 }
 
+/// The go or no-go, and each reason for it.
+pub fn verdict(verdict: &Verdict) -> String {
+    let mut rows = vec![row("verdict", format!("{}. {}", verdict.headline, verdict.outlook))];
+    for reason in &verdict.reasons {
+        let label = match reason.signal {
+            Signal::NoGo => "  NO-GO",
+            Signal::Caution => "  CAUTION",
+            Signal::Go => "  ok",
+        };
+        rows.push(row(label, &reason.detail));
+        rows.extend(reason.next_step.map(|next_step| row("    next", next_step)));
+    }
+    rows.join("\n")
+}
+
 pub fn governance(chain: &Governance) -> String {
+    let action = |action: &Action| action.in_words(&chain.names);
     let mut rows = vec![
         row("height", chain.height),
         row("code", chain.code_hash),
@@ -159,6 +172,7 @@ pub fn governance(chain: &Governance) -> String {
     rows.extend(
         chain.pending.iter().flat_map(|it| &it.validators).filter(|it| !it.is_ready_now()).map(readiness),
     );
+    rows.extend(chain.pending.as_ref().map(|it| verdict(&it.verdict(None))));
     rows.extend(protocol(&chain.rules));
     rows.extend(chain.roster_change.iter().flat_map(|change| scheduled(change, &"a new roster")));
     rows.extend(chain.provisional.map(|it| row("provisional", it)));

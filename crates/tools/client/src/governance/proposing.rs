@@ -4,36 +4,7 @@ use super::{Plan, Wish, plan, present};
 use crate::Nodes;
 use anyhow::{Result, ensure};
 use std::{num::ParseIntError, str::FromStr};
-use stepwise_types::{
-    Hash, Height, Signing,
-    api::Governance,
-    encode,
-    governance::{Action, Approval, Motion},
-    limits::MAX_MOTION_BYTES,
-};
-
-/// A motion as operators pass it round.
-#[derive(serde::Serialize, serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Proposal {
-    /// The motion.
-    #[serde(flatten)]
-    pub motion: Motion,
-    /// As in [`Governance::branch`], when it was drafted.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub branch: Option<Hash>,
-    /// The height of the provisional upgrade that enacting it would make final, as its drafter saw the chain. It is
-    /// for operators who sign offline, and no approval covers it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub closes_way_back_from: Option<Height>,
-}
-
-impl Proposal {
-    /// One operator's approval of it.
-    pub fn approve<K: Signing>(&self, key: &K) -> Result<Approval, K::Error> {
-        self.motion.approve_with(self.branch, key)
-    }
-}
+use stepwise_types::{Height, api::Governance, encode, governance::Action, limits::MAX_MOTION_BYTES};
 
 /// The height of a change, written `HEIGHT` or `+BLOCKS`.
 #[derive(Clone, Copy)]

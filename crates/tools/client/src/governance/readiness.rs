@@ -2,7 +2,7 @@
 
 use super::{Failure, nothing_pending, views::present_from};
 use crate::Nodes;
-use stepwise_types::api::PendingUpgrade;
+use stepwise_types::api::{PendingUpgrade, Signal};
 use tokio::time::Instant;
 
 /// The pending upgrade as it stands now, or after `wait`ing until a quorum is ready or the deadline has passed.
@@ -21,7 +21,7 @@ pub async fn readiness(nodes: &Nodes, wait: bool) -> Result<PendingUpgrade, Fail
 /// Fails unless a quorum is ready, and `at_least` so many.
 pub fn check_ready(pending: &PendingUpgrade, at_least: Option<usize>) -> Result<(), Failure> {
     let (ready, needed) = (pending.ready_now(), pending.needed.max(at_least.unwrap_or(0)));
-    if ready < needed {
+    if pending.verdict(at_least).signal == Signal::NoGo {
         return Err(Failure::RuledOut(format!("{ready} validators are ready, and {needed} must be")));
     }
     if needed > pending.needed && pending.down.is_none() {

@@ -1,0 +1,70 @@
+//! A motion before it is signed, and what its signers are warned of.
+
+use super::Governance;
+use crate::{
+    Hash, Height, Signing,
+    governance::{Action, Approval, Mode, Motion},
+};
+
+/// A motion as operators pass it round.
+#[derive(serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    /// The motion.
+    #[serde(flatten)]
+    pub motion: Motion,
+    /// As in [`Governance::branch`], when it was drafted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub branch: Option<Hash>,
+    /// The height of the provisional upgrade that enacting it would make final, as its drafter saw the chain. It is
+    /// for operators who sign offline, and no approval covers it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub closes_way_back_from: Option<Height>,
+}
+
+impl Proposal {
+    /// One operator's approval of it.
+    pub fn approve<K: Signing>(&self, key: &K) -> Result<Approval, K::Error> {
+        self.motion.approve_with(self.branch, key)
+    }
+}
+
+impl Action {
+    /// The module that it would run, unless it only returns to an earlier one.
+    pub fn new_code(&self) -> Option<Hash> {
+        let Self::Upgrade(terms) = self else { return None };
+        (terms.mode != Mode::Return).then_some(terms.code_hash)
+    }
+}
+
+/// The warning beside a motion that makes the provisional upgrade of this height final.
+pub fn closes_way_back(height: Height) -> String {
+    format!("enacting this CLOSES THE WAY BACK from the provisional upgrade of height {height}")
+}
+
+impl Governance {
+    /// Whether a migration is open.
+    pub fn is_migrating(&self) -> bool {
+        self.migration.enactment_height.is_some() && self.migration.finish_height.is_none()
+    }
+
+    /// The height of the provisional upgrade that enacting `action` would make final. Of a repair, only its module tells.
+    pub fn way_back_closed_by(&self, action: &Action, module_closes: bool) -> Option<Height> {
+        let Action::Upgrade(terms) = action else { return None };
+        let closes = (terms.layout > self.layout || module_closes) && terms.mode != Mode::Return;
+        self.provisional.filter(|_| closes).map(|it| it.enactment_height)
+    }
+
+    /// Says so if an upgrade's height leaves the validators too little time to try it on every item.
+    pub fn short_notice(&self, action: &Action) -> Option<String> {
+        let Action::Upgrade(terms) = action else { return None };
+        let (left, needed) = (terms.height.saturating_sub(self.height), self.trial_notice_blocks);
+        (terms.gets_full_trial(self.is_migrating()) && left < needed).then(|| {
+        format!(
+                "the notice is too short for a full trial: that takes about {needed} blocks from the upload, and height {} is \
+                 {left} away. Validators will report on what they have covered by then",
+            terms.height
+        )
+    })
+    }
+}
