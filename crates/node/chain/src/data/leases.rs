@@ -9,7 +9,7 @@ use std::{
     collections::BTreeMap,
     time::{Duration, SystemTime},
 };
-use stepwise_types::Height;
+use stepwise_types::{Height, limits::EXPIRY_WINDOW};
 
 const MAX_LEASES: usize = 4;
 
@@ -21,6 +21,9 @@ const YIELD_IDLE: Duration = Duration::from_secs(5);
 
 /// Enough for 900 GB at 200 Mbit/s. A download that takes longer goes on from a newer state.
 const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
+
+/// The most blocks that a lease keeps from being pruned. The receipts of so many stay anyway.
+const MAX_WANTED_BLOCKS: u64 = EXPIRY_WINDOW;
 
 struct Lease {
     version: Version,
@@ -90,6 +93,12 @@ impl Leases {
     /// The latest height that is leased.
     pub fn newest(&self) -> Option<Height> {
         self.held.keys().next_back().copied()
+    }
+
+    /// The first block that a peer will need after its download. It would have to download again if that were pruned,
+    /// and so for ever. Only recent states count, so that a slow peer cannot make the history grow.
+    pub fn first_wanted(&self, last: Height) -> Option<Height> {
+        self.held.range(last.saturating_sub(MAX_WANTED_BLOCKS)..).next().map(|(height, _)| height + 1)
     }
 
     /// Ends the leases that are too old, idle or costly.

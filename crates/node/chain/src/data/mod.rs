@@ -307,7 +307,8 @@ impl Data {
     pub fn prune(&self) -> Result<()> {
         let mut archive = self.0.archive.lock();
         archive.iter_mut().try_for_each(|archive| archive.keep_blocks(&self.0.history))?;
-        self.0.history.prune_after(self.0.durable.load(Relaxed))
+        let wanted = self.0.history.last().and_then(|last| self.leases().first_wanted(last));
+        self.0.history.prune_after(self.0.durable.load(Relaxed), wanted.unwrap_or(Height::MAX))
     }
 
     /// The latest durable state, if there is one.

@@ -16,7 +16,7 @@ impl History {
     /// Removes some of the oldest files if the history is over its budget. The headers and receipts of
     /// the expiry window always stay. It syncs first, so that no crash takes away what is left.
     pub fn prune(&self) -> Result<()> {
-        self.prune_after(Height::MAX)
+        self.prune_after(Height::MAX, Height::MAX)
     }
 
     /// How much it keeps.
@@ -24,8 +24,9 @@ impl History {
         self.0.retention
     }
 
-    /// The same as [`Self::prune`] for a node that a power cut may take back to the state at `durable`.
-    pub(crate) fn prune_after(&self, durable: Height) -> Result<()> {
+    /// The same as [`Self::prune`] for a node that a power cut may take back to the state at `durable`. It keeps
+    /// the blocks from `wanted` on.
+    pub(crate) fn prune_after(&self, durable: Height, wanted: Height) -> Result<()> {
         let mut tail = self.writable_tail()?;
         let Tail::Header(last, _) = *tail else { return Ok(()) };
         self.sync_logs().inspect_err(|_| *tail = Tail::Closed)?;
@@ -52,7 +53,7 @@ impl History {
             }
             let candidates = kept_blocks.iter().filter_map(|&(log, kept)| {
                 let first = log.first_after_pruning()?;
-                (first <= (last + 1).saturating_sub(kept).min(kept_from)).then_some((first, log))
+                (first <= (last + 1).saturating_sub(kept).min(kept_from).min(wanted)).then_some((first, log))
             });
             match candidates.min_by_key(|&(first, _)| first) {
                 Some((_, log)) if self.disk_bytes() > budget => {

@@ -9,6 +9,7 @@ mod golden;
 mod histories;
 mod history;
 mod history_archive;
+mod leases;
 mod mending;
 mod room;
 mod snapshot;
