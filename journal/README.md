@@ -148,6 +148,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
 | [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
 | [replaced-tests-dashboard.md](decisions/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
+| [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of the test edits from e6281fd2 to 5ea7f540 |
 
 ## Bugs
 
@@ -239,6 +240,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [examples-hid-a-trap-in-the-cells.md](bugs/checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
 | [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
 | [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
+| [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
 
 ### Clients
 
@@ -570,3 +572,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sync-starts-over.md](bugs/storage/sync-starts-over.md) | A slow state sync started from nothing, again and again |
 | [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
 | [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
+| [sync-that-never-ends.md](bugs/storage/sync-that-never-ends.md) | A node downloaded the state again and again |

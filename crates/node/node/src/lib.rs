@@ -24,7 +24,7 @@
 /// Runs loops side by side until the first one ends. The others cannot, and a message for one does not poll them all.
 macro_rules! together {
     ($first:expr, $($endless:expr),+ $(,)?) => {{
-        let mut endless = futures::stream::FuturesUnordered::from_iter([$(futures::FutureExt::boxed($endless)),+]);
+        let mut endless = futures::stream::FuturesUnordered::from_iter([$(stepwise_host::sim::in_order($endless)),+]);
         tokio::select! {
             biased;
             result = $first => result,

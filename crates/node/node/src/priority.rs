@@ -1,12 +1,13 @@
 //! Keeps other work from slowing a block down when the cores are busy.
 //!
-//! Work that comes in pieces waits for a gap between blocks. The rest runs on threads of lower priority.
+//! Work that comes in pieces waits for a gap between blocks. The rest runs on threads of lower priority, except in a
+//! simulation, which has one thread.
 
 use rayon::{BroadcastContext, ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::LazyLock, time::Duration};
 use stepwise_engine::CALLS_PER_THREAD;
-use stepwise_host::Host;
+use stepwise_host::{Host, sim::is_simulating};
 
 /// How often waiting work looks for a gap.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -38,6 +39,9 @@ fn base() -> i32 {
 
 /// Runs `work` on a thread that gives way to blocks.
 pub(crate) fn in_background<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    if is_simulating() {
+        return work();
+    }
     std::thread::scope(|scope| {
         let thread = scope.spawn(|| {
             give_way_to_blocks();
@@ -56,6 +60,10 @@ pub(crate) fn on_staging_threads(work: impl FnOnce() + Send) -> Duration {
         let builder = builder.thread_name(|_| "staging".to_owned()).start_handler(|_| give_way_to_blocks());
         builder.build().expect("cannot start the threads for staging")
     });
+    if is_simulating() {
+        work();
+        return Duration::ZERO;
+    }
     let spent = || {
         let own = |_: BroadcastContext<'_>| {
             Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
@@ -84,7 +92,7 @@ pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
             ThreadPoolBuilder::new().num_threads(trial_threads()).thread_name(|_| TRIAL_THREAD.to_owned());
         builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
     });
-    POOL.install(work)
+    if is_simulating() { work() } else { POOL.install(work) }
 }
 
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a
@@ -95,7 +103,7 @@ pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Sen
         let builder = builder.thread_name(|index| format!("aside-{index}"));
         builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
     });
-    if transactions <= CALLS_PER_THREAD { work() } else { THREADS.install(work) }
+    if transactions <= CALLS_PER_THREAD || is_simulating() { work() } else { THREADS.install(work) }
 }
 
 /// Starts `work` on a pool of threads that run only where a core has nothing else to do, so nothing may wait for it.
@@ -106,7 +114,9 @@ pub(crate) fn on_idle_cores(work: impl FnOnce() + Send + 'static) {
         let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "idle".to_owned());
         Some(builder.start_handler(|_| give_way_to_all()).build().expect("threads can be started"))
     });
-    if let Some(pool) = &*POOL {
+    if !is_simulating()
+        && let Some(pool) = &*POOL
+    {
         pool.spawn(work);
     }
 }

@@ -4,6 +4,7 @@ use crate::{Counts, Record, Scenario, check, clock, run};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, fmt, ops::Range, panic, thread, time::Duration};
 use stepwise_host::sim::{self, Sim};
+use stepwise_types::Hash;
 
 /// A run's futures are large, and a runtime's call needs 1 MiB of its own.
 const STACK_BYTES: usize = 32 << 20;
@@ -16,9 +17,13 @@ pub fn simulate(scenario: Scenario) -> Record {
         tracing::info!(?scenario);
         run::play(sim, scenario).await
     };
-    // With one thread, parallel work reaches the disks in the same order every time.
+    on_one_thread(|| sim::run(seed, play))
+}
+
+/// With one thread, parallel work reaches the disks in the same order every time, on any machine.
+pub(crate) fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(STACK_BYTES);
-    threads.build().expect("a thread can be started").install(|| sim::run(seed, play))
+    threads.build().expect("a thread can be started").install(work)
 }
 
 /// The result of a range of seeds. It displays as one line.
@@ -30,6 +35,8 @@ pub struct Summary {
     pub counts: Counts,
     /// The longest time from healing to a finalized block, and its seed.
     pub slowest_resumption: (Duration, u64),
+    /// A digest of every scheduling decision in the runs that did not panic. It is the same on every machine.
+    pub fingerprint: u64,
     /// What went wrong, by seed.
     pub failures: BTreeMap<u64, String>,
 }
@@ -76,6 +83,7 @@ fn panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
 impl Summary {
     fn add(&mut self, seed: u64, record: Record) {
         self.slowest_resumption = self.slowest_resumption.max((record.resumed_after, seed));
+        self.fingerprint ^= u64::from_be_bytes(Hash::of(record.fingerprint.as_bytes()).0.as_chunks().0[0]);
         for (name, count) in record.counts {
             *self.counts.entry(name).or_default() += count;
         }
@@ -86,7 +94,7 @@ impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (failed, (time, seed)) = (Vec::from_iter(self.failures.keys()), self.slowest_resumption);
         write!(f, "{} seeds, {} failed {failed:?}; ", self.seeds, failed.len())?;
-        write!(f, "slowest resumption {time:.1?} (seed {seed})")?;
+        write!(f, "fingerprint {:016x}; slowest resumption {time:.1?} (seed {seed})", self.fingerprint)?;
         self.counts.iter().try_for_each(|(name, count)| write!(f, "; {count} {name}"))
     }
 }

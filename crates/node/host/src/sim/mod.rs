@@ -21,6 +21,7 @@ mod wake;
 pub use clock::KeptClock;
 pub use disk::DiskImage;
 pub use votes::{Choice, SignedVote};
+pub use wake::{in_order, is_simulating};
 
 use crate::{Host, runtime::Context};
 use commonware_runtime::{Clock, Runner, Spawner, Supervisor, deterministic};

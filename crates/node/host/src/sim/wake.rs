@@ -4,6 +4,7 @@
 //! scheduler's choices follow from that order. So the wakes that one task causes are collected, and
 //! passed on in the order in which the woken tasks were made.
 
+use futures::{FutureExt, future::BoxFuture};
 use std::{
     cell::{Cell, RefCell},
     collections::BTreeMap,
@@ -18,7 +19,17 @@ thread_local! {
     static WOKEN: RefCell<Option<BTreeMap<u64, Waker>>> = const { RefCell::new(None) };
 }
 
-/// A whole task, whose wakes are put in order.
+/// Whether this thread is running a simulated task. That must hand no work to other threads, whose timing no seed decides.
+pub fn is_simulating() -> bool {
+    WOKEN.with_borrow(Option::is_some)
+}
+
+/// Boxes a future for a `FuturesUnordered`, which polls in the order of the wakes. A simulation puts those in order too.
+pub fn in_order<'a, T>(future: impl Future<Output = T> + Send + 'a) -> BoxFuture<'a, T> {
+    if is_simulating() { ordered(future).boxed() } else { future.boxed() }
+}
+
+/// A future with a waker of its own, whose wakes are put in order.
 pub struct Ordered<F> {
     task: Option<Pin<Box<F>>>,
     number: u64,
@@ -56,10 +67,10 @@ struct Relay {
 
 impl Wake for Relay {
     fn wake(self: Arc<Self>) {
-        WOKEN.with_borrow_mut(|woken| match woken {
-            Some(woken) => drop(woken.insert(self.number, self.waker.clone())),
-            None => self.waker.wake_by_ref(),
-        });
+        let collect = |woken: &mut BTreeMap<_, _>| woken.insert(self.number, self.waker.clone());
+        if WOKEN.with_borrow_mut(|woken| woken.as_mut().map(collect)).is_none() {
+            self.waker.wake_by_ref();
+        }
     }
 }
 
@@ -88,8 +99,8 @@ impl Drop for Batch {
 
 #[cfg(test)]
 mod tests {
-    use crate::sim::run;
-    use futures::future::join_all;
+    use crate::sim::{in_order, run};
+    use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
     use std::time::Duration;
     use tokio::sync::watch;
 
@@ -108,5 +119,19 @@ mod tests {
             })
         };
         assert_eq!(play(), play());
+    }
+
+    #[test]
+    fn receivers_of_one_watch_in_one_task_wake_in_order() {
+        run(1, async |_| {
+            let sender = watch::Sender::new(());
+            let mut waits = FuturesUnordered::from_iter((0..32).map(|number| {
+                let mut receiver = sender.subscribe();
+                in_order(async move { receiver.changed().await.map(|()| number).unwrap() })
+            }));
+            assert_eq!(waits.next().now_or_never(), None);
+            sender.send_replace(());
+            assert_eq!(waits.collect::<Vec<_>>().await, Vec::from_iter(0..32));
+        });
     }
 }

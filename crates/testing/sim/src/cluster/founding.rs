@@ -1,7 +1,10 @@
 //! The keys and accounts of scripted tests, and their start.
 
 use super::{Cluster, Folders, Settings};
-use crate::modules::{V1, runtimes};
+use crate::{
+    modules::{V1, runtimes},
+    seeds::on_one_thread,
+};
 use serde_json::json;
 use std::{collections::BTreeMap, time::Duration};
 use stepwise_chain::{Data, Options, Snapshot};
@@ -82,12 +85,12 @@ pub fn seeds(variable: &str, test: u64, tests: u64) -> impl Iterator<Item = u64>
 }
 
 /// Runs a test on four serving validators, and checks at the end that nothing went wrong.
-pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
+pub fn simulate(seed: u64, test: impl AsyncFnOnce(&mut Cluster) + Send) -> String {
     simulate_with(4, seed, test)
 }
 
 /// The same, with any number of validators.
-pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut Cluster)) -> String {
+pub fn simulate_with(validators: usize, seed: u64, test: impl AsyncFnOnce(&mut Cluster) + Send) -> String {
     simulate_on(Protocol::newest(), validators, seed, test)
 }
 
@@ -96,7 +99,7 @@ pub fn simulate_on(
     protocol: Protocol,
     validators: usize,
     seed: u64,
-    test: impl AsyncFnOnce(&mut Cluster),
+    test: impl AsyncFnOnce(&mut Cluster) + Send,
 ) -> String {
     simulate_from(genesis_folder(), protocol, validators, seed, test)
 }
@@ -107,7 +110,7 @@ pub fn simulate_from(
     protocol: Protocol,
     validators: usize,
     seed: u64,
-    test: impl AsyncFnOnce(&mut Cluster),
+    test: impl AsyncFnOnce(&mut Cluster) + Send,
 ) -> String {
     let genesis = Genesis {
         operators: operators().map(|key| key.public()).into(),
@@ -116,11 +119,9 @@ pub fn simulate_from(
         ..snapshot.genesis().clone()
     };
     let seeded = Folders::default();
-    Data::open(seeded.storage().disks, &genesis, runtimes(), Options::default())
-        .unwrap()
-        .found(&snapshot)
-        .unwrap();
-    sim::run(seed, |sim| async move {
+    let data = Data::open(seeded.storage().disks, &genesis, runtimes(), Options::default()).unwrap();
+    on_one_thread(move || drop(data.found(&snapshot).unwrap()));
+    let play = |sim| async move {
         let mut cluster = Cluster::new(sim, genesis);
         for _ in 0..validators {
             cluster.add(seeded.copy());
@@ -136,5 +137,6 @@ pub fn simulate_from(
             assert_eq!(cluster.sim.double_votes(), []);
         }
         cluster.sim.fingerprint()
-    })
+    };
+    on_one_thread(|| sim::run(seed, play))
 }

@@ -9,7 +9,7 @@ use stepwise_types::{Protocol, limits::EXPIRY_WINDOW};
 pub const FOUNDERS: &[usize] = &[0, 1, 2, 3];
 
 /// Runs a story on the newest protocol, and on the second with a given-up branch whose older blocks are pruned.
-fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64)) {
+fn each_way(story: impl AsyncFn(&mut Cluster, &[Backup], u64) + Sync) {
     let second = Protocol::numbered(2).unwrap();
     for (protocol, length) in [(Protocol::newest(), 60), (second, 2 * EXPIRY_WINDOW)] {
         simulate_on(protocol, 4, 1, async |cluster| {
@@ -86,7 +86,7 @@ async fn see_it_halt(cluster: &mut Cluster, index: usize) {
     assert_eq!(cluster.balance(follower, "a1").await, cluster.balance(0, "a1").await);
 }
 
-fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery)) {
+fn pass_a_given_up_change_again(amend: impl Fn(&mut Recovery) + Sync) {
     each_way(async |cluster, backups, length| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.change(all, &new, &[]).await;

@@ -254,7 +254,7 @@ impl Story<'_> {
     }
 }
 
-fn tell(seeds: impl Iterator<Item = u64>, plot: impl AsyncFn(&mut Story)) {
+fn tell(seeds: impl Iterator<Item = u64>, plot: impl AsyncFn(&mut Story) + Sync) {
     for seed in seeds {
         println!("seed {seed}");
         simulate(seed, async |cluster| {

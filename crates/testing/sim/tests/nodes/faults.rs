@@ -12,7 +12,7 @@ const ALL: &[usize] = &[0, 1, 2, 3];
 const OTHERS: &[usize] = &[0, 1, 2];
 
 /// Runs a fault just after enactment, and then demands that every node finishes the migration.
-fn in_mid_migration(seed: u64, fault: impl AsyncFnOnce(&mut Cluster)) {
+fn in_mid_migration(seed: u64, fault: impl AsyncFnOnce(&mut Cluster) + Send) {
     simulate(seed, async |cluster| {
         let enactment = cluster.upgrade().await;
         cluster.traffic(enactment - cluster.height(0).unwrap(), ALL).await;

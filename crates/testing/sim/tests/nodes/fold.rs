@@ -18,7 +18,7 @@ const LARGE: usize = 60;
 
 /// Runs `test` under protocols 2 and 3, in a fold of so many `steps` a block whose cursor hardly moves. Account
 /// number `n` has `holds[n]` holds of one cent.
-fn in_a_fold(holds: &[usize], steps: u32, test: impl AsyncFn(&mut Cluster)) {
+fn in_a_fold(holds: &[usize], steps: u32, test: impl AsyncFn(&mut Cluster) + Sync) {
     for protocol in &Protocol::known()[1..] {
         simulate_from(genesis_of(2000, 100_000_000, STEP_WEIGHT), *protocol, 4, 1, async |cluster| {
             before_a_fold(cluster, holds).await;

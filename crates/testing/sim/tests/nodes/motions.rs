@@ -72,7 +72,7 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
 }
 
 /// Four validators on protocol 2, and two newcomers that lack the newest.
-fn with_older_newcomers(seed: u64, test: impl AsyncFnOnce(&mut Cluster, &[usize])) {
+fn with_older_newcomers(seed: u64, test: impl AsyncFnOnce(&mut Cluster, &[usize]) + Send) {
     simulate_on(Protocol::numbered(2).unwrap(), 4, seed, async |cluster| {
         let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
         cluster.seem_older(&new).await;

@@ -265,7 +265,7 @@ fn a_validator_that_forwards_a_former_members_transactions_is_heard_but_not_a_fo
 }
 
 /// Blocks run one of the largest calls, so nodes refuse most of a flood. Or they run about 8 MiB, and nodes take it all.
-fn simulate_flood(seed: u64, test: impl AsyncFn(&mut Cluster, PublicKey)) {
+fn simulate_flood(seed: u64, test: impl AsyncFn(&mut Cluster, PublicKey) + Sync) {
     for has_room in [false, true] {
         let genesis = if has_room { genesis_of(ACCOUNTS, 300_000_000, 1_000_000) } else { genesis_folder() };
         simulate_from(genesis, Protocol::newest(), 4, seed, async |cluster| {

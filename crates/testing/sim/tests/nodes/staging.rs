@@ -69,7 +69,7 @@ fn cost(effort: Effort, percent: u32) -> Duration {
 }
 
 /// Runs `test` just after H, on machines with these costs, and then finishes the migration. Gives its blocks.
-fn migrate(percents: [u32; 4], test: impl AsyncFnOnce(&mut Cluster, Height)) -> u64 {
+fn migrate(percents: [u32; 4], test: impl AsyncFnOnce(&mut Cluster, Height) + Send) -> u64 {
     migrate_under(Protocol::newest(), 160_000, percents, test)
 }
 
@@ -77,7 +77,7 @@ fn migrate_under(
     protocol: Protocol,
     accounts: u64,
     percents: [u32; 4],
-    test: impl AsyncFnOnce(&mut Cluster, Height),
+    test: impl AsyncFnOnce(&mut Cluster, Height) + Send,
 ) -> u64 {
     let mut blocks = 0;
     simulate_from(genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT), protocol, 4, 31, async |cluster| {
@@ -198,7 +198,7 @@ fn a_cheap_adopted_step_draws_no_dear_unstaged_one_after_it() {
 }
 
 /// The block that was being voted on was sized for what all had staged, and all have lost that.
-fn lose_power_in_a_vote(keeps_marks: bool, then: impl AsyncFnOnce(&Cluster, Height)) {
+fn lose_power_in_a_vote(keeps_marks: bool, then: impl AsyncFnOnce(&Cluster, Height) + Send) {
     let percents = [100, 100, 130, 200];
     migrate(percents, async |cluster, enactment| {
         cluster.sim.set_delay(Duration::from_millis(100)..=Duration::from_millis(120));

@@ -16,8 +16,8 @@ use stepwise_sim::{Counts, Scenario, run_seeds};
 /// Runs seeds side by side. Each must keep every promise, and each of `events` must occur in one.
 fn pass(scenario: impl Fn(u64) -> Scenario + Sync, seeds: Range<u64>, events: &[&str]) -> Counts {
     let threads = thread::available_parallelism().unwrap().get().min(4);
-    let summary = run_seeds(scenario, seeds, threads, |seed, failure| eprintln!("seed {seed}: {failure}"));
-    assert!(summary.failures.is_empty(), "{summary}");
+    let summary = run_seeds(scenario, seeds, threads, |_, _| {});
+    assert!(summary.failures.is_empty(), "{summary}\n{:#?}", summary.failures);
     assert_occurred(&summary.counts, events);
     summary.counts
 }

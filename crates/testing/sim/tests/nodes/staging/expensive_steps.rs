@@ -43,7 +43,7 @@ fn hold_up_stager(cluster: &Cluster, percent: u32, steps_in_budget: u32) {
     });
 }
 
-fn simulate(test: impl AsyncFnOnce(&mut Cluster)) {
+fn simulate(test: impl AsyncFnOnce(&mut Cluster) + Send) {
     simulate_from(genesis_of(12_000, 100_000_000, STEP_WEIGHT), Protocol::newest(), 4, 1, test);
 }
 

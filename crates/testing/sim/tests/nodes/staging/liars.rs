@@ -74,7 +74,7 @@ impl App for Liar {
 fn lie(
     percents: [u32; 4],
     (most_steps, extra_steps): (u32, u32),
-    check: impl FnOnce(&Cluster, Height, [Duration; 4]),
+    check: impl FnOnce(&Cluster, Height, [Duration; 4]) + Send,
 ) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {

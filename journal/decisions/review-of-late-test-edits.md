@@ -1,0 +1,15 @@
+# A second reading of the test edits from e6281fd2 to 5ea7f540
+
+A model that wrote none of these edits read each beside its test. It ran none of them.
+
+| Test | Edit | Verdict |
+|---|---|---|
+| `test_a_page_that_says_200_is_no_answer_and_a_body_limit_is_named` | `status` goes from the web page to one sound node, and no longer to the balancer. A new `query` goes through the balancer | As strict about its subject. It no longer demands that `status` succeeds through a balancer with useless nodes, which depended on the balancer's turn, since `status` asks once |
+| `a_large_account_has_its_rows_at_every_block_of_its_job` | Its fixture scales the step's weight with the block time itself | As strict. Short blocks had got larger steps, and the test still demands a job of several blocks |
+| `test_a_panic_whose_report_nobody_reads_still_starts_the_node_again` | It spoils the packed blocks, since the old folders are gone | As strict. It still demands the panic and the restart |
+| The tests of witnesses | Their nodes open their API | As strict. Access is not their subject, and no assertion changed |
+| The fuzz harness for disks | It stops when no file is left, where it divided by zero | As strict. It picks the same files |
+| The example `capture-in-full` | A stranger hears `the hold does not exist` | As strict. The rule changed on purpose, and the call must still fail |
+| The excerpts' unit tests | They pass a new argument | As strict |
+
+The other edits only add checks: three unit tests of excerpts, five steps of the example `exchange`, `test_clearing_privacy.py`, and assertions in `test_keys.py` and `test_statements.py`.
