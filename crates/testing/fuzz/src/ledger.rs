@@ -8,7 +8,9 @@ use std::sync::LazyLock;
 use stepwise_engine::{ApplyError, QueryError, State};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
-    Block, Nonce, Transaction, encode,
+    Block, BlockTimeChange, Nonce, Transaction,
+    due::Due,
+    encode,
     governance::{Action, Ceiling, Message, Mode, Motion, Readiness, Upgrade},
 };
 
@@ -53,8 +55,44 @@ pub fn calls() -> Vec<Vec<u8>> {
 
 /// Any text as a member's call, and as a query.
 pub fn call(input: &[u8]) {
+    call_on(&*CHAINS, input);
+}
+
+pub fn clearing_calls() -> Vec<Vec<u8>> {
+    let (owner, price) = (member().public(), json!({"amount": "1"}));
+    let calls = [
+        json!({"place_hold": {"account": "a1", "hold": 9, "amount": 5, "expires_ms": 0, "to": "a2"}}),
+        json!({"transfer": {"from": "a1", "to": "a2", "amount": 1, "reference": "INV-7"}}),
+        json!({"batch": {"transfers": [{"from": "a1", "to": "MR00000000000000001", "amount": "1"}]}}),
+        json!({"capture": {"account": "a0", "hold": "1", "to": "a1"}}),
+        json!({"exchange": {"account": "a0", "hold": "1", "amount": "5", "to": "a1", "price": price}}),
+        json!({"redeem": {"currency": "USD", "from": "a1", "amount": "1"}}),
+        json!({"set_limit": {"account": "a1", "floor": "9"}}),
+        json!({"merge": {"account": "a0", "into": "a1"}}),
+        json!({"accounts": {"owner": owner, "after": "a0", "limit": 2}}),
+        json!({"position": {"owner": owner}}),
+    ];
+    calls.map(|call| call.to_string().into_bytes()).into()
+}
+
+/// The same under the modules that have registers and schedules.
+pub fn clearing_call(input: &[u8]) {
+    static LATER: LazyLock<[Chain; 2]> = LazyLock::new(|| {
+        ["marrow-v4.1", "marrow-jobs"].map(|last| {
+            let mut chain = Chain::on_v2(&accounts(5, 3));
+            for module in ["marrow-v3", "marrow-v4", last] {
+                chain.prepare(module);
+                chain.sweep();
+            }
+            chain
+        })
+    });
+    call_on(&*LATER, input);
+}
+
+fn call_on(chains: &[Chain], input: &[u8]) {
     let Ok(text) = str::from_utf8(input) else { return };
-    for Chain { state, .. } in &*CHAINS {
+    for Chain { state, .. } in chains {
         match state.query(text) {
             Ok(answer) => drop(serde_json::from_str::<serde_json::Value>(&answer).unwrap()),
             Err(QueryError::Rejected(reason)) => {
@@ -124,7 +162,16 @@ pub fn blocks() -> Vec<Vec<u8>> {
     // The message that is smallest on the wire, many times over.
     let mut flood = blocks[0].clone();
     flood.body.governance = vec![Message::Upload(Vec::new()); 100_000];
-    blocks.push(flood);
+    let (mut later, branch) = (blocks[0].clone(), Some(blocks[0].header.hash()));
+    let (chain_id, key) = (CHAINS[0].state.chain_id(), validator(0));
+    let lasting = Transaction { starts: Some(1), ..later.body.transactions[0].clone() };
+    later.body.transactions =
+        [member(), validator(9)].map(|it| lasting.clone().signed_by(chain_id, &it)).into();
+    later.body.governance = vec![
+        Message::Due(Due { schedule: 3, passed: 2, skipped: vec![1] }),
+        Message::Readiness(Readiness::sign(chain_id, &key, 0, None).on_branch(branch, &key)),
+    ];
+    blocks.extend([flood, later]);
     blocks.iter().map(encode).collect()
 }
 
@@ -155,10 +202,12 @@ pub fn agendas() -> Vec<Vec<u8>> {
         Action::MemberKeys(two_keys()),
         Action::Cancel,
         Action::Confirm(6),
+        Action::BlockTime(BlockTimeChange { block_time_ms: 100, height: 20 }),
         // Mutation seldom arrives at the very end of a range.
         Action::Upgrade(Upgrade { height: u64::MAX, layout: u16::MAX, ..CHAINS[0].terms("marrow-v2") }),
         Action::Pace(Ceiling { steps: Some(u32::MAX), items: Some(u64::MAX) }),
         Action::BlockWeight(u64::MAX),
+        Action::BlockTime(BlockTimeChange { block_time_ms: 600_000, height: u64::MAX }),
     ];
     let enact = |name, mode, later| {
         let terms = CHAINS[0].terms(name);

@@ -16,6 +16,7 @@ mod terms;
 mod text;
 mod trial;
 mod wasm;
+mod witness;
 
 use peak_alloc::PeakAlloc;
 use std::{
@@ -41,7 +42,7 @@ struct Target {
     heap_mib: usize,
 }
 
-const TARGETS: [Target; 27] = [
+const TARGETS: [Target; 30] = [
     Target { name: "transaction", seeds: ledger::transactions, run: ledger::transaction, heap_mib: 4 },
     Target { name: "call", seeds: ledger::calls, run: ledger::call, heap_mib: 4 },
     Target { name: "block", seeds: ledger::blocks, run: ledger::block, heap_mib: 4 },
@@ -69,6 +70,9 @@ const TARGETS: [Target; 27] = [
     Target { name: "module", seeds: wasm::modules, run: wasm::module, heap_mib: 64 },
     Target { name: "rewriter", seeds: wasm::recipes, run: wasm::rewriter, heap_mib: 64 },
     Target { name: "registers", seeds: registers::outputs, run: registers::output, heap_mib: 1 },
+    Target { name: "clearing", seeds: ledger::clearing_calls, run: ledger::clearing_call, heap_mib: 4 },
+    Target { name: "expectations", seeds: trial::expectation_files, run: trial::expectations, heap_mib: 64 },
+    Target { name: "witness", seeds: witness::requests, run: witness::request, heap_mib: 1 },
 ];
 
 /// The target, with its fixtures built by a run of each seed.

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, LazyLock},
     time::{Duration, SystemTime},
 };
-use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Server};
+use stepwise_chain::{MAX_RESPONSE_BYTES, Part, Request, Response, Sealed, Server};
 use stepwise_consensus::Committee;
 use stepwise_fixtures::chain::*;
 use stepwise_producer::pace::{self, Capacity, Peers, Report, Staged, Swept, Update};
@@ -58,6 +58,7 @@ fn answer(request: &Request) -> Vec<u8> {
 
 pub fn exchanges() -> Vec<Vec<u8>> {
     let id = Importer::new(empty(), [Hash::default(); _]).wanted(1).remove(0);
+    let (block, seal) = CHAIN.block(1);
     let requests = [
         Request::Genesis,
         Request::Tip,
@@ -66,6 +67,7 @@ pub fn exchanges() -> Vec<Vec<u8>> {
         Request::Piece { part: Part::Receipts, height: 1, index: 0 },
         Request::Lease(None),
         Request::Chunk(MIGRATING, id),
+        Request::Show(Box::new(Sealed { header: block.header.clone(), seal: seal.clone().unwrap() })),
     ];
     let both = requests.iter().flat_map(|request| [encode(request), answer(request)]);
     both.filter(|bytes| bytes.len() < 4096).collect()

@@ -1,6 +1,6 @@
-//! What a module says of registers: declarations, cells, gifts and requests.
+//! What a module says of registers: declarations, a rate, cells, gifts and requests.
 
-use stepwise_abi::{Ask, Cell, Gift, Holding, Register, Request};
+use stepwise_abi::{Ask, Cell, Gift, Holding, Rate, Register, Request};
 
 const REGISTERS: [Register; 3] =
     [Register::index(1, "index", 3), Register::sum(2, "sum", 3), Register::pot(3, "pot", 3)];
@@ -12,12 +12,17 @@ pub fn outputs() -> Vec<Vec<u8>> {
     let mut gift = Vec::new();
     Gift { pot: 3, key: b"key", money }.write(&mut gift);
     outputs.extend([gift, b"\x01\x00\x03key".to_vec(), Register::encode(&REGISTERS, &[]).to_vec()]);
+    outputs.push(Rate::encode(Some(Rate::new("HRK", "EUR", "7.53450"))).into());
     outputs
 }
 
 pub fn output(input: &[u8]) {
     if let Ok(registers) = Register::decode(input) {
         assert_eq!(Register::decode(&Register::encode(&registers, &[])), Ok(registers));
+    }
+    if let Ok(Some(rate)) = Rate::decode(input) {
+        assert_eq!(Rate::encode(Some(rate)), input);
+        assert!(rate.rounding(1000, rate.convert(1000).unwrap()).is_some(), "{rate}");
     }
     if let Some(request) = Request::decode(input) {
         assert_eq!(Request::decode(&request.encode()), Some(request));

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 use stepwise_fixtures::ledger::{Chain, accounts, code};
-use stepwise_inspect::{Description, Item, Upgrade, describe};
+use stepwise_inspect::{Description, Expectations, Item, Upgrade, describe};
 use stepwise_state::Range;
 use stepwise_trial::Log;
 use stepwise_types::{encode, governance::Action};
@@ -50,4 +50,22 @@ pub fn input(input: &[u8]) {
     upgrade.compare("a0", &was, &is, &mut drop);
     upgrade.check_added_fields("a0", &is, &mut drop);
     new.diverging("a0", &was, &is);
+}
+
+pub fn expectation_files() -> Vec<Vec<u8>> {
+    let shipped = include_str!("../../../../runtimes/marrow-v3/upgrade.toml");
+    let deepest = [("(", ")"), ("!", ""), ("{", "}"), ("[", "]"), ("||", ""), ("1+", ""), ("&", "")].map(
+        |(open, close)| {
+            let depth = 999 / (open.len() + close.len());
+            format!("[invariants]\n\"header.owner\" = '{}1{}'", open.repeat(depth), close.repeat(depth))
+        },
+    );
+    deepest.into_iter().chain([shipped.to_owned()]).map(String::into_bytes).collect()
+}
+
+/// An author's `upgrade.toml`, with its expressions, on the way into a module and from there into a trial.
+pub fn expectations(input: &[u8]) {
+    let Ok(Ok(expectations)) = str::from_utf8(input).map(Expectations::parse) else { return };
+    let description = serde_json::json!({"schema": DESCRIBED[1].schema, "expectations": expectations});
+    self::input(description.to_string().as_bytes());
 }
