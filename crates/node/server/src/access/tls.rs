@@ -34,6 +34,9 @@ const NAME_PREFIX: &str = "urn:stepwise:";
 const RELOAD: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 
+/// Room for over 10,000 withdrawn certificates.
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
 /// The certificates in one folder, kept up to date.
 pub struct Tls {
     folder: PathBuf,
@@ -175,7 +178,11 @@ fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, Box<dyn Erro
 }
 
 fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Box<dyn Error>>) -> io::Result<T> {
-    let parsed = fs::read_to_string(path).map_err(Box::from).and_then(|text| parse(&text));
+    let text = fs::File::open(path).and_then(|file| io::read_to_string(io::Read::take(file, MAX_FILE_BYTES)));
+    let parsed = text.map_err(Box::from).and_then(|text| match (text.len() as u64) < MAX_FILE_BYTES {
+        true => parse(&text),
+        false => Err(format!("it must be smaller than {} MiB", MAX_FILE_BYTES >> 20).into()),
+    });
     parsed.map_err(|error| io::Error::other(format!("{}: {error}", path.display())))
 }
 
@@ -183,6 +190,12 @@ fn read<T>(path: &Path, parse: impl FnOnce(&str) -> Result<T, Box<dyn Error>>) -
 mod tests {
     use super::*;
     use stepwise_types::PublicKey;
+
+    #[test]
+    fn an_endless_file_is_refused_and_not_cut_short() {
+        let error = read("/dev/zero".as_ref(), |_| Ok(())).unwrap_err();
+        assert_eq!(error.to_string(), "/dev/zero: it must be smaller than 16 MiB");
+    }
 
     #[test]
     fn a_certificate_with_no_name_or_two_names_nobody() {
