@@ -21,9 +21,10 @@ A change here forks a chain, so the version is part of what is hashed, as in `st
 | Protocol 3: its row, what its blocks do, the open motions in parts (`motions/`), the motion `withdraw`, and a report that confirms another (`stepwise-roll-call-v1`) | `types/src/protocol.rs`, `types/tests/golden.rs`, `engine/tests/engine/golden.rs` |
 | Protocol 4, which may change until 0.7.0 is released: its row, the prefix `objects: ` of a final obstacle, and the tags 6 and 7 for an approval or a report that also signs a branch | `types/src/protocol.rs`, `types/src/governance_branch.rs` |
 | Also in protocol 4: the last byte of an upgrade's terms is `skip_trial`, plus 2 if it is provisional or 4 for a return. The way back follows the other fields of the system record, if there is one | `types/src/upgrade.rs`, `engine/tests/engine/way_back.rs` |
-| Also in protocol 4: a long-lived transaction (`stepwise-tx-v2`), the motion for the block time, and their records (`transaction/`, `timing`) | `types/tests/golden.rs`, for the first two |
+| Also in protocol 4: a long-lived transaction (`stepwise-tx-v2`), the motion for the block time, and their records (`transaction/`, `timing`) | `types/tests/golden.rs`, `engine/tests/engine/golden_4.rs` |
 | Also in protocol 4: a transaction that a later key signed has the top bit of its call's length set, and that key after its signature. A change of keys (`stepwise-keys-v1`) has the tag 8, and its result is stored under `keys/`. A successor's genesis document ends in `member_keys`, if there are any | `engine/tests/engine/keys.rs` |
-| Also in protocol 4: cells, whose root (`stepwise-cells-v1`) joins the ledger root, a state's offer and a proof only while there are some. The catalog of registers is in the system record, and a merge's progress under `filing` | `state/tests/suite/golden.rs`, for the root |
+| Also in protocol 4: cells, whose root (`stepwise-cells-v1`) joins the ledger root, a state's offer and a proof only while there are some. The catalog of registers is in the system record, and a merge's progress under `filing` | `state/tests/suite/golden.rs`, `engine/tests/engine/golden_4.rs`, and for pots `engine/tests/engine/registers/cases.rs` |
+| Also in protocol 4: the message `Due`, with the tag 9, a schedule's number, the count of records passed, and the positions of those skipped | `engine/tests/engine/golden_4.rs` |
 | A validator's signed answer (`stepwise-answer-v1`) | `types/src/api/proof.rs` |
 | The motions of protocol 2, and the records of an epoch and of a correction | `types/tests/golden.rs` |
 | A correction's calls, with their Merkle tree (`stepwise-correction-call`, `stepwise-correction-pair`). A later correction of a migration pairs that root with the earlier one's mark (`stepwise-correction-follows`), which protocol 3 stores under `correction-follows`. The protocol is their version | The same |
@@ -45,6 +46,7 @@ A release that changes an existing one says so in its upgrade steps.
 | The 16-byte tag before each consensus message of a later term than the first. A moved validator's address has one too, on the roll call's channel | `consensus/src/network/terms.rs` |
 | Forwarded transactions and governance messages | `node/src/gossip/leaders.rs` |
 | The protocols that a binary has, on the governance link after four bytes `ff` | `node/src/protocols.rs` |
+| What a validator's trial has covered, on the same link after `feffffff` | `node/src/membership/coverage.rs` |
 | A pace report, and on the same link a validator's clock and its staged steps | `node/tests/golden.rs` |
 | Sync requests and responses, for changed pages, handovers, proposed recoveries and leave to stop too; state chunks | `chain/tests/chain/golden.rs`, `chain/tests/chain/epochs.rs`, `state/tests/suite/golden.rs`, `node/src/links/exchange.rs` |
 | The HTTP API | openapi.json, which must equal what a node serves |
@@ -80,7 +82,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | `halted.json` | `version` | `node/src/run/record.rs`, `node/tests/golden.rs` |
 | `halted.differences` | `stepwise-differences-v1` | `chain/tests/chain/golden.rs` |
 | A proof | Its first byte | `engine/tests/engine/golden.rs`, `state/tests/suite/golden.rs` |
-| The index of statements, which is a fjall database | `v1-` in its folder's name | Not pinned yet. `statements/src/store.rs` describes it |
+| The index of statements, which is a fjall database | `v1-` in its folder's name | `statements/src/store.rs`, released |
 | `devnet.json` | `format` | Released |
 | The record of `load` | `format` in its first event. 2 adds checksums | `lab/src/judge/tests/records.rs`, released |
 | A digest | `format` | `lab/src/digest.rs` |

@@ -170,3 +170,48 @@ impl RunId {
 pub fn missing() -> io::Error {
     io::Error::other("a record is missing or cut short")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::runs::Run;
+    use stepwise_types::{
+        Nonce, Outcome, PublicKey,
+        api::{CallOrigin, RanCall},
+        encode,
+        postings::{CallPostings, PostingRef},
+    };
+
+    #[test]
+    fn keys_and_values_are_pinned() {
+        let (run, hash, place) = (RunId(1), Hash([2; 32]), Place(3, 4));
+        let bucket = run.bucket("ann", b"MRW", b"held");
+        let series = [Part::Seed, Part::Header, Part::Entries].map(|part| place.under(&part.of(&bucket)));
+        let names = [Name::Id(&hash), Name::Reference("rent")].map(|name| place.under(&run.name(name)));
+        let keys = (run.block(5), run.time(6, 7), run.account("ann"), series, names);
+
+        let (mut postings, account) = (CallPostings::default(), "ann");
+        let posting =
+            PostingRef { account, entry: None, asset: b"MRW", bucket: b"held", before: 8, after: 9 };
+        postings.push(account, posting);
+        let call = RanCall {
+            origin: CallOrigin::Member,
+            id: hash,
+            signer: Some(PublicKey([10; 32])),
+            nonce: Some(Nonce([11; 16])),
+            starts: Some(12),
+            expires: 13,
+            call: account.to_owned(),
+            outcome: Outcome::Failed("no".to_owned()),
+            postings: Some(postings),
+        };
+        let (upgrades, cuts) = (vec![17], vec![(18, hash)]);
+        let run = Run { id: run, seed: 14, base: 15, last: 16, upgrades, cuts, is_closed: true };
+        let movement = Movement { before: 20, after: 21, calls: vec![22] };
+        let values = (call, run, Stamp { hash, time_ms: 19 }, movement);
+        assert_eq!(
+            Hash::of(&encode(&(keys, values))).to_string(),
+            "211793eefbdf1eafb22a9645ac0b1d6c08230d0a183ff0763b97e632f53ba881"
+        );
+    }
+}

@@ -26,7 +26,7 @@ fn upgraded(accounts: &[Account], modules: &[&str]) -> Chain {
 }
 
 /// Gives each of the first accounts a hold of 10 cents, which expires that many milliseconds after the cut-off.
-fn place_holds(chain: &mut Chain, count: u64) {
+pub fn place_holds(chain: &mut Chain, count: u64) {
     let hold = |index| json!({"place_hold": {"account": format!("a{index}"), "hold": 9000, "amount": 10, "expires_ms": CUT_OFF_MS + index}});
     assert!(chain.block(0, &Vec::from_iter((0..count).map(hold))).iter().all(|it| *it == Outcome::Succeeded));
 }
@@ -45,7 +45,7 @@ fn propose(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Blo
 }
 
 /// Finalizes such a block, and gives each schedule that ran with the records that it passed.
-fn run(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Vec<(u8, u32)> {
+pub fn run(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Vec<(u8, u32)> {
     let block = propose(chain, after_ms, share, calls);
     chain.finalize(block.clone());
     let passed =

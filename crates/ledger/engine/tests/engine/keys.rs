@@ -7,11 +7,11 @@ use stepwise_types::{
     governance::{Action, Message},
 };
 
-fn key(number: u8) -> SecretKey {
+pub fn key(number: u8) -> SecretKey {
     if number == 0 { member() } else { SecretKey::from_seed([100 + number; 32]) }
 }
 
-fn keys(numbers: impl IntoIterator<Item = u8>) -> MemberKeys {
+pub fn keys(numbers: impl IntoIterator<Item = u8>) -> MemberKeys {
     MemberKeys { member: member().public(), keys: numbers.into_iter().map(|it| key(it).public()).collect() }
 }
 
@@ -25,7 +25,7 @@ fn change(chain: &Chain, by: u8, to: MemberKeys) -> Message {
     })
 }
 
-fn changes(chain: &mut Chain, by: u8, to: MemberKeys) -> bool {
+pub fn changes(chain: &mut Chain, by: u8, to: MemberKeys) -> bool {
     chain.govern(vec![change(chain, by, to)]) == 1
 }
 

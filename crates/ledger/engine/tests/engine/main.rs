@@ -7,6 +7,7 @@ mod containment;
 mod due;
 mod fold;
 mod golden;
+mod golden_4;
 mod keys;
 mod loading;
 mod long_lives;

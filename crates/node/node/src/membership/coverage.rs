@@ -53,3 +53,25 @@ impl Coverages {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_message_is_pinned() {
+        let coverage = TrialCoverage {
+            items: 2,
+            total_items: 3,
+            complete: true,
+            compares: false,
+            blocks: 4,
+            skipped_blocks: 5,
+            calls: 6,
+            skipped_calls: 7,
+            findings: 8,
+        };
+        let said: Said = (1, coverage);
+        assert_eq!(encode(&(TAG, said)), encode(&(u32::MAX - 1, [1u64, 2, 3], [1u8, 0], [4u64, 5, 6, 7, 8])));
+    }
+}

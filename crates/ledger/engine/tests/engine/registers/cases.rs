@@ -145,6 +145,17 @@ fn a_sum_that_falls_to_zero_is_not_stored() {
 }
 
 #[test]
+fn pots_and_the_records_of_gifts_are_pinned() {
+    let mut run = Run::new(&[]);
+    run.enact(&giving(), Mode::Final);
+    run.sweep();
+    assert_eq!(
+        run.chain.state.header().ledger_root.to_string(),
+        "4dcb5ad300cd6257025b15f5516145e9f4a51fe7b19cd29c406c8db3deb7e7d9"
+    );
+}
+
+#[test]
 fn every_gift_is_on_record_until_its_pot_is_emptied_and_retired() {
     let mut run = Run::new(&[]);
     let before = run.model.accounts.clone();
