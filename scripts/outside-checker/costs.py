@@ -13,13 +13,16 @@ import json
 import re
 import sys
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
-from judge import Events, Json, first_shown, load
+from cut import QUERY
+from judge import Events, Json, answers, first_shown, load
 
 BLOCK_SECONDS, BUDGET_MS = 6, 2000
+KEPT_SECONDS = 20  # After a power loss, a node must show its last block again within this time.
 
 
 @dataclass
@@ -34,15 +37,29 @@ class Fault:
 def read_faults(folders: dict[str, Path], outside: list[Json]) -> dict[str, Fault]:
     faults: dict[str, Fault] = defaultdict(Fault)
     for node, folder in folders.items():
-        for line in (folder / "faults.log").open():
-            event = json.loads(line)
-            if event["event"] in ("begin", "end"):
-                spans = faults[event["fault"]].spans
-                spans[node] = (spans.get(node, (event["at"],))[0], event["at"])
+        name = None
+        for event in map(json.loads, (folder / "faults.log").open()):
+            # A power loss lasts from the node's answer until its last start.
+            if name := event.get("fault", name):
+                spans = faults[name].spans
+                if event["event"] in ("begin", "answered"):
+                    spans[node] = (event["at"], event["at"])
+                elif event["event"] in ("end", "started"):
+                    spans[node] = (spans[node][0], event["at"])
     for fault in outside:
         for number in fault["validators"]:
             faults[fault["name"]].spans[list(folders)[number]] = (fault["start"], fault["end"])
     return dict(sorted(faults.items(), key=lambda item: min(item[1].spans.values())))
+
+
+def listed(faults: dict[str, Fault]) -> Iterator[Json]:
+    """The faults as `load --faults` takes them. A wrong clock excuses nothing."""
+    for name, fault in faults.items():
+        loses_data = any(word in name for word in ("disk", "staged", "replace"))
+        kind = "data_loss" if loses_data else "pause" if "pause" in name else "outage"
+        for node, (start, end) in fault.spans.items():
+            if "clock" not in name:
+                yield {"node": node, "kind": kind, "from": start, "until": end}
 
 
 def last_deadline(faults: dict[str, Fault], first: Fault, node: str) -> float:
@@ -60,12 +77,27 @@ def mishaps(folders: dict[str, Path], headers: dict[int, Json]) -> int:
         for event in map(json.loads, (folder / "faults.log").open()):
             notes[name := event["event"]] += 1
             if name in ("lost", "exited", "missed") or (
-                name == "kept" and event["hash"] != headers[event["height"]]["hash"]
+                name == "kept"
+                and (
+                    event["hash"] != headers[event["height"]]["hash"]
+                    or event["peers"]
+                    or event["seconds"] > KEPT_SECONDS
+                )
             ):
                 print("BROKEN:", node, event)
                 broken += 1
     print(dict(notes))
     return broken
+
+
+def last_answers(events: Events, folders: dict[str, Path], rows: Path) -> int:
+    """Holds the answers from just before each power loss to the books, and counts the wrong ones."""
+    notes = [json.loads(line) for folder in folders.values() for line in (folder / "faults.log").open()]
+    read = {"kind": "read", "query": json.loads(QUERY), "least": 0}
+    reads = [note | read for note in notes if "result" in note]
+    wrong = list(answers(events | {"read": reads, "proof": []}, rows))
+    print(f"{len(wrong)} wrong of {len(reads)} answers before a power loss", *wrong[:3])
+    return len(wrong)
 
 
 def read_blocks(folder: Path) -> list[Json]:
@@ -130,6 +162,11 @@ def report(events: Events, folders: dict[str, Path], faults: dict[str, Fault]) -
             "BROKEN: met no migration" if missed else "",
         )
         broken += len(late) + missed
+    runs = [block for own in blocks.values() for block in own]
+    print(
+        f"Of {len(runs)} times in the logs, {sum(block['total_ms'] > BUDGET_MS for block in runs)} pass the budget,",
+        f"or {sum(block['total_ms'] + block['recovery_ms'] > BUDGET_MS for block in runs)} with waits for staging",
+    )
     for node, own in blocks.items():
         for block in own:
             if block["total_ms"] + block["recovery_ms"] <= BUDGET_MS:
@@ -152,14 +189,15 @@ if __name__ == "__main__":
     parser.add_argument(
         "--outside", type=Path, required=True, help="a JSON list of {name, validators, start, end}"
     )
+    parser.add_argument("--rows", type=Path, required=True, help="as for judge.py")
+    parser.add_argument("--list", type=Path, required=True, help="the file to write for `load --faults`")
     parser.add_argument("record", type=Path)
     parser.add_argument(
         "logs", type=Path, nargs="+", help="each validator's folder with node.log and faults.log, in order"
     )
     options = parser.parse_args()
     logs = dict(zip(options.urls.read_text().split(), options.logs, strict=True))
-    sys.exit(
-        3
-        if report(load(options.record), logs, read_faults(logs, json.loads(options.outside.read_text())))
-        else 0
-    )
+    struck = read_faults(logs, json.loads(options.outside.read_text()))
+    options.list.write_text("".join(json.dumps(fault) + "\n" for fault in listed(struck)))
+    record = load(options.record)
+    sys.exit(3 if last_answers(record, logs, options.rows) + report(record, logs, struck) else 0)

@@ -1,6 +1,7 @@
 """Runs one validator of 60, and injects its share of a fixed list of faults, each at its block.
 
 Start it beside every validator, and again after a power loss. Partitions and power losses come from outside.
+Each start erases the marks in STEPWISE_MEMORY_DIR, as a reboot would, so no other node may use that folder.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 import urllib.request
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -62,10 +64,14 @@ class Validator:
         Every fifth validator runs until then. Of the rest, a quarter die at once, and the others within 1.5 s.
         """
         answer = cut.first_answer(OPTIONS.api, self.enacted[layout] + offset)
+        answered = time.time()
         if OPTIONS.number % 5:
             time.sleep(0 if OPTIONS.number % 5 == 1 else 1.5 * (OPTIONS.number / 60) ** 2)
             self.process.kill()
-        (OPTIONS.scratch / "answer").write_text(json.dumps(answer))
+        control = self.home.with_name(f"unsynced-{layout}")
+        control.write_bytes(cut.UNSYNCED)
+        print(json.dumps({"event": "answered", "at": answered}), flush=True)
+        (OPTIONS.scratch / "answer").write_text(json.dumps({"answer": answer, "control": str(control)}))
         self.process.wait()
         raise SystemExit
 
@@ -92,6 +98,7 @@ class Validator:
             chain = ask(OPTIONS.follower, "/v1/status")["chain_id"]
             command = [OPTIONS.stepwise, "node", "join", "--home", self.home, "--keys", OPTIONS.newcomer]
             command += ["--peers", old / "config.toml", "--node", OPTIONS.follower, "--chain-id", chain]
+            command += ["--witness", tomllib.loads((old / "config.toml").read_text())["witness"]]
             subprocess.run([*command, "--api", api], check=True, stdout=subprocess.DEVNULL)
             config = self.home / "config.toml"
             config.write_text(config.read_text().replace("api_open = false", "api_open = true"))
@@ -107,20 +114,24 @@ class Validator:
         def sizes() -> dict[Path, int]:
             return {Path(file.path): file.stat().st_size for file in os.scandir(self.home / "state")}
 
-        manifest, end = self.home / "state/manifest", time.time() + 15
+        def last_commit() -> int:
+            return max(file.stat().st_mtime_ns for file in self.home.glob("state/manifest*"))
+
+        end = time.time() + 15
         while True:
             if time.time() > end:
                 return note("missed")
             with contextlib.suppress(FileNotFoundError):
-                earlier = manifest.stat().st_mtime_ns
-                while (committed := manifest.stat().st_mtime_ns) == earlier and time.time() < end:
+                earlier = last_commit()
+                while last_commit() == earlier and time.time() < end:
                     time.sleep(0.01)
-                before = sizes()
+                time.sleep(0.1)  # A checkpoint writes both manifests.
+                committed, before = last_commit(), sizes()
                 time.sleep(1.2)
                 after = sizes()
                 file = max(after, key=lambda file: after[file] - before.get(file, 0))
                 start = before.get(file, 0)
-                if after[file] - start > 65536 and manifest.stat().st_mtime_ns == committed:
+                if after[file] - start > 65536 and last_commit() == committed:
                     break
         was = file.stat()
         if how == "remove":
@@ -164,6 +175,8 @@ def faults(node: Validator) -> list[tuple[int, int, Iterable[int], str, Callable
 
 
 def run() -> None:
+    for folder in Path(os.environ["STEPWISE_MEMORY_DIR"]).glob("stepwise-*"):
+        shutil.rmtree(folder)
     node = Validator()
     enacted = node.enacted
     note("started")

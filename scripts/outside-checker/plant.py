@@ -1,5 +1,7 @@
 """Plants one bug at a time in a record, and demands that the rule meant for it fires. Takes judge.py's options."""
 
+import multiprocessing
+import os
 import sys
 from collections.abc import Callable
 
@@ -111,12 +113,17 @@ BUGS: dict[str, Callable[[Events], None]] = {
     "a stale node answered": linger,
 }
 
+
+def is_caught(rule: str) -> bool:
+    BUGS[rule](events := load(options.record))
+    return len(judge(events, options)[rule]) > len(before[rule])
+
+
 if __name__ == "__main__":
     options = arguments()
-    before, missed = judge(load(options.record), options), 0
-    for rule, plant in BUGS.items():
-        plant(events := load(options.record))
-        caught = len(judge(events, options)[rule]) > len(before[rule])
+    before = judge(load(options.record), options)
+    with multiprocessing.get_context("fork").Pool(min(6, len(os.sched_getaffinity(0)))) as pool:
+        results = pool.map(is_caught, BUGS, chunksize=1)
+    for rule, caught in zip(BUGS, results, strict=True):
         print("caught" if caught else "MISSED", rule)
-        missed += not caught
-    sys.exit(3 if missed else 0)
+    sys.exit(0 if all(results) else 3)
