@@ -220,7 +220,7 @@ def exchange(connection: http.client.HTTPConnection, path: str, body: Any = None
     connection.request("POST" if body else "GET", path, body and json.dumps(body).encode())
     answer = connection.getresponse()
     text = answer.read()
-    if answer.status != http.HTTPStatus.OK:
+    if answer.status >= http.HTTPStatus.MULTIPLE_CHOICES:
         raise ConnectionError(f"{path} gave {answer.status}: {text.decode()}")
     return text
 
