@@ -1,6 +1,7 @@
 """Keeps the schema `stepwise` of a PostgreSQL database caught up with a ledger's feed."""
 
 import argparse
+import gc
 import json
 import logging
 import os
@@ -136,6 +137,8 @@ def nodes(options: argparse.Namespace, chain_id: str) -> Client:
 def main() -> None:
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     options = parse_arguments()
+    # A page is a few hundred thousand objects with no cycles, and looking for those takes as long as parsing it.
+    gc.set_threshold(50 * PAGE_CALLS)
     try:
         options.command(options)
     except psycopg.errors.UndefinedTable:

@@ -29,6 +29,8 @@ TAKE_BACK = """
     UPDATE stepwise.balances AS old SET amount = amount - change FROM moved
     WHERE (old.account, old.asset, old.bucket) = (moved.account, moved.asset, moved.bucket)
 """
+# The planner would rather read millions of balances for each page than look up some thousands.
+BY_INDEX = "SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL jit = off"
 ADVANCE = "UPDATE stepwise.progress SET complete_height = %s, next = %s WHERE next = %s"
 
 
@@ -65,6 +67,7 @@ def create(database: Connection, chain_id: str, owner: str | None, opening: Iter
                     rows.write_row((storable(account.account), asset, bucket, amount))
         if len(blocks) != 1:
             raise Unfit(f"the opening balances must all be of one block, and these are of {len(blocks)}")
+        database.execute("ALTER TABLE stepwise.balances ADD PRIMARY KEY (account, asset, bucket)")
         [(height, block_hash)] = blocks
         # A genesis folder is older than its chain, and so does not know the hash of block 0.
         start = Progress(chain_id, owner, height, height, f"{height + 1}-{block_hash}" if height else "1")
@@ -82,6 +85,7 @@ def apply(database: Connection, start: str, page: FeedPage) -> None:
     """Adds the page that began at `start`. It does nothing if another process has moved the cursor from there."""
     with database.transaction():
         if database.execute(ADVANCE, (page.complete_height, page.next, start)).rowcount:
+            database.execute(BY_INDEX, prepare=False)
             _add_calls(database, page.calls)
             _add_postings(database, page.calls)
 

@@ -9,12 +9,12 @@ CREATE TABLE stepwise.progress (
     next text NOT NULL
 );
 
+-- Its primary key, which is the first three columns, is added once it has the opening balances.
 CREATE TABLE stepwise.balances (
     account text COLLATE "C",
     asset text,
     bucket text,
-    amount numeric(39) NOT NULL CHECK (amount >= 0),
-    PRIMARY KEY (account, asset, bucket)
+    amount numeric(39) NOT NULL CHECK (amount >= 0)
 );
 
 CREATE TABLE stepwise.calls (
