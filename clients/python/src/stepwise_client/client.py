@@ -173,11 +173,16 @@ class Client:
         the feed lists, so it raises Refused there, unless told to go `past_corrections`.
         """
         heights = []
+        listed: Json = []
+        parsed: list[FeedCall] = []
 
         def parse(body: Json) -> tuple[list[FeedCall], str, int, str | None]:
+            nonlocal listed, parsed
             heights.append(int(body["height"]))
-            calls = [FeedCall.parse(call) for call in body["calls"]]
-            return calls, body["next"], body["complete_height"], body.get("owner")
+            # Each witness gives the same calls, and comparing is far quicker than parsing.
+            if body["calls"] != listed:
+                listed, parsed = body["calls"], [FeedCall.parse(call) for call in body["calls"]]
+            return parsed, body["next"], body["complete_height"], body.get("owner")
 
         asked = {"from": cursor, "limit": limit, "account": account, "owner": owner}
         request = Request("/v1/feed", {name: it for name, it in asked.items() if it is not None}, wait=wait)
