@@ -4,7 +4,7 @@ use super::Cache;
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
     Hash, PublicKey,
-    api::{Accounts, Cause, FinalCall, Problem},
+    api::{Accounts, Cause, FinalCall, Problem, RanCall},
 };
 
 /// What a request is about.
@@ -56,12 +56,37 @@ impl<'a> Filter<'a> {
         self.subject.owner.filter(|_| self.subject.account.is_none())
     }
 
+    /// Whether it would keep a call. That takes far less work than making the call that it narrows.
+    pub fn concerns(&mut self, call: &RanCall) -> Result<bool, Fault> {
+        if self.is_open() || self.is_signer(call.signer) {
+            return Ok(true);
+        }
+        for posting in call.postings.iter().flat_map(|it| it.iter(&call.call).flatten()) {
+            if self.wants(posting.account)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn is_signer(&self, signer: Option<PublicKey>) -> bool {
+        self.subject.account.is_none() && signer == self.subject.owner
+    }
+
+    fn wants(&mut self, id: &str) -> Result<bool, Fault> {
+        Ok(match (&self.subject.account, self.subject.owner) {
+            (Some(wanted), _) => wanted == id,
+            (None, None) => true,
+            (None, owner) => self.cache.owner(self.latest, &mut self.owners, id)? == owner,
+        })
+    }
+
     /// Narrows a call, and says whether it concerns the subject.
     pub fn keeps(&mut self, call: &mut FinalCall) -> Result<Result<bool, Problem>, Fault> {
         if self.is_open() {
             return Ok(Ok(true));
         }
-        let is_signer = self.subject.account.is_none() && call.signer == self.subject.owner;
+        let is_signer = self.is_signer(call.signer);
         match call.narrow(self, self.subject.reader, is_signer) {
             Ok(()) => Ok(Ok(is_signer || call.postings.as_ref().is_some_and(|it| !it.is_empty()))),
             Err(QueryError::Fault(fault)) => Err(fault),
@@ -79,11 +104,7 @@ impl Accounts for Filter<'_> {
     type Error = QueryError;
 
     fn is_wanted(&mut self, id: &str) -> Result<bool, QueryError> {
-        Ok(match (&self.subject.account, self.subject.owner) {
-            (Some(wanted), _) => wanted == id,
-            (None, None) => true,
-            (None, owner) => self.cache.owner(self.latest, &mut self.owners, id)? == owner,
-        })
+        Ok(self.wants(id)?)
     }
 
     fn behind(&mut self, text: &str) -> Result<Vec<String>, QueryError> {

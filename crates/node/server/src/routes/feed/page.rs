@@ -128,8 +128,12 @@ impl Reading<'_> {
             let detail = format!("block {} is older, so nothing tells whom its calls concern", header.height);
             return Err(End::Refused(Problem::new(Cause::NoPostings, detail)));
         }
-        let mut call = call.at(header.height, page.next.index, header.time_ms);
-        (page.passed, page.next.index) = (page.passed + 1, page.next.index.saturating_add(1));
+        let index = page.next.index;
+        (page.passed, page.next.index) = (page.passed + 1, index.saturating_add(1));
+        if !self.filter.concerns(call)? {
+            return Ok(());
+        }
+        let mut call = call.at(header.height, index, header.time_ms);
         if self.filter.keeps(&mut call)?.map_err(End::Refused)? {
             page.bytes += call.bytes();
             page.calls.push(call);
