@@ -15,7 +15,8 @@ use stepwise_types::{
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BLOCK_CALLS: u64 = 10_000;
+/// A block of 6 s, at 10,000 transfers a second.
+const BLOCK_CALLS: u64 = 60_000;
 const OPENING: u64 = 1 << 40;
 
 struct Transfers {
@@ -101,21 +102,22 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     index.grow(&chain)?;
     println!("the seed of {accounts} accounts took {:.1?}", start.elapsed());
 
-    let mut seconds = Vec::new();
+    let (tenth, mut start) = (blocks.div_ceil(10), Instant::now());
     for height in 1..=blocks {
-        let (parent, start) = (chain.tip(), Instant::now());
+        let parent = chain.tip();
         chain.headers.push(Header {
             height,
             parent: parent.hash(),
-            time_ms: height * 1000,
+            time_ms: height * 6000,
             ..parent.clone()
         });
         index.grow(&chain)?;
-        seconds.push(start.elapsed().as_secs_f64());
+        if height % tenth == 0 {
+            let rate = (tenth * BLOCK_CALLS) as f64 / start.elapsed().as_secs_f64();
+            println!("{} postings: {rate:.0} transfers a second, with making them", 2 * BLOCK_CALLS * height);
+            start = Instant::now();
+        }
     }
-    let rate = |seconds: &[f64]| (seconds.len() as u64 * BLOCK_CALLS) as f64 / seconds.iter().sum::<f64>();
-    let (all, last) = (rate(&seconds), rate(&seconds[seconds.len() * 9 / 10..]));
-    println!("{all:.0} transfers a second, and {last:.0} in the last tenth, with making them");
     println!("{} bytes a transfer", index.disk_bytes()? / (blocks * BLOCK_CALLS));
 
     for limit in [100, 1000] {
