@@ -46,9 +46,14 @@ impl State {
 impl Owners<'_> {
     /// See [`State::owner_of`]. An account that cannot be converted yet keeps its old owner.
     pub fn of(&mut self, account: &str) -> Result<Option<PublicKey>, Fault> {
-        let (state, key) = (self.state, account_key(account));
-        let Some(value) = state.tree.get(Range::Headers, &key.0)? else { return Ok(None) };
-        let header = Item::parse(Range::Headers, &key.0, &value)?;
+        let key = account_key(account);
+        let Some(value) = self.state.tree.get(Range::Headers, &key.0)? else { return Ok(None) };
+        self.of_header(account, &Item::parse(Range::Headers, &key.0, &value)?)
+    }
+
+    /// The same for a caller that has the account's stored header.
+    pub(crate) fn of_header(&mut self, account: &str, header: &Item<'_>) -> Result<Option<PublicKey>, Fault> {
+        let state = self.state;
         let owner = |instance: &mut Instance, body: &[u8]| {
             Ok(instance.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
         };

@@ -30,7 +30,7 @@ pub use correct::{
     unfinished::{Uncorrected, Unheld},
 };
 pub use error::Error;
-pub use export::{Format, export, export_snapshot, sheet::rows_as_csv};
+pub use export::{Format, balances::export_balances, export, export_snapshot, sheet::rows_as_csv};
 pub use folder::discard_on_signals;
 pub use genesis::{
     Cents, Founded, Frozen,

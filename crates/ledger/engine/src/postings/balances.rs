@@ -1,8 +1,9 @@
 //! What each account holds, under any module.
 
 use crate::{Fault, State, item::Item};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take};
 use stepwise_state::Range;
+use stepwise_types::PublicKey;
 use stepwise_vm::decode_holdings;
 
 /// What all of an account's records hold, by asset and bucket. No amount is zero.
@@ -13,11 +14,25 @@ impl State {
     /// them, or if it is parked in an upgrade that may take money from it.
     pub fn balances<E: From<Fault>>(
         &self,
+        visit: impl FnMut(&str, Option<Totals>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.balances_between((&[], None), None, visit)
+    }
+
+    /// The same for the accounts between two starts of an account's key, and only those of `owner` if it is given.
+    pub fn balances_between<E: From<Fault>>(
+        &self,
+        (from, until): (&[u8], Option<&[u8]>),
+        owner: Option<PublicKey>,
         mut visit: impl FnMut(&str, Option<Totals>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut read = self.reader()?;
-        let mut entries = self.tree.items(Range::Entries, &[]).peekable();
-        let mut totals_of = |header: &Item<'_>| {
+        let (mut read, mut owners) = (self.reader()?, self.owners()?);
+        let entries_from = |key: &[u8]| self.tree.items(Range::Entries, key).peekable();
+        let (mut entries, mut has_skipped) = (entries_from(from), false);
+        let mut totals_of = |header: &Item<'_>, has_skipped| {
+            if has_skipped {
+                entries = entries_from(header.account_key);
+            }
             let (mut totals, live) = (Totals::new(), header.entry_start(0)?);
             let mut is_known = read(header, &mut totals)?;
             // A fold that is under way has written entries of the next generation too.
@@ -30,10 +45,18 @@ impl State {
             }
             Ok::<_, Fault>(is_known.then_some(totals))
         };
-        for header in self.tree.items(Range::Headers, &[]) {
+        for header in self.tree.items(Range::Headers, from) {
             let (key, value) = header.map_err(Fault::from)?;
+            if until.is_some_and(|until| *key >= *until) {
+                break;
+            }
             let header = Item::parse(Range::Headers, &key, &value)?;
-            visit(header.account()?.0, totals_of(&header)?)?;
+            let (account, _) = header.account()?;
+            if owner.is_none() || owners.of_header(account, &header)? == owner {
+                visit(account, totals_of(&header, take(&mut has_skipped))?)?;
+            } else {
+                has_skipped = true;
+            }
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Prints a state's rows.
 
+pub(crate) mod balances;
 pub(crate) mod sheet;
 mod unfinished;
 

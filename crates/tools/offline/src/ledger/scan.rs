@@ -223,7 +223,7 @@ pub fn take_account(
     Ok(Unit { range: Range::Headers, first: (key, value), entries: Some(entries) })
 }
 
-pub(super) fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
+pub fn cuts(tree: &Tree, range: Range) -> Result<Vec<Vec<u8>>, Error> {
     Ok(tree.cuts(range, (PART_BYTES as u64).max(tree.totals(range).bytes / MAX_PARTS))?)
 }
 
