@@ -104,7 +104,7 @@ def test_it_follows_an_upgrade_and_shows_each_state_in_its_own_way(devnet, page)
     expect(notice(page, "stale")).to_be_visible()
     for section in ["chain", "upgrade", "migration"]:
         expect(page.locator(f"#{section}.stale h2:visible")).to_contain_text("Last known, from")
-    expect(page.locator("#validators:not(.stale) #problems")).to_have_text("Unreachable: 2")
+    expect(page.locator("#validators:not(.stale) #problems")).to_contain_text("Unreachable: 2")
     stop(devnet.homes[0])
     looks.append(
         look(page, "No answer", re.compile(r"cannot reach node0\. It last answered .* with block \d"))

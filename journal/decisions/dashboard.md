@@ -18,4 +18,6 @@ Its [wrong answers](../bugs/operations/dashboard-wrong-answers.md) came from dec
 
 **"Items a block 312" beside "Ceiling 200"** was a fault of the labels. The first also counts items that calls convert, and the ceiling bounds only the sweep.
 
+**Size.** During an upgrade, the table of 7 validators took 3,128 bytes. By arithmetic that is 450 kB for 1,000, which the page would fetch every 5.5 s.
+
 **Not measured.** No real network of more than 7 validators was shown. The table of 1,000 was tested with rows that were copied from a real answer.

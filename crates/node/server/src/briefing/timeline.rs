@@ -210,14 +210,13 @@ impl Course<'_> {
 
     fn finish(&self) -> Standing {
         let migration = &self.chain.migration;
-        let share = format!("{}.{}% converted", migration.permille_done / 10, migration.permille_done % 10);
         match migration.progress.phase {
             _ if !self.migrates() => (Skipped, "The layout stays".into()),
             _ if !self.is_enacted() => (Ahead, format!("With {}", self.terms.ceiling)),
             Phase::None | Phase::Finished => (Done, "Every item is converted".into()),
-            _ if migration.progress.parked > 0 => (Failed, format!("{share}; needs a repair")),
-            Phase::Paused => (Current, format!("{share}; paused")),
-            Phase::Migrating | Phase::NeedsRepair => (Current, share),
+            _ if migration.progress.parked > 0 => (Failed, "Parked items need a repair".into()),
+            Phase::Paused => (Current, "The sweep is paused".into()),
+            Phase::Migrating | Phase::NeedsRepair => (Current, "The sweep runs".into()),
         }
     }
 
@@ -234,6 +233,9 @@ impl Course<'_> {
             && chain.way_back_closed_by(&Action::Upgrade(*terms), false).is_none();
         let (state, detail) = match terms.mode {
             Mode::Return => (Skipped, "A return needs none"),
+            _ if is_enacted && stays_open && chain.is_migrating() => {
+                (Ahead, "A return is possible until then")
+            }
             _ if is_enacted && stays_open => (Current, "Confirm it, or return"),
             _ if self.confirmed_at().is_some() => (Done, "Confirmed"),
             Mode::Provisional if is_enacted => (Done, "It is final"),

@@ -1,5 +1,7 @@
 // Builds and updates elements. Text reaches the page only as text nodes, never as markup.
 
+import { count } from "./words.js";
+
 /** Longer text is folded, so that one motion cannot push the rest off the screen. */
 const FOLDED_AFTER = 400;
 
@@ -62,7 +64,7 @@ export function prose(text) {
   const marked = (part) => part.split(/\b([0-9a-f]{64})\b/).map((piece, index) => (index % 2 ? hash(piece) : piece));
   if (text.length <= FOLDED_AFTER) return element("bdi", marked(text));
   const start = element("bdi", marked(text.slice(0, FOLDED_AFTER / 2)), "… ");
-  return element("details.folded", element("summary", start, element("u", "the whole text")), element("bdi", marked(text)));
+  return element("details.folded", element("summary", start, element("u", `all ${count(text.length)} characters`)), element("bdi", marked(text)));
 }
 
 /** A next step, which names commands between backticks. */

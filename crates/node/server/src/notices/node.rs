@@ -60,6 +60,6 @@ fn margin(voters: &Voters) -> Option<Finding> {
             .then("Stop no validator until one of those is back."),
         _ => Kind::ValidatorsAway
             .because(format!("{count}: {spare} more may fail. Not voting: {absent}."))
-            .then("Call their operators. Each one that is away also slows blocks and a sweep."),
+            .then("Call their operators, unless the absence is planned."),
     })
 }
