@@ -33,6 +33,9 @@ use stepwise_types::{Block, Hash, Transaction};
 /// The signatures checked together: each core gets an equal share, within these bounds.
 const BATCH: RangeInclusive<usize> = 256..=8192;
 
+/// Idle cores take fewer, since the block checks again a batch that they have not finished.
+const IDLE_BATCH: usize = 2048;
+
 /// Fewer signatures than this gain nothing from the wide library.
 const SMALLEST_WIDE_BATCH: usize = 4;
 
@@ -118,7 +121,7 @@ impl Signatures {
     pub fn check_ahead(&self) {
         let mut open = Vec::from_iter(self.open());
         open.sort_by_cached_key(|(transaction, _)| by_signer(transaction));
-        open.par_chunks(*BATCH.end()).with_max_len(1).all(|open| {
+        open.par_chunks(IDLE_BATCH).with_max_len(1).all(|open| {
             let batch = Vec::from_iter(open.iter().map(|(transaction, _)| *transaction));
             let all_hold = !self.is_closed.load(Relaxed) && is_vouched_batch_signed(&self.chain_id, &batch);
             if all_hold {

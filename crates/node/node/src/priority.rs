@@ -107,10 +107,10 @@ pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Sen
 }
 
 /// Starts `work` on a pool of threads that run only where a core has nothing else to do, so nothing may wait for it.
-/// A block keeps two cores busy. On a machine with no more, the work is dropped.
+/// A block always keeps one core busy. On a machine with no more, the work is dropped.
 pub(crate) fn on_idle_cores(work: impl FnOnce() + Send + 'static) {
     static POOL: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-        let threads = rayon::current_num_threads().checked_sub(2).filter(|threads| *threads > 0)?;
+        let threads = rayon::current_num_threads().checked_sub(1).filter(|threads| *threads > 0)?;
         let builder = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "idle".to_owned());
         Some(builder.start_handler(|_| give_way_to_all()).build().expect("threads can be started"))
     });

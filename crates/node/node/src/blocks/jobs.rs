@@ -27,6 +27,10 @@ const UNSENT_UPDATES: usize = 8;
 /// Fewer signatures than this are checked in a few milliseconds anyway.
 const FORESEEN_SIGNATURES: usize = 1024;
 
+/// The longest that the pool waits for a large block. Under a smaller budget it never does, since a payment that
+/// waited could miss the next block.
+const POOL_PATIENCE: Duration = Duration::from_millis(1500);
+
 /// How far the validators have staged a migration, as far as this node has heard.
 #[derive(Clone, Debug, Default)]
 pub struct Staging {
@@ -41,7 +45,13 @@ type Costs = Box<dyn Fn(Effort) -> Duration + Send + Sync>;
 struct Owned {
     producer: Producer,
     next_ticket: Ticket,
-    askers: BTreeMap<Ticket, oneshot::Sender<Answer>>,
+    askers: BTreeMap<Ticket, Asker>,
+}
+
+struct Asker {
+    sender: oneshot::Sender<Answer>,
+    /// Whether it wants a block run or committed.
+    has_block: bool,
 }
 
 impl Owned {
@@ -114,6 +124,20 @@ impl Jobs {
         wait_while(&self.env.host, patience, || self.producer(Producer::is_busy)).await
     }
 
+    /// Has a validator's pool wait while a block is run or committed, if the last one took over a third of the budget.
+    /// It does not wait for a leader that builds, which still wants transactions. No block is sized for a follower.
+    pub async fn after_large_block(&self) {
+        let budget = self.env.params().budget();
+        let is_loaded = || self.work.latest().is_some_and(|work| work.total() > budget / 3);
+        let is_running = || {
+            let owned = self.owned.lock();
+            owned.producer.is_busy() && owned.askers.values().any(|asker| asker.has_block)
+        };
+        if self.env.identity.is_some() && budget >= POOL_PATIENCE && is_loaded() {
+            wait_while(&self.env.host, POOL_PATIENCE, is_running).await
+        }
+    }
+
     /// Forgets the state unless it has reached `height`, and says whether the node has none now. It may block.
     pub fn forget_state_below(&self, height: u64) -> bool {
         let held = self.owned.lock().producer.give_up_below(height);
@@ -122,7 +146,9 @@ impl Jobs {
 
     /// Has the producer serve a request. It does so even if the future is dropped.
     pub async fn ask(self: &Arc<Self>, request: Request) -> Answer {
-        let (asker, answer) = oneshot::channel();
+        let (sender, answer) = oneshot::channel();
+        let asker =
+            Asker { sender, has_block: matches!(request, Request::Verify(_) | Request::Commit { .. }) };
         let ticket = {
             let mut owned = self.owned.lock();
             owned.next_ticket += 1;
@@ -144,7 +170,7 @@ impl Jobs {
                     let asker = self.owned.lock().askers.remove(&ticket);
                     // It may have stopped waiting.
                     if let Some(asker) = asker {
-                        drop(asker.send(answer));
+                        drop(asker.sender.send(answer));
                     }
                 }
                 // A follower has nobody to tell.

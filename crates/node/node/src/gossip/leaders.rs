@@ -43,6 +43,7 @@ impl Forwarder {
         let mut sent_messages: BTreeMap<u64, u64> = BTreeMap::new();
         loop {
             self.env.host.sleep(self.env.tick()).await;
+            self.jobs.after_large_block().await;
             let current = self.voting.view();
             let head = self.heads.get();
             let Some((head, committee)) = head.zip(self.voting.committee()) else { continue };

@@ -69,7 +69,11 @@ impl Keeper {
             state: None,
         };
         loop {
-            let jobs = self.pool.next_jobs().await;
+            let (jobs, shown) = (self.pool.next_jobs().await, self.life.height());
+            // The pool hears of a final block before its state is written.
+            if self.jobs.producer(|it| it.committed().is_some_and(|state| state.height() < shown)) {
+                self.jobs.after_large_block().await;
+            }
             let run = move || {
                 jobs.into_iter().for_each(|job| job(&mut owner));
                 owner
@@ -104,6 +108,7 @@ impl Keeper {
     /// Gives the submissions on which an upstream node decides. Each slice is a job of its own, so a leader's call
     /// for transactions waits for one at most.
     async fn answer_batch(&self, mut batch: Vec<Submission>) -> Vec<Judged> {
+        self.jobs.after_large_block().await;
         let counts = Vec::from_iter(batch.iter().map(|submission| submission.transactions.len()));
         let lists =
             Vec::from_iter(batch.iter_mut().map(|submission| mem::take(&mut submission.transactions)));

@@ -1,6 +1,7 @@
 //! More traffic than blocks hold, on enough validators that each has a small share of a block.
 
 mod blocked;
+mod large_blocks;
 mod relay;
 
 use serde_json::json;
