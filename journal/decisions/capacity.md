@@ -1,7 +1,7 @@
 # Twice the payments
 
 **Decision.** The trie keeps its files and its roots, and a block edits its cached branches in place. The longest chain of calls runs first. No result of a block changed.
-That made a call in a block alone about 13% cheaper, where the targets needed about half. **Live validators carry no more than with 0.6.0.** The last sections say what was reached, and what binds now.
+That made a call in a block alone about 13% cheaper, where the targets needed about half. That alone gained nothing on live validators. They gained about a tenth once [the pool waited for a large block, and signatures filled its gaps](#the-gaps-in-a-block).
 
 ## Method
 
@@ -89,9 +89,39 @@ Since 0.6.0 a call has also gained postings, and its block is packed. That these
 
 A provisional call costs 23% more on `marrow`, against a limit of 15%. Nothing was tried to lower that.
 
+## The gaps in a block
+
+The next attempt timed live validators. Three networks ran side by side with 13,000 transfers a second offered, and each case ran three times, once on each set of cores. The runs were not judged.
+Signatures took half as long as the calls, so that machine probably lacked AVX-512 IFMA. [The switches](../../experiments/two-core-blocks) were added one by one.
+
+| Case | A voter's wall µs a call | Of that, signatures | Transfers carried a second |
+|---|---|---|---|
+| As before | 18.5, 14.9, 16.3 | 5.0, 4.2, 4.3 | 10,600, 13,500, 12,500 |
+| Free heap is touched between blocks | 16.9, 16.5, 15.2 | 4.5, 4.7, 4.3 | 11,600, 12,800, 13,700 |
+| That, and the pool waits for a large block | 16.2, 15.5, 15.4 | 4.3, 4.4, 4.4 | 12,200, 12,900, 13,100 |
+| **Those two, and an idle thread checks signatures** | 14.0, 13.6, 12.5 | 3.1, 3.3, 2.8 | 14,000, 12,900, 14,700 |
+| Those two, and calls run one after another | 17.3, 14.9, 16.2 | 4.4, 4.4, 4.3 | 12,700, 13,600, 11,700 |
+
+**I expected the wait to gain a fifth, and alone it gained no more than the noise.** A block's threads leave about a sixth of two cores idle, and the pool's work had probably gone into those gaps.
+So the belief that two cores have no idle time was wrong too. The wait empties the gaps, and the idle thread fills them with work that the budget counts. That thread was not measured without the wait.
+
+It costs a client up to 1.5 s for its 202, on a validator whose blocks take over a third of the budget. The payment makes the same block. With blocks under 4.5 s it might not, so there the pool never waits.
+
+## The planner has no slack
+
+Full blocks take the slowest validator 60 to 66% of its budget, which looked wasteful. So I replayed 600 blocks of the slower cloud machines from two bad days, and asked what each would have taken had it been full.
+
+| A call is taken to cost | Mean percent of the budget | 99th percentile | Overruns |
+|---|---|---|---|
+| **The second highest of 12 blocks, for running and for the commit** | 59 | 97 | 3 |
+| The second highest of their sum | 60 | 97 | 4 |
+| 93% of that, and the median at least | 63 | 102 | 8 |
+| 88% of it | 65 | 105 | 10 |
+
+A tenth more calls would triple the overruns. The margin is what those machines' noise needs, and it stays.
+
 ## What binds now
 
-- **Other threads slow the block.** In one two-core profile the cores were idle for half of the time. But a voter took 14 to 24 µs a call while clients sent, and about 12 once they had stopped.
-  Admission, the API, the pool and consensus took twice the processor time of the blocks. Keeping more of that out of a block's second is the first thing to try.
-- **Signatures.** Without IFMA they are a quarter to a third of a voter's block, and the check at the door costs half as much as the whole block.
-- **The commit** is 15 to 25%, and more cores shorten it little.
+- **The work itself.** A voter spends about 25 core-µs on a call, and 20,000 transfers a second allow 20 at the planner's margin. No function has a large share.
+- **Signatures.** Without IFMA they are still a fifth of a voter's block. Sending each call to all validators would take them out of live blocks, but not out of replayed ones, and traffic would grow with the square of the network.
+- **Uneven hosts.** In one payday the same block took 313 ms on the fastest machine and 1,026 ms on the slowest. While it ran there, its threads had about 55% of the samples, the test network's tunnel 20%, and the API 8%.

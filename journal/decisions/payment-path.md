@@ -56,7 +56,7 @@ With all of it, and the store's and the engine's changes of that day, the same m
 | Send the candidates ahead, so that voters run them beside the leader | Not built. It would save a block's time, but the leader would send the whole block to everyone |
 | Forward to everyone, who check signatures between blocks | Not built. It removes no work, and only moves it out of the budget's sight |
 | Signatures on the block's own threads | Not built. The thread that settles calls would steal a batch of 50 ms |
-| **Signatures on threads of idle priority** | The block never waits for them, and checks again what they have not finished. Two cores have no idle time, and get no such threads |
+| **Signatures on threads of idle priority** | The block never waits for them, and checks again what they have not finished. Two cores [got such a thread later](capacity.md#the-gaps-in-a-block) |
 | A faster library without IFMA | None that we had: the wide one's portable code is slower, and curve25519-dalek already uses AVX2. We did not search further |
 
 Smaller things were not timed apart. A received body is hashed as it came, and not encoded again. A block that took over 0.75 s to run had counted as late, so every node sent its whole pool

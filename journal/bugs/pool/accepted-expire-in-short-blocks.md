@@ -14,6 +14,8 @@ A call with under a second left is only queued, since it may not reach a leader 
 | 4, 250 ms, 400 | 132 | 0 |
 | 20, 250 ms, 275 | 695 | 0 |
 
+The small run on real nodes then lost none. Its blocks were as much too small, and a third of its payments expired, but all of those had been told `queued`.
+
 **Wrong guesses.** I first blamed resends that were accepted shortly before their expiry, but most were lost without any resend.
 Half of a node's even part, or two sevenths, let a flood with a near expiry delay other members for 7 and 4 blocks.
 
