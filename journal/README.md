@@ -148,8 +148,9 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
 | [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
 | [replaced-tests-dashboard.md](decisions/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
-| [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of the test edits from e6281fd2 to 5ea7f540 |
 | [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
+| [replaced-tests-seeds.md](decisions/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
+| [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
 
 ## Bugs
 

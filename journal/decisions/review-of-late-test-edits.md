@@ -1,6 +1,8 @@
-# A second reading of the test edits from e6281fd2 to 5ea7f540
+# A second reading of late edits to tests
 
 A model that wrote none of these edits read each beside its test. It ran none of them.
+
+## From e6281fd2 to 5ea7f540
 
 | Test | Edit | Verdict |
 |---|---|---|
@@ -13,3 +15,14 @@ A model that wrote none of these edits read each beside its test. It ran none of
 | The excerpts' unit tests | They pass a new argument | As strict |
 
 The other edits only add checks: three unit tests of excerpts, five steps of the example `exchange`, `test_clearing_privacy.py`, and assertions in `test_keys.py` and `test_statements.py`.
+
+## The edits of 4656711b
+
+| Test | Edit | Verdict |
+|---|---|---|
+| Those that call `Devnet.lock_in` | An upgrade that lapses with no obstacle reported is proposed again, until the wait times out | **Weaker.** They no longer notice a validator that fails to report now and then. An objection still fails them, and so does an upgrade that always lapses. Readiness is not their subject |
+| The history archive: files | It lists the archive in place of the log, and repeats a write until it succeeds | Stricter |
+| The history archive: outage | It begins before the proposal | As strict, and longer |
+| The history archive: damage | It waits for a refusal, and until then demands the right calls | **Weaker** in that the first read need not be refused. A wrong answer still fails it |
+
+The rest moves code or adds checks.

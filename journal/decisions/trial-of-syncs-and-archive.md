@@ -46,7 +46,7 @@ It did not try a bucket, indexes or sums under power cuts, a state over a few MB
 | The fuzz target for transactions | **No** | It compares encoded bytes in place of fields |
 | The weight of a step in the engine's `block_times.rs` | **No** | As strict. It pins the larger steps of a859f78e |
 
-The other edits follow changed signatures, or only add checks.
+The other edits follow changed signatures, or only add checks. The simulator's checkers have since been [made strict again](replaced-tests-seeds.md).
 
 ## The two rows of Loss
 

@@ -7,6 +7,10 @@ use stepwise_types::{Outcome, PublicKey};
 /// The holds that one question asks for. So few never reach the page's limit on memos.
 pub const PAGE: usize = 2;
 
+/// Layout 5 charges at this time, and every year after it. Wrong clocks can take a chain to either side of those.
+const CUT_OFF_MS: u64 = 1_767_225_600_000;
+const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+
 /// What a client asks the ledger to do.
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "the names are those of docs/reference/marrow.md")]
@@ -39,9 +43,11 @@ pub struct Account {
     pub holds: BTreeMap<u64, (u64, Arc<str>)>,
     /// The expiry of each hold that has one.
     pub expiries: BTreeMap<u64, u64>,
-    /// What layout 5 charges for its balance at H-1, until a call takes that from the balance.
-    pub charge: u64,
-    /// The charge from then on, until the treasury collects it.
+    /// The cut-offs that layout 5 has charged it for, or passed over.
+    pub years_charged: u64,
+    /// When it becomes dormant, if that is after the first cut-off.
+    pub dormant_ms: u64,
+    /// The charges that have left its balance, until the treasury collects them.
     pub owed: u64,
 }
 
@@ -99,9 +105,21 @@ impl Account {
         Some(row)
     }
 
-    pub fn assess(&mut self) {
-        self.balance -= self.charge;
-        self.owed += std::mem::take(&mut self.charge);
+    /// Sets aside what layout 5 charges by this time: a thousandth each year, or all of a small dormant balance.
+    pub fn assess(&mut self, time_ms: u64, signer: Option<&PublicKey>) {
+        let Some(years) = time_ms.checked_sub(CUT_OFF_MS).map(|since| since / YEAR_MS + 1) else { return };
+        let is_dormant = time_ms >= self.dormant_ms;
+        let charge = match years > self.years_charged {
+            _ if is_dormant && self.balance < 500 && self.holds.is_empty() => self.balance,
+            true => self.balance / 1000,
+            false => 0,
+        };
+        if is_dormant || signer == Some(&self.owner) {
+            self.dormant_ms = self.dormant_ms.max(time_ms + YEAR_MS);
+        }
+        self.years_charged = self.years_charged.max(years);
+        self.balance -= charge;
+        self.owed += charge;
     }
 
     pub fn release(&mut self, hold: u64) -> Option<()> {
@@ -134,6 +152,17 @@ impl Books {
 
     /// Runs a call, and says whether `outcome` is the right one.
     pub(crate) fn confirms(&mut self, signer: &PublicKey, call: &Call, outcome: &Outcome) -> bool {
+        self.run(signer, call).is_some() == (*outcome == Outcome::Succeeded)
+    }
+
+    /// The same under layout 5, where a call that succeeds has first charged the accounts that it names.
+    pub(crate) fn confirms_charging(
+        &mut self,
+        signer: &PublicKey,
+        call: &Call,
+        outcome: &Outcome,
+        time_ms: u64,
+    ) -> bool {
         let named = match call {
             Call::Open { .. } => vec![],
             Call::Transfer { from, to, .. } => vec![from, to],
@@ -141,11 +170,11 @@ impl Books {
             | Call::PlaceExpiring { account, .. }
             | Call::ReleaseHold { account, .. } => vec![account],
         };
-        let mut uncharged = Vec::new();
+        let mut uncharged = BTreeMap::new();
         for id in named {
-            if let Some(account) = self.0.get_mut(id).filter(|account| account.charge > 0) {
-                uncharged.push((id.clone(), account.clone()));
-                account.assess();
+            if let Some(account) = self.0.get_mut(id) {
+                uncharged.entry(id.clone()).or_insert_with(|| account.clone());
+                account.assess(time_ms, Some(signer));
             }
         }
         let succeeds = self.run(signer, call).is_some();

@@ -46,6 +46,8 @@ enum Family {
     Keys,
     /// Scheduled calls across three upgrades, under ordinary faults
     Schedules,
+    /// Returns, a fold, registers, scheduled calls and changes of keys, block time and roster, all in one run
+    Features,
 }
 
 fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
@@ -79,6 +81,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::BlockTimes => Scenario::block_times(seed),
             Family::Keys => Scenario::keys(seed),
             Family::WayBack => Scenario::way_back(seed),
+            Family::Features => Scenario::features(seed),
             Family::Schedules => Scenario::schedules(seed),
         };
         Scenario {

@@ -129,8 +129,8 @@ pub enum Said {
     Converting(Question, Height),
     /// What became of a transaction.
     Status(Hash, TransactionStatus),
-    /// A transaction was refused for good.
-    Rejected(Hash, Rejection),
+    /// A transaction was refused for good, by a node that served this height when it was sent.
+    Rejected(Hash, Rejection, Height),
 }
 
 /// A halt, and what had been done to the machine's disks.

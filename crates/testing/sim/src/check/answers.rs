@@ -1,11 +1,11 @@
 //! Every outcome and every read is right by independent books. Only a marked item may be refused, and
 //! in a fold an unconverted account with many holds.
 
-use super::schedules;
+use super::{returns, schedules};
 use crate::{
     Answer, Books, Call, Question, Record, Said,
     books::{Account, PAGE},
-    modules::MARK,
+    modules::{MARK, V3},
     run::{GIANT, MARKED_HOLD, account_id},
 };
 use anyhow::{Context, Result, ensure};
@@ -18,14 +18,11 @@ const HOLD_BYTES: usize = 600;
 const BYTE_WEIGHT: u64 = 4;
 
 pub fn check(record: &Record) -> Result<()> {
-    if record.scenario.returns() {
-        // Their own checker keeps the books, since a return can change a record.
-        return Ok(());
-    }
-    let mut by_height = vec![record.books.clone()];
-    for (height, entry) in (1..).zip(&record.chain) {
+    let mut by_height = returns::books(record)?;
+    let first = by_height.len();
+    for (height, entry) in (1..).zip(&record.chain).skip(first - 1) {
         let mut books = by_height[height - 1].clone();
-        schedules::run(&mut books, &record.chain[..height])
+        schedules::run(&mut books, entry)
             .with_context(|| format!("in block {height}, a scheduled call is wrong"))?;
         for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
             let call = record.calls.get(&receipt.id).context("a transaction ran that no client sent")?;
@@ -33,6 +30,12 @@ pub fn check(record: &Record) -> Result<()> {
                 Call::PlaceExpiring { expires_ms, .. } if *expires_ms <= entry.block.header.time_ms => {
                     receipt.outcome != Outcome::Succeeded
                 }
+                _ if entry.layout == 5 => books.confirms_charging(
+                    &transaction.signer,
+                    call,
+                    &receipt.outcome,
+                    entry.block.header.time_ms,
+                ),
                 _ => books.confirms(&transaction.signer, call, &receipt.outcome),
             };
             ensure!(is_right, "in block {height}, {call:?} ended as {:?}", receipt.outcome);
@@ -40,7 +43,8 @@ pub fn check(record: &Record) -> Result<()> {
         schedules::check(&books, &record.chain[..height])?;
         by_height.push(books);
     }
-    record.answers.iter().try_for_each(|answer| {
+    let is_own = |answer: &&Answer| !record.scenario.returns() || answer.height >= first as Height;
+    record.answers.iter().filter(is_own).try_for_each(|answer| {
         let books = by_height.get(..=answer.height as usize);
         check_answer(record, books.with_context(|| format!("its height is not final: {answer:?}"))?, answer)
     })
@@ -49,12 +53,13 @@ pub fn check(record: &Record) -> Result<()> {
 /// `books` has every height up to the answer's.
 fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()> {
     let before = record.before_migration.as_ref().and_then(|before| books.get(before.height() as usize));
-    // The account as it was at H-1, if it was still so when the question was asked.
+    // The account as it was before the fold, if it was still so when the question was asked.
     let unfolded = |question: &Question, asked_at: Height| {
-        let first = asked_at.max(record.before_migration.as_ref()?.height() + 1);
-        let is_old = first <= answer.height
-            && record.chain[first as usize - 1].old_accounts.contains(question.account());
-        before?.0.get(question.account()).filter(|_| is_old)
+        let chain = &record.chain[..answer.height as usize];
+        let before = chain.iter().position(|it| it.layout == V3.layout)?;
+        let first = chain.get((asked_at as usize).max(before + 1) - 1)?;
+        let is_old = first.layout == V3.layout && first.old_accounts.contains(question.account());
+        books[before].0.get(question.account()).filter(|_| is_old)
     };
     match &answer.said {
         Said::Read(question, result) => {
@@ -80,12 +85,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
                 let bytes: usize = account.holds.values().map(|(_, memo)| HOLD_BYTES + memo.len()).sum();
                 record.state(*asked_at).is_some_and(|it| bytes as u64 * BYTE_WEIGHT > it.params().step_weight)
             };
-            let may_refuse = record.scenario.folds() && unfolded(question, *asked_at).is_some_and(is_large);
-            let may_refuse = may_refuse
-                || record.scenario.has_schedules()
-                    && record.chain[(*asked_at).max(1) as usize - 1..answer.height as usize]
-                        .iter()
-                        .any(|it| it.layout == 3 && it.old_accounts.contains(question.account()));
+            let may_refuse = unfolded(question, *asked_at).is_some_and(is_large);
             ensure!(may_refuse, "a read was kept waiting without cause: {answer:?}");
         }
         Said::Status(..) | Said::Rejected(..) => {}

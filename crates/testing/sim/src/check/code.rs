@@ -1,6 +1,7 @@
 //! The code changes exactly at the authorized height, to the authorized hash. Trials stop broken code, and no other.
 //!
-//! The expected hash is worked out from the blocks' governance messages, without the engine.
+//! The expected hash is worked out from the blocks' governance messages, without the engine. Only the block times
+//! and whether a migration is open come from the chain.
 
 use crate::{
     Record,
@@ -8,6 +9,7 @@ use crate::{
 };
 use anyhow::{Result, ensure};
 use std::collections::{BTreeMap, BTreeSet};
+use stepwise_engine::State;
 use stepwise_types::{
     Hash, Height, Params, PublicKey,
     governance::{Action, Message, Mode, Readiness, Upgrade},
@@ -19,6 +21,8 @@ struct Authorized {
     number: u64,
     upgrade: Upgrade,
     decided_at: Height,
+    /// Whether it needs only the short notice.
+    is_urgent: bool,
     locks_at: Height,
     is_uploaded: bool,
     ready: BTreeSet<PublicKey>,
@@ -30,7 +34,7 @@ pub fn check(record: &Record) -> Result<()> {
     let mut approvals: BTreeMap<Hash, BTreeSet<PublicKey>> = BTreeMap::new();
     let (mut decisions, broken) = (0.., Hash::of(BREAKS_TRANSFERS));
     let mut operators = &genesis.operators;
-    for (height, entry) in (1..).zip(&record.chain) {
+    for ((height, entry), parent) in (1..).zip(&record.chain).zip(record.states()) {
         // Open motions lose their approvals when the operators change.
         let present = &entry.state.system().epoch.operators;
         if std::mem::replace(&mut operators, present) != present {
@@ -45,9 +49,10 @@ pub fn check(record: &Record) -> Result<()> {
                     .sum()
             };
             let (notice, lead) = (time_since(due.decided_at), time_since(due.locks_at));
-            let Params { block_time_ms, repair_notice_blocks, lead_blocks, .. } = genesis.params;
+            let Params { block_time_ms, lead_blocks, .. } = genesis.params;
             ensure!(
-                notice >= repair_notice_blocks * block_time_ms && lead >= lead_blocks * block_time_ms,
+                notice >= notice_blocks(&genesis.params, due.is_urgent) * block_time_ms
+                    && lead >= lead_blocks * block_time_ms,
                 "the upgrade of block {height} had {notice} ms of notice, and {lead} ms of lead"
             );
         }
@@ -55,6 +60,8 @@ pub fn check(record: &Record) -> Result<()> {
         ensure!(found == code, "block {height} ran {found}, where {code} is authorized");
         ensure!(found != broken, "the shadow run did not stop the broken code of block {height}");
 
+        let is_migrating =
+            parent.header().migration.phase.is_open() || parent.system().layout != entry.layout;
         for message in &entry.block.body.governance {
             match (message, &mut pending) {
                 (Message::Approval(approval), _) => {
@@ -63,12 +70,14 @@ pub fn check(record: &Record) -> Result<()> {
                         && approvers.len() == quorum(genesis.operators.len())
                         && let Some(number) = decisions.next()
                         && let Action::Upgrade(upgrade) = approval.motion.action
-                        && let Some(locks_at) = lock_height(&entry.state, number, &upgrade)
+                        && let is_urgent = (upgrade.mode == Mode::Return || is_migrating)
+                        && let Some(locks_at) = lock_height(&entry.state, number, upgrade.height, is_urgent)
                     {
                         pending = Some(Authorized {
                             number,
                             upgrade,
                             decided_at: height,
+                            is_urgent,
                             locks_at,
                             is_uploaded: upgrade.mode == Mode::Return,
                             ready: BTreeSet::new(),
@@ -107,10 +116,24 @@ pub fn check(record: &Record) -> Result<()> {
     Ok(())
 }
 
-/// Where the upgrade of decision `number` locks in. Once the block time may change, the chain says, and may refuse it.
-fn lock_height(state: &stepwise_engine::State, number: u64, upgrade: &Upgrade) -> Option<Height> {
-    match state.system().timing.change {
-        None => Some(upgrade.height - state.genesis_document().params.lead_blocks),
-        Some(_) => state.system().pending.as_ref().filter(|it| it.sequence == number).map(|it| it.deadline),
-    }
+fn notice_blocks(params: &Params, is_urgent: bool) -> u64 {
+    if is_urgent { params.repair_notice_blocks } else { params.notice_blocks }
+}
+
+/// Where an upgrade for `height` locks in, if decision `number` in the block of `state` leaves it enough notice. Both
+/// periods must last their time whether or not a pending change of the block time comes about.
+fn lock_height(state: &State, number: u64, height: Height, is_urgent: bool) -> Option<Height> {
+    let (params, now) = (state.last_params(), state.height());
+    let change = state.system().timing.change.as_ref();
+    let change = change.filter(|it| it.sequence < number && (it.is_pending() || it.deadline == now));
+    let least_ms = |block: Height| match change {
+        Some(change) if change.height <= block => change.to.block_time_ms.min(params.block_time_ms),
+        _ => params.block_time_ms,
+    };
+    let leaves = |from: Height, blocks: u64| {
+        (from + 1..=height).map(least_ms).sum::<u64>() >= blocks * params.block_time_ms
+    };
+    (now..height)
+        .rfind(|&from| leaves(from, params.lead_blocks))
+        .filter(|_| leaves(now, notice_blocks(&params, is_urgent)))
 }

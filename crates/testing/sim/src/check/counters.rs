@@ -1,8 +1,8 @@
 //! At every height the migration's counters close, match a scan of the items, and keep to the ceiling.
 
-use crate::Record;
+use crate::{Record, Workload, modules::V3};
 use anyhow::{Result, ensure};
-use stepwise_types::{Phase, Progress, governance::Ceiling};
+use stepwise_types::{Layout, Phase, Progress, governance::Ceiling};
 
 pub fn check(record: &Record) -> Result<()> {
     let upgrade = record.scenario.upgrade().unwrap_or_default();
@@ -14,7 +14,7 @@ pub fn check(record: &Record) -> Result<()> {
             false => Progress { total: pair[0].items - pair[0].old_items, ..Progress::default() },
         };
         let is_last = pair[1].layout == upgrade.release().layout;
-        let ceiling = if is_last { upgrade.ceiling } else { Ceiling::default() };
+        let ceiling = ceiling(record, pair[1].layout);
         // A fold's counters take an account's items together, when the last of them is converted.
         let accounts = pair[0].old_accounts.len().saturating_sub(pair[1].old_accounts.len()) as u64;
         let accounts = accounts.saturating_sub(now.on_access.saturating_sub(before.on_access));
@@ -23,7 +23,9 @@ pub fn check(record: &Record) -> Result<()> {
             true => pair[1].passed.max(accounts),
             false => now.swept.saturating_sub(before.swept),
         };
-        let is_filing = pair[1].state.system().open_migration().is_some_and(|it| it.is_filing());
+        // Only the layouts after v3 have registers, which the checker of answers compares with the books from F on.
+        let is_filing = pair[1].layout > V3.layout
+            && pair[1].state.system().open_migration().is_some_and(|it| it.is_filing());
         let rules = [
             ("the total is the number of items that had the layout before", total == before.total),
             ("the counters add up to the total", total == now.done() + parked + remaining),
@@ -51,4 +53,15 @@ pub fn check(record: &Record) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// What the operators allow a migration to this layout.
+fn ceiling(record: &Record, layout: Layout) -> Ceiling {
+    let of = |workload: &Workload| match *workload {
+        Workload::Upgrade(upgrade) if layout == upgrade.release().layout => Some(upgrade.ceiling),
+        Workload::Returns { ceiling, .. } if layout < V3.layout => Some(ceiling),
+        Workload::Schedules(ceiling) if layout > V3.layout => Some(ceiling),
+        _ => None,
+    };
+    record.scenario.workloads.iter().find_map(of).unwrap_or_default()
 }

@@ -7,8 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use stepwise_engine::Rejection;
 use stepwise_types::governance::{Action, Message};
 
-const LAG_BLOCKS: u64 = 10;
-
 pub fn check(record: &Record) -> Result<()> {
     let mut keys = BTreeMap::from_iter(record.first.members().iter().map(|id| (*id, BTreeSet::from([*id]))));
     let (mut by_height, mut applied) = (vec![keys.clone()], BTreeSet::new());
@@ -44,10 +42,8 @@ pub fn check(record: &Record) -> Result<()> {
         by_height.push(keys.clone());
     }
     for answer @ Answer { height, said, .. } in &record.answers {
-        let Said::Rejected(_, Rejection::NotItsKey { key, member }) = said else { continue };
-        // A pool can be some blocks behind its node.
-        let mut lately =
-            by_height.iter().take(*height as usize + 1).skip(height.saturating_sub(LAG_BLOCKS) as usize);
+        let Said::Rejected(_, Rejection::NotItsKey { key, member }, sent_at) = said else { continue };
+        let mut lately = by_height.iter().take(*height as usize + 1).skip(*sent_at as usize);
         ensure!(lately.any(|keys| !keys[member].contains(key)), "the key was in force, against {answer:?}");
     }
     Ok(())

@@ -17,7 +17,7 @@ pub fn check(record: &Record) -> Result<()> {
         }
     }
     for answer @ Answer { height: served, said, .. } in &record.answers {
-        let (Said::Status(id, _) | Said::Rejected(id, _)) = said else { continue };
+        let (Said::Status(id, _) | Said::Rejected(id, ..)) = said else { continue };
         let truth = ran.get(id).copied();
         // A node may have forgotten what ran before its window.
         let must_know =
@@ -30,19 +30,19 @@ pub fn check(record: &Record) -> Result<()> {
             Said::Status(_, Expired) => truth.is_none(),
             Said::Status(_, Pending) => truth.is_none_or(|(height, _)| height > *served),
             Said::Status(_, Unknown) => !must_know,
-            Said::Rejected(_, Rejection::Expired { next }) => {
+            Said::Rejected(_, Rejection::Expired { next }, _) => {
                 !must_know && truth.is_none_or(|(height, _)| height < *next)
             }
             // It may have been signed at a height that operators then gave up.
-            Said::Rejected(_, Rejection::TooEarly { .. }) => {
+            Said::Rejected(_, Rejection::TooEarly { .. }, _) => {
                 record.drafts.iter().any(|draft| draft.admits_loss)
             }
             // The checker of keys judges this.
-            Said::Rejected(_, Rejection::NotItsKey { .. }) => true,
+            Said::Rejected(_, Rejection::NotItsKey { .. }, _) => true,
             // A node that lags may still run v3.
-            Said::Rejected(_, Rejection::Malformed(_)) => {
+            Said::Rejected(_, Rejection::Malformed(_), sent_at) => {
                 matches!(record.calls.get(id), Some(crate::Call::PlaceExpiring { .. }))
-                    && record.chain.iter().take(*served as usize).all(|entry| entry.layout < 4)
+                    && record.chain.iter().take(*sent_at as usize).all(|entry| entry.layout < 4)
             }
             _ => false,
         };

@@ -33,21 +33,31 @@ struct Model {
     is_repaired: bool,
 }
 
-pub fn check(record: &Record) -> Result<()> {
-    if !record.scenario.returns() {
-        return Ok(());
-    }
+/// The books from height 0, for as long as a return can change a record. The checker of answers goes on from there.
+pub fn books(record: &Record) -> Result<Vec<Books>> {
+    Ok(models(record)?.into_iter().map(|model| model.books).collect())
+}
+
+fn models(record: &Record) -> Result<Vec<Model>> {
     let mut models = vec![Model { books: record.books.clone(), ..Model::default() }];
-    for (parent, entry) in record.states().zip(&record.chain) {
+    let chain = record.chain.iter().take_while(|it| record.scenario.returns() && it.layout <= V2.layout);
+    for (parent, entry) in record.states().zip(chain) {
         let (mut model, height) = (models[models.len() - 1].clone(), entry.block.header.height);
         model
             .run(record, parent, entry)
             .map_err(|finding| anyhow::anyhow!("in block {height}, {finding}"))?;
         models.push(model);
     }
+    Ok(models)
+}
+
+pub fn check(record: &Record) -> Result<()> {
+    if !record.scenario.returns() {
+        return Ok(());
+    }
+    let models = models(record)?;
     for answer in &record.answers {
-        let models =
-            models.get(..=answer.height as usize).with_context(|| format!("not final: {answer:?}"))?;
+        let Some(models) = models.get(..=answer.height as usize) else { continue };
         match &answer.said {
             Said::Read(question, result) => {
                 let right = models[models.len() - 1].books.answer(question);

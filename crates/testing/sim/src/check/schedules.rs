@@ -1,7 +1,7 @@
-//! The part of the books that concerns registers: holds expire once, never early and soon, each account is charged once, and
+//! The part of the books that concerns registers: holds expire once, never early and soon, each account is charged once a year, and
 //! every index and sum is right.
 
-use crate::{Books, Final, modules::TREASURY};
+use crate::{Books, Final, Question, modules::TREASURY};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -10,13 +10,8 @@ use stepwise_types::{Outcome, postings::Origin};
 /// The blocks for which a hold may outlive its expiry.
 const PATIENCE_BLOCKS: usize = 15;
 
-/// Applies the scheduled calls of the last block of `chain`. If layout 5 begins there, it first works out every charge.
-pub fn run(books: &mut Books, chain: &[Final]) -> Result<()> {
-    let [.., parent, entry] = chain else { return Ok(()) };
-    for account in books.0.values_mut().filter(|_| (parent.layout, entry.layout) == (4, 5)) {
-        let is_dormant = account.balance < 500 && account.holds.is_empty();
-        account.charge = if is_dormant { account.balance } else { account.balance / 1000 };
-    }
+/// Applies the scheduled calls of a block.
+pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
     for posted in entry
         .receipts
         .postings
@@ -33,16 +28,20 @@ pub fn run(books: &mut Books, chain: &[Final]) -> Result<()> {
         let hold = due["entry"].as_str().and_then(|key| u64::from_str_radix(key.get(8..)?, 16).ok());
         let has_expired =
             |hold| account.expiries.get(&hold).is_some_and(|time| *time <= entry.block.header.time_ms);
-        ensure!(hold.map_or(account.charge + account.owed > 0, has_expired), "{text} is not due");
+        let mut charged = account.clone();
+        if entry.layout == 5 {
+            charged.assess(entry.block.header.time_ms, None);
+        }
+        ensure!(hold.map_or(charged.owed > 0, has_expired), "{text} is not due");
         ensure!(
             (outcome == Outcome::Succeeded) == (hold.is_some() || has_treasury),
             "{text} ended as {outcome:?}"
         );
         if let Some(hold) = hold {
-            account.assess();
+            *account = charged;
             account.release(hold);
         } else if has_treasury {
-            account.assess();
+            *account = charged;
             let owed = std::mem::take(&mut account.owed);
             books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.balance += owed);
         }
@@ -65,6 +64,11 @@ pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
     if state.system().open_migration().is_some_and(|migration| migration.to == 4) {
         return Ok(());
     }
+    for (id, account) in &books.0 {
+        let row = state.query(&Question::Account { account: id.clone() }.text())?;
+        let right = account.row(id);
+        ensure!(without_added_fields(row.parse()?) == right, "block {height} leaves {row}, not {right}");
+    }
     for owner in BTreeSet::from_iter(books.0.values().map(|account| account.owner)) {
         let ask = |name: &str| {
             Ok::<Value, anyhow::Error>(state.query(&json!({name: {"owner": owner}}).to_string())?.parse()?)
@@ -74,7 +78,8 @@ pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
         let held: u64 = owned().flat_map(|(_, account)| account.holds.values()).map(|hold| hold.0).sum();
         let [accounts, available, held] = [owned().count() as u64, available, held].map(|it| it.to_string());
         let right = json!({"accounts": accounts, "available": available, "held": held});
-        ensure!(ask("position")? == right, "in block {height}, the position of {owner} is not {right}");
+        let position = ask("position")?;
+        ensure!(position == right, "in block {height}, the position of {owner} is {position}, not {right}");
         let listed: BTreeSet<String> = serde_json::from_value(ask("accounts")?["accounts"].take())?;
         ensure!(listed.iter().eq(owned().map(|it| it.0)), "block {height} lists {listed:?} for {owner}");
     }

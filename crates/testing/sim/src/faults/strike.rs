@@ -35,7 +35,9 @@ impl Run {
             sites
         };
         let mut faults = world.scenario.faults.clone();
-        faults.retain(|&fault| !victims(fault).is_empty());
+        let first =
+            world.scenario.first_fault.filter(|it| !world.record.lock().counts.contains_key(it.name()));
+        faults.retain(|&fault| !victims(fault).is_empty() && first.is_none_or(|first| first == fault));
         if faults.is_empty() {
             return Ok(false);
         }

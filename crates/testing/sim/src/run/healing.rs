@@ -3,7 +3,7 @@
 use super::{GIANT, Run, TICK, World, account_id};
 use crate::{Call, Character, Question};
 use futures::{FutureExt, future::join_all};
-use std::{collections::BTreeSet, pin::pin, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
 use stepwise_node::TransactionStatus;
 use stepwise_types::{faults, quorum};
 
@@ -21,6 +21,7 @@ pub async fn recover(run: &mut Run) -> Result<(), String> {
     let world = run.world.clone();
     tracing::info!("HEALED");
     run.heal();
+    world.is_healed.store(true, Relaxed);
     let (healed, mut blocks) = (world.now(), world.latest.subscribe());
     run.demand("finalize a block", blocks.changed().map(drop)).await?;
     world.record.lock().resumed_after = world.now() - healed;

@@ -44,6 +44,8 @@ pub struct World {
     /// Held while operators vote on a motion.
     pub agenda: tokio::sync::Mutex<()>,
     identities: Vec<PublicKey>,
+    /// Whether the faults are over.
+    pub is_healed: AtomicBool,
     is_settling: AtomicBool,
     /// How long each machine sits on a block that it has built or executed.
     pub slowness: Mutex<Vec<Duration>>,
@@ -71,6 +73,7 @@ impl World {
             recalled: Mutex::default(),
             agenda: tokio::sync::Mutex::default(),
             identities: sites.iter().map(|site| site.identity()).collect(),
+            is_healed: AtomicBool::new(false),
             is_settling: AtomicBool::new(false),
             slowness: Mutex::new(vec![Duration::ZERO; scenario.cast.len()]),
             hit_until: Mutex::new(
@@ -135,6 +138,12 @@ impl World {
     /// Waits until the chain's state is as wanted.
     pub async fn wait(&self, holds: impl FnMut(&State) -> bool) {
         drop(self.latest.subscribe().wait_for(holds).await);
+    }
+
+    /// Lets some blocks pass before operators make a change. After the faults they have a deadline, and go ahead.
+    pub async fn leave_space(&self) {
+        let start = self.latest().height() + self.below(self.scenario.spacing_blocks) as u64;
+        self.wait(|state| state.height() >= start || self.is_healed.load(Ordering::Relaxed)).await;
     }
 
     /// Tells the workloads in the background to finish what they have begun.

@@ -52,7 +52,9 @@ impl Scenario {
                 }),
                 Workload::Payments { clients: 10 },
             ],
+            spacing_blocks: 8,
             faults,
+            first_fault: None,
             stays_within_f: false,
             has_idle_liars: false,
             longest_calm: block_time * pick(random, &[3, 8, 20]),
@@ -103,6 +105,35 @@ impl Scenario {
             ],
             ..usual
         }
+    }
+
+    /// Every feature in one run: a return, a fold, registers and scheduled calls, while keys, the block time and the
+    /// roster change. A third of the seeds add disasters to the ordinary faults.
+    pub fn features(seed: u64) -> Self {
+        let (random, mut scenario) = (&mut generator(seed, 47), Self::way_back(seed));
+        let ceiling = Ceiling { steps: None, items: Some(random.random_range(15..40)) };
+        scenario.workloads = vec![
+            Workload::Returns { count: 1, ceiling },
+            Workload::Schedules(ceiling),
+            Workload::BlockTimes { changes: 2 },
+            Workload::Roster { changes: 1 },
+            Workload::Payments { clients: 3 },
+            Workload::OddAmounts,
+            Workload::ExpiringHolds,
+            Workload::Keys,
+            Workload::LongLives,
+            Workload::Seals,
+        ];
+        (scenario.spacing_blocks, scenario.longest_storm) = (100, 1500 * scenario.params.block_time());
+        if random.random_ratio(1, 3) {
+            scenario
+                .playing(&[Character::Steady])
+                .into_iter()
+                .for_each(|it| scenario.cast[it] = Character::Frail);
+            scenario.witnesses = pick(random, &[Witnesses::Local, Witnesses::Remote, Witnesses::Mixed]);
+            scenario.faults.extend(some_of(random, &Fault::DISASTERS, 1));
+        }
+        scenario
     }
 
     /// A long migration that only staging limits, while up to f validators restart, stall, flap, come back empty or lie.

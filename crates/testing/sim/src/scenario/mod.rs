@@ -51,8 +51,12 @@ pub struct Scenario {
     pub witnesses: Witnesses,
     /// What clients and operators do. Faults end when these have.
     pub workloads: Vec<Workload>,
+    /// Operators wait under so many blocks before each change of the roster or the block time.
+    pub spacing_blocks: usize,
     /// The kinds of fault that strike. A few at a time reach states that all together would not.
     pub faults: Vec<Fault>,
+    /// The one of them that strikes first, if that is not left to the seed.
+    pub first_fault: Option<Fault>,
     /// Whether a fault spares the other validators while f are away or lie.
     pub stays_within_f: bool,
     /// Whether liars always say that they have staged nothing, which slows the sweep most.
@@ -102,10 +106,6 @@ impl Scenario {
 
     pub(crate) fn folds(&self) -> bool {
         self.upgrade().is_some_and(|upgrade| upgrade.folds)
-    }
-
-    pub(crate) fn has_schedules(&self) -> bool {
-        self.workloads.iter().any(|workload| matches!(workload, Workload::Schedules(_)))
     }
 
     pub(crate) fn returns(&self) -> bool {

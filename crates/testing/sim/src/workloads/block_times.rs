@@ -9,8 +9,7 @@ pub async fn run(world: &World, changes: usize) {
     while let before = enacted()
         && before < changes
     {
-        let start = world.latest().height() + world.below(8) as u64;
-        world.wait(|state| state.height() >= start).await;
+        world.leave_space().await;
         let block_time_ms = world.scenario.params.block_time_ms * world.pick(&[1, 1, 2, 4, 8]) / 2;
         let later = world.below(4) as u64;
         decide(world, |earliest| {

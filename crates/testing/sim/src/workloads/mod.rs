@@ -40,7 +40,7 @@ pub enum Workload {
     },
     /// A client that writes the amounts on which the lossy module's inverse misbehaves.
     OddAmounts,
-    /// Upgrades to v4, v4.1 and a layout after those. It excludes [`Self::Upgrade`].
+    /// Upgrades to v4, v4.1 and a layout after those, once any [`Self::Returns`] are over. It excludes [`Self::Upgrade`].
     Schedules(Ceiling),
     /// A client that places holds which soon expire, from v4 on.
     ExpiringHolds,

@@ -158,11 +158,14 @@ impl World {
 
     pub async fn submit(&self, site: usize, transaction: &Transaction) -> Option<Result<Hash, Refused>> {
         let (least, batch) = (self.least(site)?, vec![transaction.clone()]);
-        let submit = async move |node: Node| (node.submit(batch).await.remove(0), *node.heights().borrow());
-        let (verdict, height) = self.endpoints[site].request(submit).await?;
+        let submit = async move |node: Node| {
+            let sent_at = *node.heights().borrow();
+            (sent_at, node.submit(batch).await.remove(0), *node.heights().borrow())
+        };
+        let (sent_at, verdict, height) = self.endpoints[site].request(submit).await?;
         if let Err(Refused::Invalid(rejection)) = &verdict {
             let id = transaction.id(&self.founding.genesis.chain_id());
-            self.hear(site, height, least, Said::Rejected(id, rejection.clone()));
+            self.hear(site, height, least, Said::Rejected(id, rejection.clone(), sent_at));
         }
         Some(verdict)
     }

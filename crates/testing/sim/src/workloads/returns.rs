@@ -12,6 +12,7 @@ use crate::{
     modules::{GARBLED, LOSSY, NO_WAY_BACK, ONE_WAY, V1, V2, V2_1},
     run::{GIANT, MARKED, World, account_id},
 };
+use stepwise_engine::State;
 use stepwise_types::{
     Hash, Phase,
     governance::{Action, Ceiling, Mode, Upgrade},
@@ -32,7 +33,9 @@ pub async fn run(world: &World, count: usize, ceiling: Ceiling) {
         let runs = |code: &[u8]| Hash::of(code) == system.code_hash;
         let (wants_return, confirm) =
             (returns_so_far(world) < count, system.provisional().map(|way| Action::Confirm(way.enacted_at)));
-        if let Some(pending) = &system.pending {
+        if are_over(&state) {
+            return count_events(world);
+        } else if let Some(pending) = &system.pending {
             if let Some(confirm) = confirm.filter(|_| pending.upgrade.mode == Mode::Return && world.one_in(2))
             {
                 decide(world, |_| confirm).await;
@@ -61,11 +64,21 @@ pub async fn run(world: &World, count: usize, ceiling: Ceiling) {
             }
         } else if phase == Phase::NeedsRepair && system.layout == 2 {
             propose(if runs(V2.repair) { V2.sound } else { V2.repair }, Mode::Final).await;
-        } else if phase == Phase::Finished {
-            return count_events(world);
         } else {
             world.wait(|later| later.height() != state.height()).await;
         }
+    }
+}
+
+/// Whether v2 has come to stay.
+pub(super) fn are_over(state: &State) -> bool {
+    let system = state.system();
+    match &system.pending {
+        Some(pending) => pending.upgrade.layout > V2.layout,
+        None if system.layout == V2.layout => {
+            system.provisional().is_none() && system.open_migration().is_none()
+        }
+        None => system.layout > V2.layout,
     }
 }
 

@@ -7,8 +7,7 @@ use stepwise_types::{Newcomer, RosterChange};
 pub async fn run(world: &World, changes: usize) {
     settle_roster(world).await;
     while changes_so_far(world) < changes {
-        let start = world.latest().height() + world.below(8) as u64;
-        world.wait(|state| state.height() >= start).await;
+        world.leave_space().await;
         let (seated, founders) = (world.seated(), world.scenario.founders);
         let mut joining = world.scenario.playing(&[Character::Steady, Character::Frail]);
         joining.retain(|&site| !world.has_had_seat(site));

@@ -2,6 +2,7 @@
 
 use super::{
     payments::{draw_account, draw_hold, follow},
+    returns::are_over,
     upgrade::enact,
 };
 use crate::{
@@ -10,15 +11,17 @@ use crate::{
     run::{World, account_id},
 };
 use futures::future::join_all;
-use stepwise_types::{due::Overdue, governance::Ceiling};
+use stepwise_types::{Hash, due::Overdue, governance::Ceiling};
 
 /// Returns once the last migration and its charges have finished. Only those that build registers get the `ceiling`.
 pub async fn upgrade(world: &World, ceiling: Ceiling) {
-    for (code, layout) in [(V2.sound, 2), (V3.sound, 3), (V4, 4), (V4_1, 4), (V5, 5)] {
-        if world.latest().system().layout <= layout {
-            enact(world, code, layout, if layout < 4 { Ceiling::default() } else { ceiling }, false).await;
-            world.wait(|state| state.system().open_migration().is_none()).await;
-        }
+    let (upgrades, returns) =
+        ([(V2.sound, 2), (V3.sound, 3), (V4, 4), (V4_1, 4), (V5, 5)], world.scenario.returns());
+    world.wait(|state| !returns || are_over(state)).await;
+    let running = upgrades.iter().position(|(code, _)| Hash::of(code) == world.latest().header().code_hash);
+    for &(code, layout) in &upgrades[running.unwrap_or(returns.into())..] {
+        enact(world, code, layout, if layout < 4 { Ceiling::default() } else { ceiling }, false).await;
+        world.wait(|state| state.system().open_migration().is_none()).await;
     }
     // The scheduled calls of the charges fail until then.
     let question = Question::Account { account: TREASURY.into() }.text();

@@ -91,7 +91,7 @@ fn a_transaction_that_is_lost_repeated_or_denied() {
     }
     catches("once", |record| {
         let (id, answer) = success(record);
-        answer.said = Said::Rejected(id, Rejection::Expired { next: answer.height + 1 });
+        answer.said = Said::Rejected(id, Rejection::Expired { next: answer.height + 1 }, answer.height);
     });
 }
 

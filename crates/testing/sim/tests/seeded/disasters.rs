@@ -33,10 +33,15 @@ fn needs_no_person(scenario: impl Fn(u64) -> Scenario + Sync, events: &[&str]) {
     assert!(!acts.iter().any(|act| counts.contains_key(act)), "{counts:?}");
 }
 
+/// Four honest validators, with a shutdown as the first fault.
+fn shutting_down(seed: u64, witnesses: Witnesses, faults: &[Fault]) -> Scenario {
+    Scenario { first_fault: Some(Fault::Shutdown), ..four(seed, witnesses, faults) }
+}
+
 #[test]
 fn killing_every_validator_needs_no_person_even_if_f_stay_off() {
     needs_no_person(
-        |seed| four(seed, Witnesses::Local, &[Fault::Shutdown, Fault::Kill]),
+        |seed| shutting_down(seed, Witnesses::Local, &[Fault::Shutdown, Fault::Kill]),
         &["shutdowns that needed no person"],
     );
 }
@@ -44,7 +49,10 @@ fn killing_every_validator_needs_no_person_even_if_f_stay_off() {
 #[test]
 fn with_remote_witnesses_a_power_cut_on_all_needs_no_person_even_if_f_stay_off() {
     let faults = [Fault::Shutdown, Fault::Blackout, Fault::Reboots];
-    needs_no_person(|seed| four(seed, Witnesses::Remote, &faults), &["shutdowns that needed no person"]);
+    needs_no_person(
+        |seed| shutting_down(seed, Witnesses::Remote, &faults),
+        &["shutdowns that needed no person"],
+    );
 }
 
 #[test]

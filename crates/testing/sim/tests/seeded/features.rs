@@ -1,0 +1,37 @@
+//! Every feature in one run.
+
+use crate::assert_occurred;
+use stepwise_sim::{Question, Record, Said, Scenario, check::judge, simulate};
+
+#[test]
+fn one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end() {
+    let record = simulate(Scenario::features(0));
+    let violations = judge(&record);
+    assert!(violations.is_empty(), "{violations:?}");
+    let mut layouts = Vec::from_iter(record.chain.iter().map(|entry| entry.layout));
+    layouts.dedup();
+    assert_eq!(layouts, [1, 2, 1, 2, 3, 4, 5]);
+    let last = record.chain.last().unwrap().state.system();
+    assert_eq!(last.timing.enacted.len(), 2);
+    assert!(record.first.members().iter().any(|member| last.keyring.of(member).sequence > 0));
+    assert_occurred(
+        &record.counts,
+        &["changes of roster", "scheduled calls", "long lives found to have run"],
+    );
+
+    let question = Question::Account { account: "a11".to_owned() };
+    for layout in 1..=5 {
+        let height = record.chain.iter().find(|it| it.layout == layout).unwrap().state.height();
+        let lies = [
+            Said::Read(question.clone(), Ok("null".to_owned())),
+            Said::Parked(question.clone(), height),
+            Said::Converting(question.clone(), height),
+        ];
+        for said in lies {
+            let answers = vec![stepwise_sim::Answer { height, least: 0, said, ..record.answers[0].clone() }];
+            let mut planted = Record { answers, abandoned: Vec::new(), ..record.clone() };
+            planted.scenario.checkers.retain(|it| ["answers", "returns"].contains(&it.name));
+            assert!(!judge(&planted).is_empty(), "{:?}", planted.answers);
+        }
+    }
+}
