@@ -127,9 +127,9 @@ pub enum Request {
     Show(Box<Sealed>),
     /// The asker has just got leave to stop. It wants no answer, and every peer refuses it.
     Leaving,
-    /// Whether the peer stays, and its links and its own key, in order, have this hash. In a large network that spares
-    /// the long answer to [`Request::Stays`]. A peer of 0.6.0 refuses it.
-    StaysLike(Hash),
+    /// The same as [`Request::Stays`], with a short answer. This is the hash of the keys of the present and the pending
+    /// roster, as one sorted list. A peer that knows other rosters refuses it, and so does one of 0.6.0.
+    StaysAmong(Hash),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -169,8 +169,9 @@ pub enum Response {
     Stays(Vec<PublicKey>),
     /// Answers [`Request::Show`] with where the peer's history stands against the block.
     Shown(Relation),
-    /// Says yes to [`Request::StaysLike`].
-    Alike,
+    /// Answers [`Request::StaysAmong`] with a bit for each of those keys, lowest bit first, which is set for the peer
+    /// and for those that it has a link to. It is empty if the peer does not stay.
+    Reach(Vec<u8>),
 }
 
 impl Request {

@@ -48,7 +48,7 @@ impl Server {
             // A node answers these by itself.
             Request::Proposal(..)
             | Request::Stays
-            | Request::StaysLike(_)
+            | Request::StaysAmong(_)
             | Request::Leaving
             | Request::Show(_) => Ok(Response::Unavailable),
             Request::FirstCode => Ok(state

@@ -68,6 +68,7 @@ fn requests() {
         (Request::Handovers { epoch: 7, recoveries: 1 }, "09070000000000000001"),
         (Request::Proposal(stepwise_chain::ProposalPart::Blocks, 2), "0a0102000000"),
         (Request::Stays, "0b"),
+        (Request::StaysAmong(Hash([1; 32])), &format!("0e{}", "01".repeat(32))),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
     for (request, expected) in requests {
@@ -93,6 +94,7 @@ fn responses() {
         (Response::Behind, "01".to_owned()),
         (Response::Shown(stepwise_trust::Relation::Forked), "0b04".to_owned()),
         (Response::Pruned, "02".to_owned()),
+        (Response::Reach(vec![5]), "0c0100000005".to_owned()),
         (Response::Stays(vec![Default::default()]), format!("0a01000000{}", "00".repeat(32))),
         (Response::Tip(Some(sealed.into())), format!("0401{header_hex}0100000009")),
         (Response::Headers(vec![(header, None)]), format!("0501000000{header_hex}00")),

@@ -8,7 +8,10 @@
 //! The same goes for the roster and the protocol that a pending change would bring. A change that is authorized only after
 //! the leave cannot count on the validator either, since one that has leave reports ready for neither.
 
-use super::laggards::Laggards;
+use super::{
+    laggards::Laggards,
+    mesh::{Reach, Roll, linked},
+};
 use crate::{
     chain::Chain,
     env::Env,
@@ -29,7 +32,7 @@ use std::{
 use stepwise_chain::{Request, Response};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::{Epoch, Hash, PublicKey, api::LEAVE_SECONDS, encode, lag::peer_period, quorum};
+use stepwise_types::{Epoch, Hash, PublicKey, api::LEAVE_SECONDS, lag::peer_period, quorum};
 use tokio::sync::Notify;
 
 /// The time that a peer has for a question.
@@ -53,7 +56,7 @@ pub struct Staying {
 }
 
 /// The peers that stay, each with the validators that it has a link to.
-type Answers = BTreeMap<PublicKey, Arc<BTreeSet<PublicKey>>>;
+type Answers = BTreeMap<PublicKey, Reach>;
 
 /// This validator's leave to stop.
 pub struct Leave {
@@ -210,7 +213,7 @@ impl Leave {
             return self.staying_without_seat();
         };
         let present = state.epoch();
-        let (has_seat, voters) = (present.has_validator(&own), linked(answers, present));
+        let (has_seat, voters) = (present.has_validator(&own), linked(answers, &identities(present)));
         if has_seat && voters.len() < quorum(present.validators.len()) {
             return Staying { voters, may_stop: false, reason: None };
         }
@@ -228,16 +231,17 @@ impl Leave {
 
     /// Asks these peers whether they stay.
     async fn answers(&self, peers: &BTreeSet<PublicKey>) -> Answers {
-        let own = Arc::new(self.reach(self.links_that_count(false)));
-        let hash = Hash::of(&encode(&*own));
+        let roll = self.roll();
         let ask = async |&peer: &PublicKey| {
             let source = self.exchange.get()?.source(peer);
             let links = async {
-                if let Response::Alike = source.ask(Request::StaysLike(hash)).await? {
-                    return Ok(Some(own.clone()));
+                if let Response::Reach(bits) = source.ask(Request::StaysAmong(roll.hash)).await? {
+                    return Ok(Reach::new(&roll, &bits));
                 }
                 source.ask(Request::Stays).await.map(|answer| match answer {
-                    Response::Stays(links) if !links.is_empty() => Some(Arc::new(BTreeSet::from_iter(links))),
+                    Response::Stays(links) if !links.is_empty() => {
+                        Reach::new(&roll, &roll.bits(&links.into_iter().chain([peer]).collect()))
+                    }
                     _ => None,
                 })
             };
@@ -256,7 +260,7 @@ impl Leave {
     fn coming_lack(&self, state: &State, epoch: &Epoch, answers: &Answers) -> Option<String> {
         let (all, needed) = (epoch.validators.len(), quorum(epoch.validators.len()));
         let lack = |answers: &Answers, change: String| {
-            let staying = linked(answers, epoch).len();
+            let staying = linked(answers, &identities(epoch)).len();
             (staying < needed).then(|| {
                 format!("{change}, and then {staying} of {all} validators would vote without it, but {needed} must")
             })
@@ -310,15 +314,18 @@ impl Leave {
         Vec::from_iter(self.links_that_count(stands_by))
     }
 
-    /// The answer to [`Request::StaysLike`].
-    pub fn stays_like(&self, hash: Hash) -> bool {
-        let links = self.stays();
-        !links.is_empty() && Hash::of(&encode(&self.reach(links))) == hash
+    /// The answer to [`Request::StaysAmong`], if this validator knows the same rosters.
+    pub fn stays_among(&self, hash: Hash) -> Option<Vec<u8>> {
+        let (roll, links) = (Some(self.roll()).filter(|roll| roll.hash == hash)?, self.stays());
+        if links.is_empty() {
+            return Some(Vec::new());
+        }
+        Some(roll.bits(&links.into_iter().chain(self.env.identity).collect()))
     }
 
-    /// Its links and itself. That is one set for all who are fully connected.
-    fn reach(&self, links: impl IntoIterator<Item = PublicKey>) -> BTreeSet<PublicKey> {
-        links.into_iter().chain(self.env.identity).collect()
+    /// The validators of the present roster, and of a pending one.
+    fn roll(&self) -> Arc<Roll> {
+        Roll::new(self.life.state().iter().flat_map(rosters).flat_map(|epoch| identities(&epoch)).collect())
     }
 
     fn links_that_count(&self, stands_by: bool) -> BTreeSet<PublicKey> {
@@ -333,18 +340,4 @@ impl Leave {
 
 fn identities(epoch: &Epoch) -> BTreeSet<PublicKey> {
     epoch.validators.iter().map(|it| it.identity).collect()
-}
-
-/// The validators of `epoch` that stay, and would still hear a quorum of it.
-fn linked(answers: &Answers, epoch: &Epoch) -> BTreeSet<PublicKey> {
-    let mut staying = BTreeSet::from_iter(answers.keys().copied().filter(|peer| epoch.has_validator(peer)));
-    let quorum = quorum(epoch.validators.len());
-    loop {
-        let heard = |peer| answers[peer].intersection(&staying).filter(|other| *other != peer).count();
-        let linked = BTreeSet::from_iter(staying.iter().filter(|peer| heard(peer) + 1 >= quorum).copied());
-        if staying.len() < quorum || linked == staying {
-            return staying;
-        }
-        staying = linked;
-    }
 }

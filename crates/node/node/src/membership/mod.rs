@@ -4,6 +4,7 @@ mod coverage;
 mod cure;
 mod laggards;
 mod leave;
+mod mesh;
 mod readiness;
 mod roster;
 mod seat;

@@ -48,7 +48,9 @@ impl Answerer {
         }
         let answer = move |this: &Arc<Self>| match request {
             Request::Stays => Response::Stays(this.leave.stays()),
-            Request::StaysLike(hash) if this.leave.stays_like(hash) => Response::Alike,
+            Request::StaysAmong(hash) => {
+                this.leave.stays_among(hash).map_or(Response::Unavailable, Response::Reach)
+            }
             Request::Proposal(part, index) => this.files.proposal_piece(part, index),
             Request::Show(sealed) => this.seals.weigh(*sealed).map_or(Response::Unavailable, Response::Shown),
             request => this.answer_from_data(&request).unwrap_or(Response::Unavailable),
