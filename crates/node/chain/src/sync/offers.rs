@@ -5,7 +5,11 @@ use super::{
     peers::{Attempt, Miss, Peer},
 };
 use crate::{Error, Result};
-use futures::future::join_all;
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream,
+};
 use std::time::Duration;
 use stepwise_state::ledger_root_of;
 use stepwise_types::Height;
@@ -102,17 +106,15 @@ impl Peers {
 
     /// The same for over a third of all whose word counts, so that an honest peer has such a state.
     pub(super) async fn honestly_offer_state_from(&self, height: Height) -> bool {
-        let (mut peers, mut holders) = (self.ranked(self.everyone()), 0);
-        peers.retain(|&peer| self.is_reachable(peer));
-        for peers in peers.chunks(LEASED_PEERS) {
-            let offers = self.offers(peers, None, &mut String::new()).await;
-            holders +=
-                offers.iter().filter(|(peer, it)| it.height() >= height && self.is_witness(*peer)).count();
-            if holders >= self.witnesses() {
-                return true;
-            }
-        }
-        false
+        let (mut peers, enough) = (self.ranked(self.everyone()), self.witnesses());
+        peers.retain(|&peer| self.is_reachable(peer) && self.is_witness(peer));
+        let holds = |peer| async move {
+            let offers = self.offers(&[peer], None, &mut String::new()).await;
+            offers.iter().any(|(_, offer)| offer.height() >= height)
+        };
+        // It may take hundreds, and a silent one must not hold up the others.
+        let answers = stream::iter(peers).map(holds).buffer_unordered(LEASED_PEERS.max(enough / 2));
+        answers.filter(|holds| ready(*holds)).take(enough).boxed().count().await == enough
     }
 
     /// Whether far more peers could serve a download than hold `lease`. A node that has just started takes

@@ -301,6 +301,17 @@ fn a_silent_quarter_of_a_thousand_peers_costs_a_short_wait() {
     });
 }
 
+#[test]
+fn a_thousand_peers_show_a_later_state_in_a_few_round_trips_though_a_quarter_are_silent() {
+    let (behind, ahead) = (Machine::at(2).open().unwrap(), Machine::at(10).open().unwrap());
+    simulate(0, async |host| {
+        let sources = (0..999).map(|index| if index % 4 == 0 { silent } else { honest }(host, &ahead));
+        let (many, start) = (peers(host, sources), host.elapsed());
+        assert!(matches!(many.secure(&behind, 3, &|_| ()).await, Ok(stepwise_chain::Supply::Offered)));
+        assert!(host.elapsed() - start < Duration::from_millis(100), "{:?}", host.elapsed() - start);
+    });
+}
+
 /// A peer behind a line that all peers share. It carries 30 answers a second, wanted or not.
 struct Crowded {
     host: Host,
