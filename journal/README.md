@@ -97,6 +97,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.7.0, and the test that pins it |
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
+| [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
 
 | File | Findings of |
 |---|---|

@@ -68,6 +68,7 @@ fn requests() {
         (Request::Handovers { epoch: 7, recoveries: 1 }, "09070000000000000001"),
         (Request::Proposal(stepwise_chain::ProposalPart::Blocks, 2), "0a0102000000"),
         (Request::Stays, "0b"),
+        (Request::Leaving, "0d"),
         (Request::StaysAmong(Hash([1; 32])), &format!("0e{}", "01".repeat(32))),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
@@ -100,6 +101,10 @@ fn responses() {
         (Response::Headers(vec![(header, None)]), format!("0501000000{header_hex}00")),
         (Response::Piece(vec![9]), "060100000009".to_owned()),
         (Response::Offer(offer.into()), format!("0700{}", "01".repeat(96))),
+        (
+            Response::Offer(Offer { sealed: None, roots: [Hash([1; 32]); 4] }.into()),
+            format!("0700{}", "01".repeat(128)),
+        ),
     ];
     for (response, expected) in responses {
         assert_eq!(hex::encode(encode(&response)), expected);
