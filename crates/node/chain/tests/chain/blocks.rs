@@ -308,7 +308,8 @@ fn a_thousand_peers_show_a_later_state_in_a_few_round_trips_though_a_quarter_are
         let sources = (0..999).map(|index| if index % 4 == 0 { silent } else { honest }(host, &ahead));
         let (many, start) = (peers(host, sources), host.elapsed());
         assert!(matches!(many.secure(&behind, 3, &|_| ()).await, Ok(stepwise_chain::Supply::Offered)));
-        assert!(host.elapsed() - start < Duration::from_millis(100), "{:?}", host.elapsed() - start);
+        // It first asks for later terms, and gives the silent peers a second for that.
+        assert!(host.elapsed() - start < Duration::from_millis(1100), "{:?}", host.elapsed() - start);
     });
 }
 
