@@ -180,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
+| [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
 
 ### Checks
 

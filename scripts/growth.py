@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Print what one block costs a validator, from the metrics of running nodes. See docs/reference/scale.md."""
+"""Print what one block costs a validator, from the metrics of running nodes."""
 
 import argparse
 import statistics

@@ -4,7 +4,7 @@
 
 The product had run on 56 validators, and the consensus library alone on 1,000. A run that large is expensive, so we first read our
 own code and worked out each cost at n = 1,000, where f = 333 and a quorum is 667. Sizes below are arithmetic unless they say
-"measured". [docs/scale.md](../../docs/reference/scale.md) has the current figures.
+"measured". [A later entry](thousand-validators-again.md) has the run of 0.7.0.
 
 ## What would have broken
 
@@ -245,7 +245,8 @@ With 20 validators on like machines it took about 35 µs, and they carried about
 
 ## 250 validators on 0.5.0
 
-[docs/scale.md](../../docs/reference/scale.md#250-validators) has the run. A call cost as much as among 60 for each core, so nothing in the block grew with the network.
+One run of `8b97e4d` had five validators on each of 50 six-core machines, 20 million accounts and no fault. H to F took 210 s, `verify` passed, and the median and slowest block times were 818 and 1,567 ms.
+The median block held 17,800 of the 19,800 calls offered. A call cost as much as among 60 for each core, so nothing in the block grew with the network.
 The blocks were smaller than the traffic because the lowest of 250 noisy reports sets them: the median validator used 41% of its budget, and the slowest of each block about 65%.
 The sweep ran at the bound for a full block, an eighth of what the others staged, and they threw away about 100 ms of adopted steps in each block.
 

@@ -92,6 +92,7 @@ class Crowd(Day):
                 self.nodes[host].append(self.spawn(*command, stdin=subprocess.PIPE, stdout=log, stderr=log))
 
     def machine(self, host: str) -> None:
+        # Huge pages cost each validator much more memory.
         os.environ["MIMALLOC_ALLOW_THP"] = "0"
         self.start_nodes(host)
         if host in self.killed:

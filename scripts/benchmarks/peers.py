@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measure what each further peer adds to a validator's work on a block. See docs/reference/scale.md."""
+"""Measure what each further peer adds to a validator's work on a block."""
 
 import argparse
 import json

@@ -1,5 +1,6 @@
 //! The pace's cases, as scripts on modelled machines. `cases/README.md` explains the commands.
 
+mod crowd;
 mod model;
 
 use model::{BUDGET, Block, Network, Role};
