@@ -4,7 +4,7 @@
 #[path = "../devnet/harness.rs"]
 mod harness;
 
-use harness::{Network, OWN_MEMORY, count, own_address, run, start};
+use harness::{Network, OWN_MEMORY, count, eventually, own_address, run, start};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::{Phase, Protocol};
@@ -31,6 +31,7 @@ release!(v0_3_0, "0.3.0", recorded_writes: 66);
 release!(v0_4_0, "0.4.0", recorded_writes: 66);
 release!(v0_5_0, "0.5.0", recorded_writes: 66);
 release!(v0_6_0, "0.6.0", recorded_writes: 66);
+release!(v0_7_0, "0.7.0", recorded_writes: 66);
 
 #[test]
 fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
@@ -98,7 +99,8 @@ fn move_to_free_ports(dir: &Path) {
     let folders = fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path());
     files.extend(folders.map(|folder| folder.join("config.toml")).filter(|file| file.exists()));
     let mut texts: Vec<String> = files.iter().map(|file| fs::read_to_string(file).unwrap()).collect();
-    let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(|it| it[..5].into()).collect();
+    let port = |rest: &str| rest.chars().take_while(char::is_ascii_digit).collect();
+    let old: BTreeSet<String> = texts.concat().split("127.0.0.1:").skip(1).map(port).collect();
     for port in old {
         let new = own_address().to_string();
         texts.iter_mut().for_each(|text| *text = text.replace(&format!("127.0.0.1:{port}"), &new));
@@ -147,6 +149,24 @@ fn check_network(version: &str) {
         let log = fs::read_to_string(network.home(node).join("node.log")).unwrap();
         assert!(!log.contains("halted"), "node {node} could not use its own data:\n{log}");
     }
+    if network.path().join("net/follower").exists() {
+        check_follower(&network);
+    }
+}
+
+fn check_follower(network: &Network) {
+    let file = fs::read(network.path().join("statement.json")).unwrap();
+    let (given, api) = (serde_json::from_slice::<Value>(&file).unwrap(), own_address());
+    assert!(!given["calls"].as_array().unwrap().is_empty());
+    let _follower = network.start(&format!("node --home net/follower --statements --api {api}"));
+    let ask = format!("statement giant --from {} --to {} --node {api}", given["from"], given["to"]);
+    let again =
+        eventually("the statement", || Some(network.start(&ask).wait()).filter(|it| it.code == Some(0)));
+    for part in ["opening", "calls", "closing"] {
+        assert_eq!(again.json[part], given[part]);
+    }
+    network
+        .run(&format!("archive check blocks --chain-id {}", network.manifest["chain_id"].as_str().unwrap()));
 }
 
 fn check_files(version: &str, writes: u64) {
