@@ -98,6 +98,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
 | [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
+| [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
 
 | File | Findings of |
 |---|---|
