@@ -4,7 +4,8 @@ use crate::{
     faults::{commit_each, recover},
     model::{Version, new_store, random},
 };
-use stepwise_state::{Disk, MemDisk};
+use stepwise_state::{Disk, MemDisk, Range};
+use stepwise_types::Hash;
 
 /// Every third commit is followed by a checkpoint.
 const EVERY: usize = 3;
@@ -67,4 +68,15 @@ fn a_power_loss_does_not_bring_back_a_commit_whose_staged_segment_has_been_remov
     // The removals have reached the device, and the last two manifests have not.
     disk.replace("manifest.latest", &outdated).unwrap();
     recover(&disk, &[empty], 0);
+}
+
+#[test]
+fn the_file_of_the_latest_commit_is_pinned() {
+    let (disk, store) = new_store();
+    let tree = store.latest().0.apply(Range::Headers, vec![(vec![1], Some(vec![2]))]).unwrap();
+    store.commit_unsynced(&tree, b"note").unwrap();
+    assert_eq!(
+        Hash::of(&disk.read("manifest.latest").unwrap()).to_string(),
+        "f069d6c0c1f4321bd40b1d534d98ccdbd21570174adc78e4e04a249bf9e730e4"
+    );
 }
