@@ -58,3 +58,12 @@ Three inputs still have no target. Libraries parse the TLS files and the files o
 | Nothing vouches automatically | A start script would also vouch for a restored volume |
 
 `docker compose config` accepts the compose file, and hadolint the container file. `.dockerignore` admits every file that Cargo lists as an input of the program. No container engine was run.
+
+## The main job
+
+| Run | Build | Result |
+|---|---|---|
+| `scripts/demo` and `chaos` from a fresh copy of the source, each with and without remote witnesses, on six quiet cores | f09c8b4f | All four passed |
+| `demo` from the unpacked Debian package | f09c8b4f | Passed |
+| `demo --witnesses` after `cargo install --git` | c3d61cf7 | Passed |
+| Both kinds of `chaos` at once, sharing five cores with other tests | c3d61cf7 | **Both failed,** each with two blocks over the 333 ms budget. The worst took 687 ms. They reported no other problem, and were not repeated |
