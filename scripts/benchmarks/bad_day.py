@@ -1,12 +1,19 @@
 #!/usr/bin/env python3
 """Times migrations on a bad day: a quarter of the validators is away, more crash, and one runs at half speed.
 
-The network is a folder that `stepwise deploy init` wrote, and validators are numbered by its urls.txt.
 Each machine causes its own validator's faults, by watching the chain on the first validator.
 
-  validator  runs one validator, on its own machine
-  client     sends the traffic, proposes the upgrades, and judges the run. It exits with 3 if a check fails
+  prepare    writes a genesis, operators' keys, and a folder for each machine, which `stepwise deploy up --no-start` seeds
+  validator  runs one validator, on its own machine. Validators are numbered by hosts/urls.txt
+  client     sends the traffic, makes the changes, and judges the run. It exits with 3 if a check fails
   local      does all of that on this machine, at a small size
+
+--to lists the changes, in order:
+
+  v2, v3, v4  an upgrade to that module
+  v2:p        the same, but provisional
+  return      the return from a provisional upgrade
+  1s, 500ms   a new block time. There are no faults after it
 
 docs/reference/performance.md has the machines, the links and the figures.
 """
@@ -14,6 +21,7 @@ docs/reference/performance.md has the machines, the links and the figures.
 import argparse
 import contextlib
 import json
+import math
 import signal
 import subprocess
 import sys
@@ -21,6 +29,8 @@ import tempfile
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import repeat
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +49,7 @@ LEAD_BLOCKS = 3
 POLL_SECONDS = 0.5
 
 # The longest that a validator is waited for. The judge says whether it was in time.
-RETURN_SECONDS = 400
+RETURN_SECONDS = 600
 
 
 def answers(url: str) -> Iterator[Any]:
@@ -52,9 +62,27 @@ def answers(url: str) -> Iterator[Any]:
         time.sleep(POLL_SECONDS)
 
 
+def on_bad_day(observer: str) -> Iterator[Any]:
+    """The chain's status from now on, with None once its block time has changed."""
+    statuses = filter(None, answers(f"{observer}/v1/status"))
+    first = next(statuses)["block_time_ms"]
+    yield from (it if it["block_time_ms"] == first else None for it in statuses)
+
+
+def end_with_bad_day(observer: str, ended: threading.Event) -> None:
+    next(1 for status in on_bad_day(observer) if not status or ended.is_set())
+    ended.set()
+
+
+def await_vote(url: str, deadline: float) -> float:
+    """Gives the time at which a validator is seen to vote, or infinity if the deadline comes first."""
+    next(1 for it in answers(f"{url}/v1/node") if (it and it["voting"]) or time.time() > deadline)
+    return time.time() if time.time() <= deadline else math.inf
+
+
 def outages(fate: str, observer: str) -> Iterator[None]:
     """Yields when a validator with this fate is to be killed, when it is to start again, and so on."""
-    statuses = filter(None, answers(f"{observer}/v1/status"))
+    statuses = filter(None, on_bad_day(observer))
     while True:
         enactment = next(it for it in statuses if it["upgrade"])["upgrade"]["terms"]["height"]
         start = enactment - LEAD_BLOCKS if fate == "away" else enactment
@@ -77,12 +105,33 @@ def fates(validators: int) -> dict[int, str]:
     return away | dict.fromkeys(range(2 * quarter, 2 * quarter + crashing), "crash")
 
 
+def waits(report: Any, payday_seconds: int) -> Iterator[str]:
+    """How long payments waited in each migration's worst blocks, and in the payday."""
+    migrations = report["migrations"]
+    for it in migrations:
+        worst, giant = ((it[f"{whose}worst_window_p99_ms"] or math.nan) / 1000 for whose in ("", "giant_"))
+        yield f"H={it['enactment_height']}, the worst ten blocks: p99 {worst:.1f} s, the giant's {giant:.1f} s"
+    if payday_seconds and migrations and migrations[0]["finish_height"]:
+        end = migrations[1]["enactment_height"] if migrations[1:] else math.inf
+        blocks = [it for it in report["blocks"] if migrations[0]["finish_height"] < it["height"] < end]
+        yield (
+            f"payday: the fullest block held {max(it['transactions'] for it in blocks)} calls; slowest payment "
+            f"{max(it['finality_ms']['max'] for it in blocks if it['finality_ms']) / 1000:.1f} s"
+        )
+    writes, reads = report["writes"], report["reads"]
+    yield (
+        f"of {writes['submitted']} calls, {writes['lost']} expired, {writes['never_accepted']} stayed out and "
+        f"{writes['unchecked']} went unchecked; {reads['checked']} reads were checked, and {reads['unchecked']} not"
+    )
+
+
 class Day:
     """One machine's part. `cleanup` ends its processes."""
 
     def __init__(self, options: argparse.Namespace, cleanup: contextlib.ExitStack) -> None:
         self.options, self.cleanup = options, cleanup
         self.folder: Path = options.dir.resolve()
+        self.sender: Path = options.binary
 
     @property
     def urls(self) -> list[str]:
@@ -100,10 +149,12 @@ class Day:
         )
 
     def call(self, line: str, *more: object) -> Any:
-        process = self.start(line, *more)
+        return self.finish(self.start(line, *more))
+
+    def finish(self, process: Process) -> Any:
         output, _ = process.communicate()
         if process.returncode not in (0, 3):
-            sys.exit(f"`{line}` ended with {process.returncode}: {output.decode()}")
+            sys.exit(f"{process.args!r} ended with {process.returncode}: {output.decode()}")
         return json.loads(output)
 
     def validator(self, number: int, *, is_slow: bool) -> None:
@@ -119,6 +170,7 @@ class Day:
             )
             if is_slow:
                 threading.Thread(target=withhold, args=(node, PERIOD_MS // 2, ended), daemon=True).start()
+                threading.Thread(target=end_with_bad_day, args=(self.urls[0], ended), daemon=True).start()
             if not changes:
                 node.wait()
                 return
@@ -128,11 +180,9 @@ class Day:
             next(changes)
 
     def await_votes(self) -> None:
-        deadline = time.monotonic() + RETURN_SECONDS
+        deadline = time.time() + RETURN_SECONDS
         for url in self.urls:
-            next(
-                1 for it in answers(f"{url}/v1/node") if (it and it["voting"]) or time.monotonic() > deadline
-            )
+            await_vote(url, deadline)
 
     def list_faults(self, fate: str) -> None:
         victims = [self.urls[number] for number, its in fates(len(self.urls)).items() if its == fate]
@@ -140,38 +190,66 @@ class Day:
         for _ in changes:
             fault = {"kind": "outage", "from": time.time() - 2 * POLL_SECONDS}
             next(changes)
+            until = time.time()
             with (self.folder / "faults.jsonl").open("a") as file:
-                file.writelines(
-                    json.dumps(fault | {"node": url, "until": time.time()}) + "\n" for url in victims
-                )
+                file.writelines(json.dumps(fault | {"node": url, "until": until}) + "\n" for url in victims)
+            with ThreadPoolExecutor(len(self.urls)) as pool:
+                votes = pool.map(await_vote, victims, repeat(until + RETURN_SECONDS))
+                if seconds := [f"{at - until:.0f}" for at in sorted(votes)]:
+                    print(f"{fate}: voted again after {' '.join(seconds)} s", flush=True)
 
-    def load(self, seed: int, seconds: int) -> Process:
-        line = f"load --keys genesis --snapshot genesis --rate {self.options.rate} --seed {seed}"
-        return self.start(
-            f"{line} --duration {seconds}s --record load-{seed}.jsonl --node", ",".join(self.urls)
-        )
+    def load(self, seed: int, seconds: int, *more: object) -> Process:
+        line = f"--json load --keys genesis --snapshot genesis --rate {self.options.rate} --seed {seed}"
+        line += f" --duration {seconds}s --record load-{seed}.jsonl --node {','.join(self.urls)}"
+        return self.spawn(self.sender.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
 
-    def upgrade(self, code: Path) -> None:
+    def move(self, motion: str, *more: object) -> None:
+        """Has the operators pass a motion for the earliest height that leaves them three blocks' time."""
+        founding_ms = wait(f"{self.urls[0]}/v1/genesis")["params"]["block_time_ms"]
+        blocks = (NOTICE_BLOCKS + 3) * founding_ms // wait(f"{self.urls[0]}/v1/status")["block_time_ms"]
+        self.call(f"upgrade {motion} --yes --key operators --height +{blocks} --node", self.urls[0], *more)
+
+    def upgrade(self, code: Path, *more: object) -> None:
         """Returns when the migration has finished, or has had its time."""
-        terms = ["--code", code, "--node", self.urls[0]]
-        self.call(f"upgrade propose --yes --key operators --height +{NOTICE_BLOCKS + 3}", *terms)
-        self.call("upgrade upload", *terms)
+        self.move("propose", "--code", code, *more)
+        self.call("upgrade upload --code", code, "--node", self.urls[0])
+        self.follow()
+
+    def follow(self) -> None:
+        """Notes each block's status until nothing is pending or migrating, or the time is up."""
         deadline = time.monotonic() + self.options.cut
         with (self.folder / "status.jsonl").open("a") as file:
             while time.monotonic() < deadline:
                 print(json.dumps(status := wait(f"{self.urls[0]}/v1/status")), file=file, flush=True)
-                if not status["upgrade"] and status["migration"]["phase"] != "migrating":
+                timing = status.get("block_time_change")
+                is_pending = status["upgrade"] or (timing and not timing["ending"])
+                if not is_pending and status["migration"]["phase"] != "migrating":
                     return
                 wait(f"{self.urls[0]}/v1/blocks/{status['height'] + 1}?wait=20")
 
-    def prepare(self, hosts: list[str], block_time: str) -> None:
-        (self.folder / "hosts.txt").write_text("\n".join(hosts))
-        self.call(f"genesis generate --profile standin --accounts {self.options.accounts} --out genesis")
-        self.call("keys new --count 4 --out operators")
-        founders = "--hosts hosts.txt --genesis genesis --operators operators/public.txt"
-        self.call(
-            f"deploy init {founders} --out hosts --notice-blocks {NOTICE_BLOCKS} --block-time {block_time}"
+    def change(self, name: str) -> bool:
+        """Makes one change of `--to`, and says whether it has finished in time."""
+        if name.startswith("v"):
+            code = self.options.runtimes.resolve() / f"marrow-{name.removesuffix(':p')}.wasm"
+            self.upgrade(code, *["--provisional"] * name.endswith(":p"))
+        else:
+            self.move(name if name == "return" else f"block-time {name}")
+            self.follow()
+        status = wait(f"{self.urls[0]}/v1/status")
+        migration = status["migration"]
+        print(
+            f"{name}: at height {status['height']}, the layout is {status['layout']} and blocks take "
+            f"{status['block_time_ms']} ms; H={migration['enactment_height']}, F={migration['finish_height']}",
+            flush=True,
         )
+        return not status["upgrade"] and not status["lapsed_upgrade"] and migration["phase"] != "migrating"
+
+    def prepare(self, hosts: list[str], block_time: str, *more: object, seed: int = 0) -> None:
+        (self.folder / "hosts.txt").write_text("\n".join(hosts))
+        self.call(f"genesis generate --accounts {self.options.accounts} --seed {seed} --out genesis")
+        self.call("keys new --count 4 --out operators")
+        line = "deploy init --hosts hosts.txt --genesis genesis --operators operators/public.txt --out hosts"
+        self.call(f"{line} --notice-blocks {NOTICE_BLOCKS} --block-time {block_time}", *more)
 
     def found(self) -> None:
         for url in self.urls:
@@ -185,25 +263,32 @@ class Day:
 
     def client(self) -> bool:
         (self.folder / "faults.jsonl").touch()
-        self.found()
+        if self.options.sender:
+            self.sender = self.options.sender
+            self.await_votes()
+        else:
+            self.found()
         for fate in ("away", "crash"):
             threading.Thread(target=self.list_faults, args=(fate,), daemon=True).start()
-        load = self.load(1, 86_400)
+        payday = self.options.payday
+        load = self.load(1, 86_400, "--faults", "faults.jsonl", "--payday", f"{payday}s")
         for name in self.options.to:
-            self.upgrade(self.options.runtimes.resolve() / f"marrow-{name}.wasm")
-            if name == self.options.payday:
-                self.load(2, PAYDAY_SECONDS).communicate()
-            time.sleep(CRASH_SECONDS)
+            if not (has_finished := self.change(name)):
+                break
+            time.sleep(payday)
             self.await_votes()
+            payday = 0
+        time.sleep(4 * POLL_SECONDS)
         load.send_signal(signal.SIGINT)
-        load.communicate()
-        records = sorted(self.folder.glob("load-*.jsonl"))
-        report = self.call("load --snapshot genesis --faults faults.jsonl --judge", *records)
-        (self.folder / "report.json").write_text(json.dumps(report))
-        print(*figures(report), *(it["detail"] for it in report["problems"]), sep="\n", flush=True)
-        audit = self.audit()
-        print(*audit["problems"] or ["verify passed"], sep="\n")
-        return not report["problems"] and not audit["problems"]
+        with ThreadPoolExecutor() as pool:
+            audit = pool.submit(self.audit) if has_finished else None
+            report = self.finish(load)
+            (self.folder / "report.json").write_text(json.dumps(report))
+            lines = [*figures(report), *waits(report, self.options.payday)]
+            print(*lines, *(it["detail"] for it in report["problems"]), sep="\n", flush=True)
+            problems = audit.result()["problems"] if audit else ["a change did not finish in its time"]
+        print(*problems or ["verify passed"], sep="\n")
+        return not report["problems"] and not problems
 
     def local(self) -> bool:
         validators = self.options.validators
@@ -225,19 +310,32 @@ def main() -> int:
     )
     parser.add_argument("--binary", type=Path, default=BUILT, help="the program (this build)")
     traffic = argparse.ArgumentParser(add_help=False)
-    traffic.add_argument("--to", nargs="+", default=["v2", "v3"], help="the upgrades, in order (v2 v3)")
+    traffic.add_argument("--to", nargs="+", default=["v2", "v3"], help="the changes, in order (v2 v3)")
     traffic.add_argument("--runtimes", type=Path, default=ROOT / "runtimes/dist", help="the modules' folder")
     traffic.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
     traffic.add_argument(
-        "--payday", metavar="UPGRADE", help="double the traffic for two minutes after this one"
+        "--payday",
+        metavar="SECONDS",
+        type=int,
+        nargs="?",
+        default=0,
+        const=PAYDAY_SECONDS,
+        help="double the traffic as the region returns from the first migration (for %(const)s)",
     )
-    traffic.add_argument("--cut", type=float, default=600, help="seconds to give an upgrade (%(default)s)")
+    traffic.add_argument(
+        "--sender", type=Path, help="this build's program, which sends the load when --binary is 0.6.0's"
+    )
+    traffic.add_argument("--cut", type=float, default=600, help="seconds to give a change (%(default)s)")
     roles = parser.add_subparsers(dest="role", required=True)
     roles.add_parser("client", parents=[traffic])
     validator, local = roles.add_parser("validator"), roles.add_parser("local", parents=[traffic])
     validator.add_argument("number", type=int)
     validator.add_argument("--slow", action="store_true", help="stop it for half of the time")
     local.add_argument("--validators", type=int, default=7, help="validators (%(default)s)")
+    prepare = roles.add_parser("prepare")
+    prepare.add_argument("hosts", nargs="+", help="the machines' names, region by region")
+    prepare.add_argument("--accounts", type=int, default=20_000_000, help="accounts (%(default)s)")
+    prepare.add_argument("--seed", type=int, default=0, help="of the accounts (%(default)s)")
     local.add_argument("--accounts", type=int, default=1_000_000, help="accounts (%(default)s)")
     options = parser.parse_args()
 
@@ -245,6 +343,9 @@ def main() -> int:
         if options.role == "local":
             options.dir = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))
         day = Day(options, cleanup)
+        if options.role == "prepare":
+            day.prepare(options.hosts, "6s", "--api", "0.0.0.0:7700", seed=options.seed)
+            return 0
         if options.role == "validator":
             day.validator(options.number, is_slow=options.slow)
             return 1

@@ -21,6 +21,21 @@ enum Period {
 #[derive(Default)]
 struct Histogram(BTreeMap<u64, u64>);
 
+/// The highest 99th percentile of any [`WINDOW_BLOCKS`] blocks in a row.
+#[derive(Default)]
+struct Window {
+    blocks: VecDeque<Vec<f64>>,
+    worst_p99: Option<f64>,
+}
+
+/// The times in one migration's blocks.
+#[derive(Default)]
+struct During {
+    all: Histogram,
+    window: Window,
+    giant: Window,
+}
+
 #[derive(Default)]
 pub struct Latency {
     giant_account: Option<Name>,
@@ -28,9 +43,8 @@ pub struct Latency {
     all: [Histogram; 3],
     giant: [Histogram; 3],
     /// By the migration's place in the report.
-    migrations: BTreeMap<usize, Histogram>,
-    window: VecDeque<Vec<f64>>,
-    worst_window_p99: Option<f64>,
+    migrations: BTreeMap<usize, During>,
+    window: Window,
 }
 
 impl Latency {
@@ -59,41 +73,57 @@ impl Latency {
             it.finish_height.or(it.return_height.map(|next| next - 1)).is_none_or(|end| height <= end)
         });
         let migration = migration.filter(|_| matches!(period, Period::During));
-        let mut samples = Vec::new();
+        let (mut samples, mut giant) = (Vec::new(), Vec::new());
         for write in writes {
             point.transactions += 1;
             let (Some(due), Some(at)) = (write.due, final_at) else { continue };
             let ms = at.saturating_sub(due) as f64 / 1000.0;
             samples.push(ms);
             self.all[period as usize].add(ms);
-            migration.into_iter().for_each(|it| self.migrations.entry(it).or_default().add(ms));
             if write.op.items().any(|item| Some(item.account) == self.giant_account) {
                 self.giant[period as usize].add(ms);
+                giant.push(ms);
             }
         }
         point.finality_ms = Spread::of(samples.clone());
-        if self.window.len() == WINDOW_BLOCKS {
-            self.close_window();
+        if let Some(during) = migration.map(|it| self.migrations.entry(it).or_default()) {
+            samples.iter().for_each(|ms| during.all.add(*ms));
+            during.window.add(samples.clone());
+            during.giant.add(giant);
         }
-        self.window.push_back(samples);
+        self.window.add(samples);
     }
 
-    fn close_window(&mut self) {
-        let spread = Spread::of(self.window.iter().flatten().copied().collect());
-        self.worst_window_p99 =
-            spread.map(|it| it.p99).into_iter().chain(self.worst_window_p99).reduce(f64::max);
-        self.window.pop_front();
-    }
-
-    pub fn finish(mut self, migrations: &mut [Migration]) -> Finality {
-        self.close_window();
-        for (place, times) in self.migrations {
-            migrations[place].finality_p99_ms = times.p99();
+    pub fn finish(self, migrations: &mut [Migration]) -> Finality {
+        for (place, During { all, window, giant }) in self.migrations {
+            migrations[place].finality_p99_ms = all.p99();
+            migrations[place].worst_window_p99_ms = window.finish();
+            migrations[place].giant_worst_window_p99_ms = giant.finish();
         }
         let [before_p99, during_p99, after_p99] = self.all.map(Histogram::p99);
         let [giant_before_p99, giant_during_p99, _] = self.giant.map(Histogram::p99);
-        let worst_window_p99 = self.worst_window_p99;
+        let worst_window_p99 = self.window.finish();
         Finality { before_p99, during_p99, after_p99, worst_window_p99, giant_before_p99, giant_during_p99 }
+    }
+}
+
+impl Window {
+    fn add(&mut self, block: Vec<f64>) {
+        if self.blocks.len() == WINDOW_BLOCKS {
+            self.close();
+        }
+        self.blocks.push_back(block);
+    }
+
+    fn close(&mut self) {
+        let spread = Spread::of(self.blocks.iter().flatten().copied().collect());
+        self.worst_p99 = spread.map(|it| it.p99).into_iter().chain(self.worst_p99).reduce(f64::max);
+        self.blocks.pop_front();
+    }
+
+    fn finish(mut self) -> Option<f64> {
+        self.close();
+        self.worst_p99
     }
 }
 

@@ -1,6 +1,6 @@
 //! A whole run of `stepwise load`, from finding its starting balances to its report.
 
-use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, script, source};
+use super::{ABSENCE_PATIENCE, Load, Setup, Standard, Step, payday::with_payday, script, source};
 use crate::{
     MAX_RATE, blocking,
     network::Devnet,
@@ -54,6 +54,9 @@ pub struct Job {
     /// Send until a migration has finished. It fails after 100 blocks with no upgrade pending and no sweep
     #[arg(long, conflicts_with_all = ["duration", "script"])]
     pub until_finished: bool,
+    /// Double the traffic for this long, from a few seconds after the first migration has finished
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with_all = ["until_finished", "script"])]
+    pub payday: Option<Duration>,
     /// Seeds the traffic [default: random]
     #[arg(long, value_name = "S", default_value_t = rand::random(), hide_default_value = true)]
     pub seed: u64,
@@ -123,6 +126,7 @@ impl Job {
         let line = load.show_progress();
         let ends_by_itself = self.script.is_some() || self.until_finished;
         let duration = self.duration.unwrap_or(if ends_by_itself { Duration::MAX } else { DEFAULT_DURATION });
+        let steps = with_payday(steps, self.payday.unwrap_or_default(), load.has_migrated());
         let player = load.play(steps.take_while(move |step| step.after < duration));
         let finished = load.migration_finished();
         let recorder = load.session.recorder.clone();

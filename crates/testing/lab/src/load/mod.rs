@@ -4,6 +4,7 @@ mod ask;
 mod deliver;
 mod job;
 mod parked;
+mod payday;
 mod progress;
 mod script;
 mod send;
@@ -194,20 +195,29 @@ impl Load {
         }
     }
 
-    /// Waits for the end of a migration that had not ended when the run began, while one is in sight.
-    fn migration_finished(&self) -> impl Future<Output = Result<()>> + use<> {
-        let (session, mut tips) = (self.session.clone(), self.tip());
+    /// Tells whether a migration has ended that has not ended now.
+    fn has_migrated(&self) -> impl Fn() -> bool + use<> {
+        let tips = self.tip();
         let before = tips.borrow().header.migration;
+        move || {
+            let now = tips.borrow().header.migration;
+            now.phase == Phase::Finished && now != before
+        }
+    }
+
+    /// Waits for that, while a migration is in sight.
+    fn migration_finished(&self) -> impl Future<Output = Result<()>> + use<> {
+        let (session, mut tips, has_migrated) = (self.session.clone(), self.tip(), self.has_migrated());
         async move {
             loop {
-                let now = tips.borrow_and_update().header.migration;
-                if now.phase == Phase::Finished && now != before {
+                tips.mark_unchanged();
+                if has_migrated() {
                     return Ok(());
                 }
                 ensure!(
                     *session.ordered.borrow() < session.upgrading_at.load(Relaxed) + IDLE_BLOCKS,
                     "no upgrade was pending for {IDLE_BLOCKS} blocks, and the migration's phase is {}",
-                    now.phase
+                    tips.borrow().header.migration.phase
                 );
                 tips.changed().await?;
             }

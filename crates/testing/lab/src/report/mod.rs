@@ -92,6 +92,10 @@ pub struct Migration {
     pub ledger_root: Option<Hash>,
     /// The 99th percentile of the time to finality in its blocks.
     pub finality_p99_ms: Option<f64>,
+    /// The same in its worst 10 blocks in a row, or in all if it had fewer.
+    pub worst_window_p99_ms: Option<f64>,
+    /// The same for the giant account's transactions alone.
+    pub giant_worst_window_p99_ms: Option<f64>,
 }
 
 /// How a node came back from a fault, or from several with no time to catch up between them.

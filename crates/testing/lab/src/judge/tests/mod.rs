@@ -325,5 +325,7 @@ fn an_honest_run_passes_with_its_figures() {
         [502.0, 504.0, 505.0].map(Some)
     );
     assert_eq!([finality.giant_during_p99, finality.worst_window_p99], [504.0, 505.0].map(Some));
+    let migration = report.migrations[0];
+    assert_eq!([migration.worst_window_p99_ms, migration.giant_worst_window_p99_ms], [Some(504.0); 2]);
     assert_eq!((work.p50, work.max), (3.0, 5.0));
 }
