@@ -15,6 +15,9 @@ use crate::Range;
 /// The rings for each size of page.
 const RINGS: usize = 64;
 
+/// An entry's key starts with its account's, which has this length.
+const ACCOUNT_KEY_BYTES: usize = 32;
+
 /// The rings for one size of page.
 struct Size {
     longest: u32,
@@ -68,14 +71,21 @@ impl Recent {
         Some(&self.0[size][usize::from(*key.first().unwrap_or(&0)) * RINGS / 256].0)
     }
 
-    /// Makes room for blocks that change so many items of a range with so many `bytes`. Rings that grow start empty,
-    /// so they grow by half at least.
-    pub fn fit(&self, range: Range, changes: usize, bytes: u64) {
+    /// Makes room for blocks that change as many pages as these sorted `keys` do, in a range with so many `bytes`. Rings
+    /// that grow start empty, so they grow by half at least.
+    pub fn fit<'k>(&self, range: Range, keys: impl Iterator<Item = &'k [u8]>, bytes: u64) {
         let Some((size, rings)) =
             SIZES.iter().zip(&self.0).find(|(it, _)| range.page_bytes() <= it.longest.into())
         else {
             return;
         };
+        // An account's entries lie side by side, and a fold changes all of them.
+        let mut last = None;
+        let is_apart = |key: &&'k [u8]| {
+            let account = key.first_chunk::<ACCOUNT_KEY_BYTES>();
+            range != Range::Entries || std::mem::replace(&mut last, account) != account
+        };
+        let changes = keys.filter(is_apart).count();
         // Pages are about three quarters full.
         let wanted =
             (changes * size.blocks * range.page_bytes() as usize / 4 * 3).min(2 * bytes as usize) / RINGS;
@@ -143,6 +153,21 @@ impl Ring {
 mod tests {
     use super::*;
 
+    fn keys(count: usize) -> impl Iterator<Item = &'static [u8]> {
+        std::iter::repeat_n(&[0][..], count)
+    }
+
+    #[test]
+    fn the_entries_of_one_account_count_as_one_page() {
+        let grows = |entries_each: u32| {
+            let recent = Recent::default();
+            let keys = Vec::from_iter((0..40_000).map(|at| (at / entries_each).to_be_bytes().repeat(10)));
+            recent.fit(Range::Entries, keys.iter().map(Vec::as_slice), 1 << 30);
+            recent.0[1][0].0.lock().capacity > SIZES[1].bytes[0]
+        };
+        assert_eq!([grows(1), grows(16)], [true, false]);
+    }
+
     #[test]
     fn large_blocks_make_the_rings_grow_up_to_their_bound() {
         let recent = Recent::default();
@@ -153,11 +178,11 @@ mod tests {
             (0..10).any(|at| ring.get(location(at)).is_some())
         };
         assert!(!holds_first(2000));
-        recent.fit(Range::Headers, 20_000, 1 << 20);
+        recent.fit(Range::Headers, keys(20_000), 1 << 20);
         assert!(!holds_first(2000), "a small state needs no more");
-        recent.fit(Range::Headers, 20_000, 1 << 30);
+        recent.fit(Range::Headers, keys(20_000), 1 << 30);
         assert!(holds_first(2000));
-        recent.fit(Range::Headers, 1 << 20, 1 << 40);
+        recent.fit(Range::Headers, keys(1 << 20), 1 << 40);
         assert!(holds_first(8000) && !holds_first(17_000));
     }
 

@@ -83,7 +83,7 @@ impl Tree {
         if let Some(top) = self.top(range).as_ref().filter(is_busy)
             && let Some(pages) = top.branch(trie.heat)?.files().and_then(|files| files.cache().pages())
         {
-            pages.fit(range, changes.len(), top.summary.totals.bytes);
+            pages.fit(range, changes.iter().map(|(key, _)| *key), top.summary.totals.bytes);
         }
         self.with_top(range, trie.join(&pieces)?)
     }

@@ -18,10 +18,13 @@ const MAX_STATE_BYTES: u64 = 6 << 30;
 const HEAP_BYTES: u64 = 512 << 20;
 const STATE_PER_HEAP: u64 = 2;
 
-/// Staging and the first blocks of a migration take about this much more. It is touched this many blocks before
-/// the upgrade, since caches that are still filling would use it up.
-const MIGRATION_HEAP_BYTES: u64 = 128 << 20;
-const HEAP_LEAD_BLOCKS: u64 = 3;
+/// The heap goes on growing with caches, backlogs and migrations. This much beyond what is in use is touched after
+/// a block, with at least this pause, so that no block waits for new pages.
+const RESERVE_BYTES: u64 = 256 << 20;
+const RESERVE_PAUSE: Duration = Duration::from_secs(2);
+
+/// The smallest page of memory.
+const PAGE_BYTES: usize = 4 << 10;
 
 /// Warming for an upgrade starts this long before it. A notice can be days, and idle pages do not stay.
 const LEAD_BLOCKS: u64 = 10;
@@ -65,16 +68,12 @@ impl Warmth {
     /// Warms at the start, and again before each upgrade: a sweep leaves entries out of the page cache,
     /// and in a fold every payment reads them.
     pub async fn keep_warm(&self) -> Infallible {
-        let (mut heights, mut warmed_for, mut touched_for) = (self.life.heights(), None, None);
+        let (mut heights, mut warmed_for, mut reserve_due) = (self.life.heights(), None, Duration::ZERO);
         loop {
-            let state = self.life.state();
-            let [upgrade, near] = [LEAD_BLOCKS, HEAP_LEAD_BLOCKS].map(|lead| {
-                state.as_ref().map(|state| {
-                    let pending = state.system().pending.as_ref();
-                    pending.filter(|it| it.upgrade.height <= state.height() + lead).map(|it| it.sequence)
-                })
+            let upgrade = self.life.state().map(|state| {
+                let pending = state.system().pending.as_ref();
+                pending.filter(|it| it.upgrade.height <= state.height() + LEAD_BLOCKS).map(|it| it.sequence)
             });
-            drop(state);
             if upgrade > warmed_for {
                 *self.until.lock() = self.env.host.elapsed() + REPLAY_PATIENCE * self.env.block_time();
                 self.warm(warmed_for.is_none()).await;
@@ -82,9 +81,9 @@ impl Warmth {
                 *self.until.lock() = Duration::ZERO;
                 warmed_for = upgrade;
             }
-            if near.flatten() > touched_for {
-                self.touch_heap(MIGRATION_HEAP_BYTES).await;
-                touched_for = near.flatten();
+            if self.env.host.elapsed() >= reserve_due {
+                self.touch_heap(RESERVE_BYTES).await;
+                reserve_due = self.env.host.elapsed() + RESERVE_PAUSE;
             }
             // The node holds the sender, so this never fails.
             let _ = heights.changed().await;
@@ -132,9 +131,14 @@ impl Warmth {
 
     /// The first touch of a page takes a virtual machine up to 10 µs. The allocator keeps what is freed.
     async fn touch_heap(&self, bytes: u64) {
+        let touched = || {
+            let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
+            piece.spare_capacity_mut().iter_mut().step_by(PAGE_BYTES).for_each(|byte| _ = byte.write(1u8));
+            black_box(piece)
+        };
         let mut held = Vec::new();
         for _ in 0..bytes.min(self.state_bytes() / STATE_PER_HEAP) / PIECE_BYTES {
-            held.push(self.in_a_pause(|| black_box(vec![1u8; PIECE_BYTES as usize])).await);
+            held.push(self.in_a_pause(touched).await);
         }
     }
 
