@@ -137,6 +137,16 @@ impl Staging {
         mem::take(&mut self.spent)
     }
 
+    /// Forgets the times so far, which included a pause or the warming of the caches.
+    pub fn forget_speed(&mut self) {
+        self.rate = Rate::default();
+    }
+
+    /// Whether it has timed enough to be compared with other machines.
+    pub fn knows_speed(&self, slot: Duration) -> bool {
+        self.rate.timed() >= slot / 2
+    }
+
     /// The steps that it stages in this much time: one at least, and the highest value if it has timed none.
     pub fn steps_in(&self, time: Duration, step_weight: u64) -> u32 {
         let steps = self.rate.weight_in(time).and_then(|weight| (weight / step_weight).try_into().ok());

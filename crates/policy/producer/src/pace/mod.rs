@@ -64,7 +64,7 @@ const UNPROVEN_BYTES_PER_MS: u64 = 8 << 10;
 /// Scheduled calls get one of this many parts of a block, however many payments wait.
 pub const DUE_PARTS: u32 = 10;
 
-/// A stager rests once it is so many slots of its own work ahead of the cursor.
+/// A stager rests once it is so many slots ahead of the cursor, at its own rate or the median's if that is higher.
 pub const LOOKAHEAD_SLOTS: u32 = 2;
 
 /// How long before the slot a node adopts its steps and reports them.

@@ -145,10 +145,15 @@ impl Peers {
 
     /// Whether this rate is well below the median of those that the others last gave.
     pub fn is_slow(&self, rate: u32) -> bool {
+        self.median_rate().is_some_and(|median| percent(rate, median) < SLOW_PERCENT)
+    }
+
+    /// That median, if any validator has timed its staging.
+    pub fn median_rate(&self) -> Option<u32> {
         let rates = self.others.values().filter_map(|peer| Some(peer.staged?.rate));
         let mut rates = Vec::from_iter(rates.filter(|rate| (1..u32::MAX).contains(rate)));
         rates.sort_unstable();
-        rates.get(rates.len() / 2).is_some_and(|&median| percent(rate, median) < SLOW_PERCENT)
+        rates.get(rates.len() / 2).copied()
     }
 
     /// What limits the pace of a running sweep, if this node can tell.

@@ -27,6 +27,11 @@ impl Rate {
         }
     }
 
+    /// The time of the pieces that it goes by.
+    pub fn timed(&self) -> Duration {
+        self.pieces.iter().filter_map(|(_, time)| *time).sum()
+    }
+
     /// The weight that it stages in this much time, if any piece shows it.
     pub fn weight_in(&self, idle: Duration) -> Option<u64> {
         let (mut weight, mut spent) = (0, Duration::ZERO);

@@ -113,7 +113,11 @@ impl Producer {
             }
             Event::Carried(calls) => self.peers.carry(calls),
             Event::Tick(tip) => self.tick(tip),
-            Event::Warmed => self.needs_probe |= mem::take(&mut self.is_cold),
+            Event::Warmed if self.is_cold => {
+                (self.is_cold, self.needs_probe) = (false, true);
+                self.staging.iter_mut().for_each(Staging::forget_speed);
+            }
+            Event::Warmed => {}
             Event::Heard(peer, Update::Report(report)) => self.peers.hear(peer, report),
             Event::Heard(peer, Update::Staged(staged)) => self.peers.hear_staged(peer, staged),
             Event::Heard(_, Update::Clock(_)) => {}
@@ -217,7 +221,7 @@ impl Producer {
         if let Some((is_final, height)) = self.waits.longer_than(self.params.budget() * 3 / 4, self.now)
             && (mem::replace(&mut self.fell_behind_at, height) != height || is_final)
         {
-            self.standing.fell_behind(self.peers.is_slow(self.rate_at(state, tip.saturating_add(1))));
+            self.standing.fell_behind(self.is_slow(state, tip.saturating_add(1)));
             self.outputs.push(Output::FellBehind);
         }
         let may_sweep = system.open_migration().is_some()
@@ -229,6 +233,13 @@ impl Producer {
             self.staging.iter_mut().for_each(Staging::retry);
             self.try_held();
         }
+    }
+
+    /// Whether this machine has shown that it stages much less than the others for the block at `height`.
+    fn is_slow(&self, state: &State, height: Height) -> bool {
+        !self.is_cold
+            && self.staging.as_ref().is_some_and(|it| it.knows_speed(self.params.block_time()))
+            && self.peers.is_slow(self.rate_at(state, height))
     }
 
     /// Has the requests that wait for the stager looked at again.

@@ -58,7 +58,9 @@ impl Producer {
                 .owed()
                 .max(self.waits.steps())
                 .saturating_add(self.forks.uncommitted_steps());
-            let lookahead = self.steps_in(self.params.block_time()).saturating_mul(LOOKAHEAD_SLOTS).max(owed);
+            // The sweep ends when the slowest validator has staged it all, so a slow one rests no sooner than the others.
+            let rate = self.steps_in(self.params.block_time()).max(self.peers.median_rate().unwrap_or(0));
+            let lookahead = rate.saturating_mul(LOOKAHEAD_SLOTS).max(owed);
             let aim = Aim { is_awaited: !self.waits.is_empty(), owed, lookahead };
             self.background = Some(false);
             self.outputs.push(Output::Job(Job(Box::new(Task::Stage(
@@ -221,6 +223,7 @@ impl Producer {
             && self.waits.of(header, self.now).is_zero()
         {
             self.standing.fault(parent.height(), self.now);
+            self.staging.iter_mut().for_each(Staging::forget_speed);
         }
     }
 

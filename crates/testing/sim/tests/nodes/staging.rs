@@ -1,5 +1,6 @@
 //! A migration that is staged in the background, and adopted by blocks.
 
+mod easing;
 mod expensive_steps;
 mod liars;
 mod overruns;
