@@ -25,6 +25,10 @@ use stepwise_types::{Block, Transaction};
 /// How often a leader that is building looks for more transactions.
 const LATE_PAUSE: Duration = Duration::from_millis(20);
 
+/// Validators turn to the next leader an eighth of a block time after a slot that brought no proposal. Their
+/// transactions have reached it by the block time over this.
+const TAKEOVER_DIVISOR: u64 = 5;
+
 /// Builds this validator's proposals.
 pub struct Leader {
     pub env: Arc<Env>,
@@ -50,6 +54,13 @@ impl Leader {
             self.jobs.producer(|it| it.pace().building_time(calls, enacts))
         };
         let ordering_time = || self.pool.ordering.time(self.pool.waiting()).min(params.budget());
+        if until_slot().is_zero() && self.life.height() == parent.height() {
+            let gathered_ms =
+                parent_ms.saturating_add(params.block_time_ms + params.block_time_ms / TAKEOVER_DIVISOR);
+            let wait = self.clock.until(gathered_ms).min(params.budget() / 4);
+            let end = self.env.host.elapsed() + wait;
+            self.env.wait_out(|| end.saturating_sub(self.env.host.elapsed())).await;
+        }
         self.env.wait_out(|| until_slot().saturating_sub(building_time(enacts) + ordering_time())).await;
 
         let start = self.env.host.elapsed();

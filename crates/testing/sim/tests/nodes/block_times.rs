@@ -64,3 +64,23 @@ fn a_validator_that_missed_a_change_goes_by_it_and_so_do_all_after_a_restart() {
         assert_eq!(gap_before(cluster, cluster.held(0)) / 100, 120);
     });
 }
+
+#[test]
+fn a_leader_that_takes_over_from_a_silent_one_holds_every_waiting_payment() {
+    simulate_on(Protocol::newest(), 4, 3, async |cluster| {
+        let first = change(cluster, 6000).await + 1;
+        for height in first..first + 4 {
+            cluster.pass(Duration::from_secs(3)).await;
+            cluster.sites[3].machine.set_paused(true);
+            for index in 0..3 {
+                cluster.pay(index).await;
+            }
+            cluster.reach(height, &[0]).await;
+            cluster.sites[3].machine.set_paused(false);
+            let receipts = cluster.node(0).history().unwrap().receipts(height).unwrap().unwrap();
+            assert_eq!(receipts.len(), 3, "block {height}");
+        }
+        assert!((first..first + 4).any(|height| gap_before(cluster, height) > 6500));
+        cluster.settle(&ALL).await;
+    });
+}
