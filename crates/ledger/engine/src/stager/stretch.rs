@@ -56,6 +56,7 @@ pub(super) struct Converted {
     pub range: Range,
     pub from: Vec<u8>,
     pub pass: Pass,
+    base: Tree,
 }
 
 impl Converted {
@@ -67,13 +68,14 @@ impl Converted {
             range,
             from: from.to_vec(),
             pass: units.pass(base, extent, Limit { weight, ..UNLIMITED })?,
+            base: base.clone(),
         })
     }
 }
 
 impl Stretch {
-    /// What was made of `base`, still in memory.
-    pub fn new(unit: Unit, base: &Tree, Converted { range, from, pass }: Converted) -> Result<Self, Fault> {
+    /// What a pass has made, still in memory.
+    pub fn new(unit: Unit, Converted { range, from, pass, base }: Converted) -> Result<Self, Fault> {
         let (mut groups, mut start) = (Vec::with_capacity(pass.marks.len()), (from.clone(), Sums::default()));
         for end in pass.marks.into_iter().skip(1).chain([(Vec::new(), pass.sums)]) {
             let sums = end.1 - start.1;
@@ -100,7 +102,7 @@ impl Stretch {
             until: pass.next,
             left: pass.left,
             cells: pass.cells.loose.into_parts(GROUPS_PER_STEP as u32),
-            base: base.clone(),
+            base,
             excerpt,
             seal,
             bytes: 0,

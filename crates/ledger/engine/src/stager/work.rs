@@ -69,8 +69,8 @@ pub(super) struct Work {
     stale: usize,
     /// The range of the last stretch, and the weight that would have made a piece of it.
     piece_weight: Option<(Range, u64)>,
-    /// The part of the base that follows the last stretch.
-    following: Option<Converted>,
+    /// What follows the last stretch, and the height of its base. It outlives one commit, since a stretch may have an earlier base.
+    following: Option<(Height, Converted)>,
     /// The keys of the giants that the base has yet to convert.
     giants: Vec<Vec<u8>>,
     /// For a job, the base with its staged turns.
@@ -114,6 +114,7 @@ impl Work {
             let has_giants = units.unit() == Unit::Account && migration.progress.phase == Phase::Migrating;
             self.giants = if has_giants { giants(state, &base, migration)? } else { Vec::new() };
             self.forget_passed(state, migration)?;
+            self.following.take_if(|(height, _)| *height + 1 < state.height());
             (self.base, self.stale) = (Some((state.height(), base)), self.table.stretches.len());
         }
         let Some((_, base)) = self.base.clone().filter(|(height, _)| *height == state.height()) else {
@@ -121,6 +122,8 @@ impl Work {
         };
         let mut piece = Piece { work: self, units, base, publish, weight: 0, bytes: 0 };
         let is_idle = if piece.work.stale > 0 { piece.refresh()? } else { piece.stage(state, migration)? };
+        // An earlier base would keep removed files on the disk for as long as the stager rests.
+        piece.work.following.take_if(|(height, _)| is_idle && *height < state.height());
         Ok(if is_idle { Worked::Idle } else { Worked::Piece { weight: piece.weight, bytes: piece.bytes } })
     }
 
@@ -147,7 +150,6 @@ impl Work {
         self.merged = None;
         self.shadows.clear();
         self.lead = Lead::default();
-        self.following = None;
         Ok(())
     }
 }
@@ -259,18 +261,19 @@ impl Piece<'_> {
         let weight = learned.map_or(2 * PIECE_BYTES, |(_, weight)| weight).clamp(1, most_weight);
         let (units, base) = (self.units, self.base.clone());
         let convert = |from: &[u8]| Converted::new(units, &base, range, from, weight);
-        let following = self.work.following.take().filter(|it| it.range == range && it.from == from);
+        let following =
+            self.work.following.take().map(|(_, it)| it).filter(|it| it.range == range && it.from == from);
         let converted = following.map_or_else(|| convert(from), Ok)?;
         // Storing keeps one core busy at most, so the others convert the next piece meanwhile. A fault in that
         // is ignored here, and reported when the piece is converted again.
         let next = converted.pass.next.clone();
         let (stored, following) = rayon::join(|| self.store(converted), || convert(&next?).ok());
-        self.work.following = following;
+        self.work.following = self.work.base.as_ref().map(|(height, _)| *height).zip(following);
         stored
     }
 
     fn store(&mut self, converted: Converted) -> Result<(), Fault> {
-        let mut stretch = Stretch::new(self.units.unit(), &self.base, converted)?;
+        let mut stretch = Stretch::new(self.units.unit(), converted)?;
         let weight = stretch.sums().weight;
         (stretch.bytes, stretch.seal) = self.write(&stretch.excerpt, weight)?;
         let piece_weight = weight.saturating_mul(PIECE_BYTES) / stretch.bytes.max(1);
