@@ -50,3 +50,13 @@ The region was back in 48 to 70 s of 163, and the two that crashed in 27 s of 91
 I had expected 72 s, and was wrong about the cause. The two still asked to ease, for three blocks, but the slow host went on staging meanwhile, so that cost about one block.
 That host spent 1.2 s on each block, and staged for 3.8 core-seconds in each slot from H until two blocks before F. So the number is its work divided by its idle time.
 The goal of 45 s needs twice its speed: cheaper items and calls, or pages that it fetches from the others, who rest for half of the time.
+
+## Where the slow host's time goes
+
+The half-speed host has six core-seconds in a slot, and its log explains five. One machine cannot show the rest, since it has no capped disk and no 1,500-byte packets.
+Seven two-core validators are the fewest with one away, one crashed and one slow. Two such networks, and one 8-core machine for constant restarts, answer these:
+
+- What does the slow host do while it neither stages nor runs a block?
+- Do the fold's first blocks still leave calls waiting, and for how long does the giant account wait?
+- Which part of a block passes the budget while an index is built?
+- Who slows the sweep and the payments under constant restarts?
