@@ -60,3 +60,33 @@ Seven two-core validators are the fewest with one away, one crashed and one slow
 - Do the fold's first blocks still leave calls waiting, and for how long does the giant account wait?
 - Which part of a block passes the budget while an index is built?
 - Who slows the sweep and the payments under constant restarts?
+
+The build was 5ea7f540. Each of seven validators answers a seventh of the clients, so the slow host had more to do than among 60. To v2 took **96 and 126 s.** The fold **did not carry the traffic,** and I ended it at 36% after 28 blocks.
+
+| The slow host's six core-seconds | In a slot |
+|---|---|
+| Staging | 3.1 to 3.7. A quarter is Wasm, and a quarter the kernel, half of that in clearing new pages |
+| The block | About 1.0 |
+| Admission, forwarding, votes and clients | 1.1 to 1.3 |
+| Idle while it may run | Under 0.4 |
+
+**The roofline.** Staging v2 costs that host 46 core-seconds, and it must convert every item itself. At 3.8 a slot that is 13 blocks, or 78 s. With no payments at all it would be 48 s.
+So the goal of 45 s needs [items at their floor](item-cost.md), and no change of the pace reaches it. The runs lost the rest here:
+
+| Loss | Evidence | Change |
+|---|---|---|
+| The crashed validator had the sweep ease for three to five blocks | It was back in 26 to 40 s of 91. It took each missed block to fill a slot, where they filled half, and it took itself for slow | It asks later while its replayed blocks average under two thirds of a slot, whatever its speed |
+| The slow host rested meanwhile | 5 to 6 core-seconds, at two slots of its own work ahead | It goes as far ahead as the median does |
+| A piece that was converted ahead was dropped at each commit | About 3% of a slot, by arithmetic | It is kept |
+| The slow host's calls filled its planned time, so it adopted 50 to 60 steps a block | The run of 126 s | None here. It needs cheaper calls |
+| At the fold's H, the cache of recent pages grew by 448 MiB | 470 to 500 ms of page faults in H, and up to 420 ms in later blocks. The pace took that for the cost of calls, and the first three blocks held 7,788, 7,403 and 4,097 | The cache counted entries as pages. It now counts accounts |
+| Other growth of the heap fell inside blocks | Three to four nodes of each build ran side by side. With a reserve of 256 MiB, H's page faults took 240 to 300 ms on the two that were profiled | The reserve is kept at all times. Before, 128 MiB was touched once |
+
+My first fix for easing only forgot the times from warming, and spent the margin. A third run still took 96 s, although the slow host had staged everything by the thirteenth block.
+The machine that crashed really was under 70% of the median, and so asked at once. What matters is whether it gains on the sweep.
+
+| Not built | Why |
+|---|---|
+| The slow host fetches converted pages | With 1,500-byte packets a node estimated 76 s for a download of the state, so that gains nothing |
+| Staging beside blocks and commits | The host is idle for under 7% of the time that it may run |
+| Steps may fill a block to 90% | The slow host's calls vary by 30% from block to block, so it would pass its budget |

@@ -1,13 +1,15 @@
 # Constant restarts slow the sweep and payments more than they should
 
-**Open, not traced, and with no test.** `scripts/benchmarks/migration.py churn --seed 1` shows it, at `fb5e963`.
+**Two causes are fixed, and one is open.** `scripts/benchmarks/migration.py churn` shows it.
 
-A migration should take at most twice its time with no fault, which was 18 s to v2 and 24 s for the fold. Seeds 1 to 3 took 44, 30 and 24 s, and 66, 49 and 62 s.
-With seed 1, finality p99 to v2 was 14.8 s and the slowest payment took 18.1 s, where 0.6.0 had 6.8 and 11.1 s.
+A migration should take at most twice its time with no fault, which was 18 s to v2 and 24 s for the fold. At `fb5e963`, seeds 1 to 3 took 44, 30 and 24 s, and 66, 49 and 62 s. Finality p99 reached 17.9 s.
+Seeds 1 and 2 showed the same at `5ea7f54`, with one core a validator and 3 million accounts. Their logs gave the causes.
 
-Many of the fold's blocks took 60 to 90 steps, a third of the usual 240, although no return used more than a third of its deadline. The first suspect is the offer of a validator that has just caught up: it has little staged and cold caches, and the leader follows the lowest offer for steps and for calls.
-The second is that blocks wait for it while another is away, since seven blocks took 44 s.
+| Cause | Evidence | Now |
+|---|---|---|
+| A leader that took over from a paused one built at once. The view had ended 600 ms after the slot, and validators turned to the next leader only after 750 ms | Such blocks held 1,342 and 1,298 of 6,600 payments | It waits up to a quarter of its budget for them |
+| A validator took itself for a slow machine, and asked the sweep to ease. It had timed its staging while it warmed its caches or was paused | Blocks eased for validators that were back in 2 to 15 s of over 60 | It forgets those times, and needs half a slot of others |
+| A validator that has just caught up has nothing staged, and one that misses blocks at full speed gains only while the sweep eases | Blocks of 29 to 67 steps beside an offer of 0 to 2, where others had over 200 | **Open.** Ignoring its offer would leave it behind, and so spend the margin of f |
 
-One run with no fault took 30 s, with a block of 1.5 s. Another network shared its disk, and the run's logs were not kept.
-
-A third is exactly what `Limits::steps` leaves by design while any validator has asked the sweep to ease, or offers less than that. Under constant restarts one nearly always has. No run has confirmed this reading.
+`known_issue_every_block_keeps_half_the_pace_after_a_short_restart` shows the last. Payments that were sent to a paused validator also wait for the client's timeout of 5 s.
+They are over 1% of a migration of four blocks, and were under 1% of 0.6.0's 21.

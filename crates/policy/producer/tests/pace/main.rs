@@ -293,6 +293,35 @@ fn known_issue_a_backlog_drains_beside_a_validator_at_half_speed() {
     assert!(!played.contains("BROKEN"), "known issue: payday-backlog: {played}");
 }
 
+/// Adopting a step that builds an index takes 8 ms, so such blocks always fill their planned time.
+#[test]
+#[should_panic(expected = "known issue: index-overrun")]
+fn known_issue_a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built() {
+    let stalled = |adopt_us| {
+        format!(
+            "set all step_ms=30 adopt_us={adopt_us} \n warm 12 18000 \n set 3 stall_ms=700
+            warm 1 18000 \n expect percent=..100"
+        )
+    };
+    check(&stalled(1500));
+    let played = play(&stalled(8000));
+    assert!(!played.contains("BROKEN"), "known issue: index-overrun: {played}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: pace-under-churn")]
+fn known_issue_every_block_keeps_half_the_pace_after_a_short_restart() {
+    let script = |fault| {
+        format!(
+            "set all step_ms=30 adopt_us=1500 \n warm 12 18000 \n restart all \n enact \n {fault}
+            warm 10 18000 \n expect steps=88.."
+        )
+    };
+    check(&script("warm 2 18000"));
+    let played = play(&script("set 3 away \n warm 2 18000 \n restart 3 \n set 3 honest"));
+    assert!(!played.contains("BROKEN"), "known issue: pace-under-churn: {played}");
+}
+
 #[test]
 fn a_restarted_leader_sizes_full_blocks_for_those_who_are_present() {
     for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
