@@ -104,6 +104,7 @@ impl Producer {
             Ok(executed) => {
                 let state = executed.applied.state.clone();
                 self.keep(ahead, executed);
+                self.last_run = Some(self.now);
                 if let Request::Commit { .. } = request {
                     return self.waiting.push_front((ticket, request));
                 }
@@ -128,7 +129,6 @@ impl Producer {
         }
         self.put_back(ahead);
         self.forks.insert(executed);
-        self.last_run = Some(self.now);
         self.try_held();
     }
 

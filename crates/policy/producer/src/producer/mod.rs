@@ -48,7 +48,8 @@ pub struct Producer {
     now: Duration,
     /// When the last block was committed, and what it took.
     last_commit: Option<(Duration, Work)>,
-    /// When a job on a block last started or ended, apart from preparing.
+    /// When a job on a block last started or ended, apart from preparing and building. A leader that was paused
+    /// builds before it hears that its view is over.
     last_run: Option<Duration>,
     outputs: Vec<Output>,
 }

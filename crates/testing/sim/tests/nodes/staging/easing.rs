@@ -21,7 +21,8 @@ fn a_validator_that_was_paused_while_it_staged_does_not_take_itself_for_slow() {
         cluster.pass(pause).await;
         cluster.sites[3].machine.set_paused(false);
         let keeps_pace = async {
-            for height in enactment + 3..enactment + 6 {
+            // Its deadline makes it ask only after these.
+            for height in enactment + 3..enactment + 5 {
                 cluster.reach(height, &[0]).await;
                 let limiter = cluster.node(0).staging().limiter;
                 assert!(!matches!(limiter, Some(Limiter::CatchingUp(_))), "block {height} eased");
