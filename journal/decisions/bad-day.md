@@ -90,3 +90,8 @@ The machine that crashed really was under 70% of the median, and so asked at onc
 | The slow host fetches converted pages | With 1,500-byte packets a node estimated 76 s for a download of the state, so that gains nothing |
 | Staging beside blocks and commits | The host is idle for under 7% of the time that it may run |
 | Steps may fill a block to 90% | The slow host's calls vary by 30% from block to block, so it would pass its budget |
+
+## The runs for 0.7.0
+
+They ask whether the release holds each row of the target, so they need its 60 validators and one client machine. The same machines run 0.6.0 too.
+Validators now keep their data on the machines' own disks. In the first two runs it was on a loop device over those, under the same caps.
