@@ -53,6 +53,12 @@ def own_bytes(folder: Path) -> int:
     return sum(file.st_blocks * 512 for file in files if file.st_nlink == 1)
 
 
+def on_cores(count: int, share: int = 0) -> list[str]:
+    """The words that pin a command to one share of this process's cores."""
+    cores = sorted(os.sched_getaffinity(0))
+    return ["taskset", "-c", ",".join(map(str, cores[share * count :][:count] or cores))]
+
+
 class Ballast:
     """Holds the memory that a tool and the page cache are not to have."""
 
@@ -76,7 +82,13 @@ class Job(Day):
 
     def step(self, name: str, line: str, *more: object, writes: str = "", reads: str = "") -> Any:
         """Runs a tool and prints its cost. Under a memory limit, the folder that it `reads` starts uncached."""
-        command = [self.options.binary.resolve(), "--json", *line.split(), *more]
+        command = [
+            *on_cores(self.options.cores),
+            self.options.binary.resolve(),
+            "--json",
+            *line.split(),
+            *more,
+        ]
         if reads and self.options.memory:
             evict(self.folder / reads)
             self.ballast.leave(self.options.memory)
@@ -117,7 +129,7 @@ class Job(Day):
         node.wait()
 
     def rehearse(self, snapshot: str) -> list[str]:
-        threads = len(os.sched_getaffinity(0))
+        threads = self.options.cores
         line = f"rehearse --snapshot {snapshot} --threads {threads} --rate {self.options.rate} {self.accepted} --code"
         return list(self.step("rehearse", line, self.options.code.resolve(), reads=snapshot)["problems"])
 
@@ -185,7 +197,7 @@ class Job(Day):
             self.call(f"{restore}{number}")
         for number in range(options.validators):
             common = ["--dir", self.folder, "--binary", options.binary.resolve()]
-            self.spawn(sys.executable, __file__, *common, "validator", number)
+            self.spawn(*on_cores(cores, number), sys.executable, __file__, *common, "validator", number)
         return self.client()
 
 
@@ -213,6 +225,7 @@ def main() -> int:
     job.add_argument(
         "--memory", type=float, metavar="GIB", help="fill the machine's memory but for this much a program"
     )
+    job.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="of each tool (all)")
     job.add_argument("--released", action="store_true", help="leave out what 0.6.0 lacks")
     roles = parser.add_subparsers(dest="role", required=True)
     roles.add_parser("client", parents=[job])
