@@ -9,3 +9,5 @@ No test was deleted, and none has another seed, workload or limit. Most changes 
 | `test_a_broken_conversion_...` | "time left unknown" | It says why there is no estimate |
 | `test_it_compares_payments_...` | The banner "Serving" gives the payments' wait. A busy machine never showed that banner | The table of payments gives the wait before the upgrade, and the notice "Migrating" gives it afterwards |
 | `test_no_route_shows_a_member_anything_of_another` in `tests/test_access.py` | Only operators get `/` | Members and monitors get the page, which holds no data. Only operators get `/v1/briefing` and `/v1/validators`, and a browser test shows that a member's page has nothing of another member |
+
+A model that wrote none of these changes read this list and the change to the access rules. Each follows from a behaviour that the dashboard was asked to change, and none demands less of the ledger.
