@@ -220,10 +220,6 @@ async fn record_block(
     let header = client.block(height, POLL).await?.header;
     let BlockResults { results, postings, .. } = client.results(height, Duration::ZERO).await?;
     record_governance(session, client, &header, followed).await?;
-    if header.code_hash != followed.code {
-        record_taken(session, client, height).await?;
-        followed.code = header.code_hash;
-    }
     let strangers: HashSet<Hash> = {
         let open = session.open.lock();
         results.iter().map(|result| result.id).filter(|id| !open.contains_key(id)).collect()
@@ -258,7 +254,7 @@ async fn record_governance(
     session: &Session,
     client: &Client,
     header: &Header,
-    Followed { decisions, correction, corrected_by, probed, .. }: &mut Followed,
+    Followed { decisions, correction, corrected_by, probed, code }: &mut Followed,
 ) -> Result<()> {
     let chain = client.governance().await?;
     ensure!(chain.height >= header.height, "the node's state is behind its blocks");
@@ -281,6 +277,10 @@ async fn record_governance(
     if let Some(pending) = chain.pending.filter(|pending| pending.stage == Stage::LockedIn) {
         session.recorder.add(Event::LockedIn(pending.terms));
     }
+    if header.code_hash != *code && chain.rules.protocol >= 4 {
+        record_taken(session, client, header.height).await?;
+    }
+    *code = header.code_hash;
     parked::follow(session, client, header, probed).await
 }
 
