@@ -19,6 +19,9 @@ RUNTIMES = ROOT / "runtimes/dist"
 # Only ends a test that hangs. No test depends on how long anything takes.
 HANG_SECONDS = 300
 
+# A validator's report of readiness is on the chain within so many blocks.
+REPORT_BLOCKS = 5
+
 RESERVED = []
 
 
@@ -116,14 +119,18 @@ class Devnet:
     def lock_in(self, *options):
         """Proposes an upgrade, and gives its height once it is certain.
 
-        If it lapses with no validator against it, the machine was too busy to compile it, and it is proposed again.
+        It is proposed again only if it lapsed while a busy machine was still compiling it.
         """
-        heights = []
+        heights, tried_by = [], []
 
         def look():
             chain = self.run("upgrade", "status")
-            if chain["pending"]:
-                return chain["pending"]["stage"] == "locked-in"
+            if pending := chain["pending"]:
+                line = f"tried the authorized code code={pending['terms']['code_hash']}"
+                tried = sum(line in (home / "node.log").read_text() for home in self.homes)
+                if 3 * tried > 2 * len(self.homes):
+                    tried_by.append(self.run("upgrade", "status")["height"])
+                return pending["stage"] == "locked-in"
             if heights:
                 ended = chain["ended"]
                 if not ended or ended["upgrade"]["terms"]["height"] != heights[-1]:
@@ -131,6 +138,7 @@ class Devnet:
                 if ended["ending"] == "enacted":
                     return True
                 assert not any(it["obstacle"] for it in ended["upgrade"]["validators"]), ended
+                assert all(height + REPORT_BLOCKS > ended["height"] for height in tried_by), ended
             heights.append(self.run("devnet", "upgrade", "--dir=net", *options)["height"])
             return False
 

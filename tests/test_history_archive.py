@@ -141,14 +141,8 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         original = archive.read(name)
         middle = 44 + int.from_bytes(original[8:12], "little") + 9
         archive.write(name, original[:middle] + bytes([original[middle] ^ 1]) + original[middle + 1 :])
-
-        def refusal():
-            """The right calls may still come from a copy that the node or the server has kept."""
-            status, answer = feed(api)
-            assert status != 200 or answer["calls"] == calls
-            return status != 200 and (status, answer)
-
-        status, problem = eventually("a refusal", refusal)
+        eventually("the server to give the damaged file", lambda: name in tool(*check).stderr)
+        status, problem = feed(api)
         assert status == 503 and name in problem["detail"] and fetch(f"{api}/readyz")
     all_fail_with(name)
     archive.remove(name)

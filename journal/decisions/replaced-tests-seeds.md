@@ -28,3 +28,5 @@ Events such as a return before F follow from timing, so a scenario cannot force 
 | The books of layout 5 | They charged each account once, whatever the block's time | They follow the time, as the rules do. In `schedules` seed 4000006, most clocks were ten years behind, and the module rightly charged no fee |
 
 `one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end` plants a wrong read and two needless refusals in each of five layouts. No planted error tests the other changes.
+
+A model that wrote none of these changes read this list, and agrees with it. The further seeds rest on the rule that a wrong test is replaced.

@@ -26,3 +26,8 @@ The other edits only add checks: three unit tests of excerpts, five steps of the
 | The history archive: damage | It waits for a refusal, and until then demands the right calls | **Weaker** in that the first read need not be refused. A wrong answer still fails it |
 
 The rest moves code or adds checks.
+
+## What their author then changed
+
+- `lock_in` reads the nodes' logs. A lapse fails the test if a quorum had tried the module five blocks before it.
+- The first read of the damaged archive must be refused again. The test first waits until `archive check` sees the damage through the server.
