@@ -19,7 +19,7 @@ A change here forks a chain, so the version is part of what is hashed, as in `st
 | System records (`system-v1`, `jobs-v1`, `bookmark-v1/`), weights and counters | `engine/tests/engine/golden.rs`, `engine/tests/engine/fold.rs`, released |
 | Protocol 2: its row of the table of rules, its records (`protocol`, `system-v2`, `subjects`, `epoch/`) and its coded reasons | `types/src/protocol.rs`, `engine/tests/engine/golden.rs`, released |
 | Protocol 3: its row, what its blocks do, the open motions in parts (`motions/`), the motion `withdraw`, and a report that confirms another (`stepwise-roll-call-v1`) | `types/src/protocol.rs`, `types/tests/golden.rs`, `engine/tests/engine/golden.rs` |
-| Protocol 4, which may change until 0.7.0 is released: its row, the prefix `objects: ` of a final obstacle, and the tags 6 and 7 for an approval or a report that also signs a branch | `types/src/protocol.rs`, `types/src/governance_branch.rs` |
+| Protocol 4: its row, the prefix `objects: ` of a final obstacle, and the tags 6 and 7 for an approval or a report that also signs a branch | `types/src/protocol.rs`, `types/src/governance_branch.rs` |
 | Also in protocol 4: the last byte of an upgrade's terms is `skip_trial`, plus 2 if it is provisional or 4 for a return. The way back follows the other fields of the system record, if there is one | `types/src/upgrade.rs`, `engine/tests/engine/way_back.rs` |
 | Also in protocol 4: a long-lived transaction (`stepwise-tx-v2`), the motion for the block time, and their records (`transaction/`, `timing`) | `types/tests/golden.rs`, `engine/tests/engine/golden_4.rs` |
 | Also in protocol 4: a transaction that a later key signed has the top bit of its call's length set, and that key after its signature. A change of keys (`stepwise-keys-v1`) has the tag 8, and its result is stored under `keys/`. A successor's genesis document ends in `member_keys`, if there are any | `engine/tests/engine/keys.rs` |
