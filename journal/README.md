@@ -99,6 +99,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
 | [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
 | [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
+| [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
 
 | File | Findings of |
 |---|---|
