@@ -101,6 +101,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
 | [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
 | [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
+| [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
 
 | File | Findings of |
 |---|---|
