@@ -102,6 +102,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
 | [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
 | [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
+| [feature-times.md](decisions/feature-times.md) | The time that each feature of 0.7.0 takes |
 
 | File | Findings of |
 |---|---|
