@@ -1,7 +1,7 @@
 # Twice the payments
 
 **Decision.** The trie keeps its files and its roots, and a block edits its cached branches in place. The longest chain of calls runs first. No result of a block changed.
-That made a call in a block alone about 13% cheaper, where the targets needed about half. That alone gained nothing on live validators. They gained about a tenth once [the pool waited for a large block, and signatures filled its gaps](#the-gaps-in-a-block).
+That made a call in a block alone about 13% cheaper, where the targets needed about half. [The pool also waits for a large block, and signatures fill its gaps](#the-gaps-in-a-block). That gained a tenth in one experiment, but **no run shows that live validators carry more than with 0.6.0.**
 
 ## Method
 
@@ -106,6 +106,22 @@ Signatures took half as long as the calls, so that machine probably lacked AVX-5
 So the belief that two cores have no idle time was wrong too. The wait empties the gaps, and the idle thread fills them with work that the budget counts. That thread was not measured without the wait.
 
 It costs a client up to 1.5 s for its 202, on a validator whose blocks take over a third of the budget. The payment makes the same block. With blocks under 4.5 s it might not, so there the pool never waits.
+
+### The release candidate
+
+These three rounds ran the node code of `ce8c239c` on a fresh machine, which had no IFMA. Each had three networks side by side, with `capacity.py --warm-blocks 8 --blocks 6`.
+
+| Offered | A voter's median block | Its wall µs a call | Carried a second | Median block's p99 |
+|---|---|---|---|---|
+| 12,000 | 76,738, 84,601 and 82,417 calls | 16.5, 14.6, 16.2 | 11,756, 12,426, 12,481 | 58, 8.2 and 56 s |
+| 16,000, not judged | 71,925, cut, 79,080 | 18.3, cut, 17.8 | | |
+| 16,000 to 0.6.0, not judged | Cut, cut, 79,537 | Cut, cut, 17.3 | | |
+
+At 12,000 every payment ran, every answer was checked, and no block overran. The backlog of a new chain's small first blocks cleared in only one run.
+My time limit was too short, and cut three of the other six runs. **The one whole pair shows the two releases as equal.** So it repeats neither the earlier regression nor the experiment's gain, and 14.6 to 16.5 µs is also slower than the experiment's 12.5 to 14.0.
+The wait and the idle thread need another paired run. If that shows no gain, the wait should go.
+
+In the same rounds a provisional call on 200,000 `marrow` accounts cost 24%, 22% and 7% more, and a conversion 14%, 15% and 5%. Nothing was tried: the check reverts, audits and converts each written record, and that gas is part of a block's result.
 
 ## The planner has no slack
 

@@ -81,3 +81,7 @@ A node answers 202 if all of these hold, and otherwise 503 `queued`. The call is
 - The node's accepted calls would run before this one expires, even at a seventh of the node's rate. The member's own calls count twice.
 
 A node's **rate** is an even part of a block, or what recent blocks took from it if that is more. An accepted call can therefore expire only if blocks suddenly hold far less than expected on a chain where every node is flooded, or if it sleeps for most of its life or until a repair.
+
+A smaller run at f2d7c09f, with one-core validators and 1,000 transfers a second, took 76.6 s and shows where the time goes. The first block came 2 s after the start, before clients had resent anything, so it held 274 new calls.
+The second held 13,037, but not all of the oldest, so some of those ran in the third, 14 s after the start. Probably members' shares filled the second, since no block had yet made anybody late.
+A first block that waited about 2 s for the resends might save 4 s. That was not built, since it touches the timeouts of every restart.
