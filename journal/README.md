@@ -186,6 +186,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
 | [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
+| [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that cannot be staged passes the budget (open) |
 
 ### Checks
 

@@ -25,6 +25,7 @@ Events such as a return before F follow from timing, so a scenario cannot force 
 | `answers` | In `schedules`, a read of any unfolded account could wait | Only that of a large one can, as in other families |
 | `keys` | A node could refuse a key that had been in force for under ten blocks | The key must have been out of force at some height between the request and its answer |
 | `once` | A call of v4 could be malformed on a node below v4 when it answered | **Wider:** on a node below v4 when it was asked. The request may span H, and `features` seed 4100010 had such a refusal |
+| `catching up` | The fault `Discard` put validators back to height 0, and gave them no time to get their data again | **Wider:** it counts as a loss of data, like a wipe or a restored image. Seed 3001171 of `migration` had failed so |
 | The books of layout 5 | They charged each account once, whatever the block's time | They follow the time, as the rules do. In `schedules` seed 4000006, most clocks were ten years behind, and the module rightly charged no fee |
 
 `one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end` plants a wrong read and two needless refusals in each of five layouts. No planted error tests the other changes.

@@ -10,5 +10,6 @@
 
 **Tried.** Telling the timekeeper of the flipped bytes excused the first wait and not the second, so that was taken back.
 A fix would halt the node when its stager keeps failing, so that it mends its data and catches up.
+But a bug in the stager would then halt every validator at once, where today the chain goes on without it.
 
 **Test.** `known_issue_a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget` has the first case.

@@ -12,8 +12,8 @@ Seeds from 3,000,000 on ran at `e46efdef`. The first two families were stopped e
 |---|---|
 | `migration` 501, 588; `everything` 211 | A half-speed validator spent 384 ms of 333 on a block of a repaired fold, just after a restart. The others spent 150 to 200 ms on its steps. This fits [the slow replay](slow-replay.md) |
 | `migration` 502, 861; `everything` 18, 203 | [A failing stager](failing-stager.md) |
-| `migration` 1183 | An overrun. Not traced |
-| `migration` 1171 | A return took over 30.4 s, and had 24.3. Not traced |
+| `migration` 1183 | [A failing stager](failing-stager.md) too: its writes failed for two block times |
+| `migration` 1171 | A return took over 30.4 s, and had 24.3. The run had put three validators back to height 0, and this one replayed 63 blocks with two migrations. The simulator had not told the timekeeper that it lost its data, which it now does |
 | `everything` 2, 14, 47, 102, 128, 140, 199, 259, 260, 276, 290 | The checker gave a spare validator a deadline before it had a seat. The first four pass without that, and the rest fail with the same words |
 | `everything` 28 | The checker [miscounted decisions](../../decisions/replaced-tests-checkers.md) after a change of operators. The code was authorized |
 | `everything` 71 | [A false alarm of two histories](../recovery/unsealed-download.md), now fixed |

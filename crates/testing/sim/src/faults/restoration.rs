@@ -9,6 +9,7 @@ use crate::{
 use std::time::Duration;
 use stepwise_chain::Data;
 use stepwise_state::Disk;
+use stepwise_timekeeper::FaultKind;
 use stepwise_types::quorum;
 
 /// How long it waits for the images to become old.
@@ -75,6 +76,7 @@ impl Run {
         };
         let Some(holder) = validators.iter().copied().find(holds_it) else { return };
         for number in validators.into_iter().filter(|site| *site != holder) {
+            self.note_fault(number, FaultKind::DataLoss);
             let (site, watch) = (&mut self.cluster.sites[number], &mut self.watches[number]);
             Data::reset(&site.folders.disks()).expect("the disks were healed");
             let first = world.founding.folders.copy();

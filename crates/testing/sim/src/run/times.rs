@@ -8,7 +8,7 @@ use stepwise_timekeeper::{FaultKind, Spent, Standing};
 
 impl Run {
     /// Notes that a fault is on a machine from now until the next look.
-    pub(super) fn note_fault(&self, number: usize, kind: FaultKind) {
+    pub(crate) fn note_fault(&self, number: usize, kind: FaultKind) {
         let now = self.world.now();
         self.world.record.lock().logs[number].suffer(kind, now..now + TICK);
     }

@@ -1,7 +1,8 @@
 //! Upgrades under ordinary faults.
 
 use crate::pass;
-use stepwise_sim::{Scenario, Witnesses, Workload, simulate};
+use stepwise_sim::{Character, Costs, Migration, Scenario, Witnesses, Workload, simulate};
+use stepwise_types::Params;
 
 #[test]
 fn a_few_seeds_keep_every_promise() {
@@ -41,4 +42,25 @@ fn code_that_breaks_transfers_lapses_under_faults() {
     let scenario = |seed| Scenario { workloads: workloads.clone(), ..Scenario::migration(seed) };
     let counts = pass(scenario, 0..3, &[]);
     assert_eq!(counts["upgrades that validators objected to"], 3);
+}
+
+/// After a repair, a block retries the parked items itself, and takes one step even if that cannot fit.
+#[test]
+#[should_panic(expected = "known issue: step-that-cannot-be-staged")]
+fn known_issue_a_very_expensive_step_that_cannot_be_staged_fits_the_budget() {
+    let usual = Scenario::migration(0);
+    let params = Params { step_weight: 8000, ..usual.params };
+    let record = simulate(Scenario {
+        founders: 4,
+        cast: vec![Character::Steady; 4],
+        workloads: vec![Workload::Upgrade(Migration { faulty_runtime: Some(0), ..Migration::default() })],
+        faults: Vec::new(),
+        costs: Costs::even(&params).with_step(params.budget()),
+        accounts: 8,
+        giant_holds: 4,
+        params,
+        ..usual
+    });
+    let longest = record.logs[0].blocks.iter().map(|it| it.work).max().unwrap();
+    assert!(longest <= params.budget(), "known issue: step-that-cannot-be-staged: {longest:?}");
 }
