@@ -251,6 +251,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
 | [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
 | [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
+| [any-treasury.md](bugs/checks/any-treasury.md) | Any member can own the treasury of `marrow-jobs` (open) |
 
 ### Clients
 

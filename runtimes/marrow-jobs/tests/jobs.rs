@@ -97,3 +97,10 @@ fn a_new_number_works_like_the_id_unless_two_accounts_have_it() {
     assert_eq!(call(&mut ledger, pay("a", &twin, 1, "MRW")), Err("two accounts have this number".into()));
     assert_eq!(ledger.run_due(), Err("the account `treasury` does not exist".into()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: any-treasury")]
+fn known_issue_no_member_can_make_the_treasury_its_own() {
+    let opened = call(&mut upgraded(&[]), json!({"open": {"account": "treasury"}}));
+    assert!(opened.is_err(), "known issue: any-treasury");
+}
