@@ -5,6 +5,7 @@ import os
 import re
 import subprocess
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 from access import PrivateNet
@@ -27,6 +28,23 @@ def sign_as_shown(devnet, motion, key):
     )
     assert ended.returncode == 0, ended.stderr
     return ended
+
+
+@small
+def test_a_motions_deadline_leaves_the_notice_period(devnet, page):
+    devnet.run("upgrade", "propose", "--code", V2, "--height=+400", "--key=net/operators/0.key")
+    chain = devnet.run("upgrade", "status")
+    height = int(re.search(r"from height (\d+)", chain["motions"][0]["summary"])[1])
+    deadline = height - chain["notice_blocks"]
+    assert deadline < chain["motions"][0]["motion"]["expires"]
+    expect(page.locator("#motion-list")).to_contain_text(f"to be decided by height {deadline:,}")
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_validator_without_its_witness_says_to_start_that(devnet, page):
+    witness, *_ = json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"]
+    stop(Path(witness["home"]))
+    expect(page.locator("body")).to_contain_text("Start its witness")
 
 
 @small

@@ -55,6 +55,17 @@ impl Governance {
         self.provisional.filter(|_| closes).map(|it| it.enactment_height)
     }
 
+    /// The blocks by which a decision must precede its action's height. Only a change of code may have a repair's.
+    pub fn notice_for(&self, action: &Action) -> u64 {
+        match (action, self.provisional) {
+            (Action::Upgrade(terms), Some(provisional)) if terms.mode == crate::governance::Mode::Return => {
+                provisional.notice_blocks
+            }
+            (Action::Upgrade(_), _) => self.notice_blocks,
+            _ => self.notice_blocks.max(self.change_notice_blocks),
+        }
+    }
+
     /// Says so if an upgrade's height leaves the validators too little time to try it on every item.
     pub fn short_notice(&self, action: &Action) -> Option<String> {
         let Action::Upgrade(terms) = action else { return None };

@@ -149,6 +149,10 @@ impl PendingUpgrade {
         let items = format!("Validators known to have tried every item: {complete}.");
         let items = match complete >= self.needed {
             true => go(items),
+            false if self.down.is_none() => Signal::Caution.because(
+                "This node does not hear what the validators have tried.",
+                "Ask a validator that votes.",
+            ),
             false => self
                 .caution(items, "Wait for their trials. If the notice is too short, propose a later height."),
         };

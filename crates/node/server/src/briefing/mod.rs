@@ -166,16 +166,22 @@ fn motion(
     let (signed, others) = chain.operators.iter().partition(|key| approved_by.contains(key));
     let names = |keys: Vec<&PublicKey>| keys.into_iter().map(|key| chain.names.of(key)).collect();
     let code = if code_hash.is_some() { " --code MODULE.wasm" } else { "" };
+    let deadline = action.height().map(|height| height.saturating_sub(chain.notice_for(action)));
+    let too_late = deadline.filter(|last| *last <= chain.height).map(|last| {
+        format!(
+            "it had to be decided by height {last} to leave the notice period, so it would now have no effect"
+        )
+    });
     BriefedMotion {
         hash: *hash,
         summary: summary.clone(),
         warnings: closes_way_back_from
             .map(closes_way_back)
             .into_iter()
-            .chain(chain.short_notice(action))
+            .chain(too_late.or_else(|| chain.short_notice(action)))
             .collect(),
         sequence: motion.sequence,
-        expires: motion.expires,
+        expires: deadline.map_or(motion.expires, |last| last.min(motion.expires)),
         needed: chain.threshold,
         signed: names(signed),
         not_signed: names(others),

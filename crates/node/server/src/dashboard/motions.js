@@ -25,7 +25,7 @@ function motion({ hash: id, summary, warnings, sequence, expires, needed, signed
     element("div", warnings.map((warning) => element("p.setback", `${capital(warning)}. Sign only if that is meant.`))),
     element("dl", facts([
       ["Hash", hash(id)],
-      ["Sequence", `${sequence}, open until height ${count(expires)}`],
+      ["Sequence", `${sequence}, to be decided by height ${count(expires)}`],
       ["Signed", prose(signed.join(", "))],
       ["Not signed", prose(not_signed.join(", "))],
     ])),

@@ -43,7 +43,7 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
                 "The upgrade of height {} can be undone{}. Calls that layout {} cannot hold fail until it is confirmed.",
                 it.enactment_height, until.unwrap_or_default(), it.old_layout
             ))
-            .then("`stepwise upgrade confirm` keeps it, and `stepwise upgrade return` undoes it.")
+            .then("Once the migration has finished and `stepwise verify` has passed, `stepwise upgrade confirm` keeps it. `stepwise upgrade return` undoes it.")
     });
     [
         pending,

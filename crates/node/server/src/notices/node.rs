@@ -1,7 +1,7 @@
 //! Notices that a node can give in every condition.
 
 use super::{Finding, Kind, words};
-use stepwise_node::Unavailable;
+use stepwise_node::{Unavailable, Wait};
 use stepwise_types::api::{Condition, NodeStatus, Voters};
 
 pub fn findings(node: &NodeStatus) -> impl Iterator<Item = Finding> {
@@ -25,8 +25,12 @@ fn sentence(text: &str) -> String {
 
 fn condition(node: &NodeStatus) -> Option<Finding> {
     let reason = sentence(node.reason.as_ref()?);
+    let lacks_witness = Unavailable::Waiting(Wait::Witness(String::new()), Default::default()).to_string();
     Some(match node.condition {
         Condition::Serving => return None,
+        Condition::Syncing if node.reason.as_ref()?.starts_with(&lacks_witness) => {
+            Kind::Syncing.because(reason).then("Start its witness, or mend the connection to it.")
+        }
         Condition::Syncing => Kind::Syncing
             .because(match node.applied_time_ms {
                 Some(_) => format!("{reason} It has block {}, and knows of {} more.", node.applied_height, node.lag_blocks),

@@ -11,7 +11,7 @@ use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
-    governance::{Action, ChangeKind, Decision, Mode, Motion},
+    governance::{Action, ChangeKind, Decision, Motion},
 };
 
 /// A drafted motion expires at a multiple of this, unless its action's height comes first.
@@ -155,7 +155,7 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
         )));
     }
     check_protocol(chain, action)?;
-    let earliest = earliest_height(chain, action);
+    let earliest = chain.height + 1 + chain.notice_for(action);
     if let Some(height) = action.height().filter(|height| *height < earliest) {
         return Err(Failure::Declined(format!(
             "height {height} leaves too little notice: the earliest is {earliest}"
@@ -222,18 +222,6 @@ fn is_alike(one: &Action, other: &Action) -> bool {
         action
     };
     timeless(one) == timeless(other)
-}
-
-/// Only a change of code may have the short notice of a repair.
-fn earliest_height(chain: &Governance, action: &Action) -> Height {
-    let notice = match (action, chain.provisional) {
-        (Action::Upgrade(terms), Some(provisional)) if terms.mode == Mode::Return => {
-            provisional.notice_blocks
-        }
-        (Action::Upgrade(_), _) => chain.notice_blocks,
-        _ => chain.notice_blocks.max(chain.change_notice_blocks),
-    };
-    chain.height + 1 + notice
 }
 
 /// The recent decision that `is_meant`, if what it did is still so.
