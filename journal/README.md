@@ -479,6 +479,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
 | [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expired in 250 ms blocks |
+| [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expires just after it (open) |
 
 ### Recovery
 

@@ -1,8 +1,10 @@
 //! Calls on an item that cannot be converted are no backlog. A follower shows it, since it never leads a block.
 
+use std::time::Duration;
 use stepwise_engine::item::account_key;
 use stepwise_node::TransactionStatus;
-use stepwise_sim::cluster::{BALANCE, Cluster, Folders, genesis_of, simulate_from, transfer};
+use stepwise_producer::Effort;
+use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, Folders, genesis_of, simulate_from, transfer};
 use stepwise_types::{Hash, Nonce, Phase, Protocol, SecretKey, Transaction, governance::Action};
 
 const TRAP: &[u8] = include_bytes!("../../../../../../runtimes/dist/faulty/marrow-v2-trap-one.wasm");
@@ -65,4 +67,31 @@ fn calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out() {
 #[test]
 fn a_burst_on_a_parked_item_keeps_nobody_out() {
     others_get_in_beside(1100, Phase::NeedsRepair, 400);
+}
+
+/// The node that holds the call takes three block times over the repair, as a busy one does with 300 ms blocks.
+#[test]
+#[should_panic(expected = "known issue: late-waking")]
+fn known_issue_a_call_with_two_blocks_left_after_its_repair_runs() {
+    simulate_from(genesis_of(400, 60_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
+        let mark = cluster.sign(50, transfer("a5", "a8", BALANCE - MARK));
+        send(cluster, 0, vec![mark]).await;
+        cluster.authorize(TRAP, true).await;
+        cluster.until("parked", || cluster.phase(1) == Some(Phase::NeedsRepair)).await;
+
+        let repair = cluster.authorize(REPAIR, true).await;
+        let calls = [2, 30].map(|blocks| cluster.sign(repair + blocks, transfer("a2", "a5", 1)));
+        let ids = send(cluster, 1, calls.into()).await;
+        cluster.reach(repair - 1, &[1]).await;
+        cluster.node(1).model_costs(|effort| match effort {
+            Effort::Roots(_) => 3 * BLOCK_TIME,
+            _ => Duration::ZERO,
+        });
+        cluster.reach(repair, &[1]).await;
+        cluster.node(1).model_costs(|_| Duration::ZERO);
+        all_run(cluster, 1, &ids[1..]).await;
+        cluster.reach(repair + 3, &[1]).await;
+        let status = cluster.node(1).transaction(&ids[0]).unwrap();
+        assert!(status != TransactionStatus::Expired, "known issue: late-waking");
+    });
 }
