@@ -141,9 +141,12 @@ class Network:
         load.send_signal(signal.SIGINT)
         return self.finish(load), samples
 
-    def blocks(self) -> Iterator[Any]:
-        """Each block from now on, as it becomes final."""
-        for height in count(wait(f"{self.apis[0]}/v1/status")["height"] + 1):
+    def height(self) -> int:
+        return int(wait(f"{self.apis[0]}/v1/status")["height"])
+
+    def blocks(self, after: int | None = None) -> Iterator[Any]:
+        """Each block from now on, or after some height, as it becomes final."""
+        for height in count((after or self.height()) + 1):
             yield wait(f"{self.apis[0]}/v1/blocks/{height}?wait=20")
 
     def sample(self, block: Any) -> dict[str, int]:

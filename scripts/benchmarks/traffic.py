@@ -69,13 +69,14 @@ class Traffic(Network):
     def outage(self) -> dict[str, Any]:
         """All validators die in the middle of a slot, and start again a minute later."""
         time.sleep(3)
+        last = self.height()
         for process in self.validators:
             process.kill()
         killed, calls = time.monotonic(), 0
         time.sleep(OUTAGE_SECONDS)
         self.spawn_validators()
         # Until the chain holds as many calls as have fallen due since.
-        for block in self.blocks():
+        for block in self.blocks(last):
             calls += block["transactions"]
             if calls >= CALLS_PER_TRANSFER * self.rate * (time.monotonic() - killed - 3):
                 break
