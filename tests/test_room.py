@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, RUNTIMES, attempt, eventually, frozen, stepwise
+from harness import PROGRAM, RUNTIMES, attempt, eventually, fetch, frozen, stepwise
 
 RECODED = RUNTIMES / "marrow-v2-recoded.wasm"
 MEMOS = [f"--accept={kind}.memo" for kind in ["entry", "hold", "exported-hold", "after-calls"]]
@@ -72,7 +72,12 @@ def test_a_conversion_of_every_byte_and_a_second_backup_take_little_room(folder)
         assert size(folder / "second", own=True) < state / 20
 
         stepwise("devnet", "upgrade", "--dir=net", "--code", RECODED, "--skip-trial", cwd=folder)
-        eventually("the finish", lambda: stepwise("status", node)["migration"]["phase"] == "finished")
+
+        def is_finished():
+            status = fetch(f"{nodes[0]['api']}/v1/status")
+            return status and json.loads(status)["migration"]["phase"] == "finished"
+
+        eventually("the finish", is_finished)
         report, peak = scratch_of("verify", "--snapshot=second", node, *MEMOS, cwd=folder)
         assert report["offline_root_matches"] and 0 < peak < state / 10
     finally:
