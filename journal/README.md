@@ -525,6 +525,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [state-put-aside.md](bugs/recovery/state-put-aside.md) | Validators put their states aside for one that was lost |
 | [unsealed-download.md](bugs/recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
 | [waits-for-lost-tip.md](bugs/recovery/waits-for-lost-tip.md) | A node kept waiting for a tip that a loss had given up |
+| [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waits for ever (open) |
 
 ### Restarts
 

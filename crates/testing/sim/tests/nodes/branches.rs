@@ -258,6 +258,16 @@ fn the_same_backups_recovered_twice_give_two_branches() {
 
 #[test]
 fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
+    see_a_misled_follower_halt(&[0], "it has not halted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: misled-follower")]
+fn known_issue_a_misled_follower_halts_although_one_upstream_node_is_off() {
+    see_a_misled_follower_halt(&[0, 1, 2, 3, 4], "known issue: misled-follower");
+}
+
+fn see_a_misled_follower_halt(upstream: &[usize], otherwise: &str) {
     each_way(async |cluster, backups, _| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.change(all, &new, &[]).await;
@@ -269,11 +279,11 @@ fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
 
         let follower = cluster.add(Folders::default());
         cluster.open(follower).learn(&given_up).unwrap();
-        cluster.sites[follower].settings.upstream = vec![0];
+        cluster.sites[follower].settings.upstream = upstream.to_vec();
         cluster.start(follower).await;
         cluster.pass(20 * BLOCK_TIME).await;
         let halt = recorded_halt(&cluster.sites[follower].folders.home);
-        assert!(halt.is_some_and(|halt| halt.to_string().contains("A recovery gave up")));
+        assert!(halt.is_some_and(|halt| halt.to_string().contains("A recovery gave up")), "{otherwise}");
     });
 }
 
