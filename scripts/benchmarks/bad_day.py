@@ -184,6 +184,14 @@ class Day:
         for url in self.urls:
             await_vote(url, deadline)
 
+    def await_backlog(self) -> None:
+        """The usual traffic goes on until payments wait for two blocks at most, or the time is up."""
+        deadline = time.monotonic() + self.options.cut
+        for status in filter(None, answers(f"{self.urls[0]}/v1/status")):
+            wait_ms = status["payments"]["now"]["wait_ms"] or math.inf
+            if wait_ms <= 2 * status["block_time_ms"] or time.monotonic() > deadline:
+                return
+
     def list_faults(self, fate: str) -> None:
         victims = [self.urls[number] for number, its in fates(len(self.urls)).items() if its == fate]
         changes = outages(fate, self.urls[0])
@@ -275,7 +283,9 @@ class Day:
         for name in self.options.to:
             if not (has_finished := self.change(name)):
                 break
-            time.sleep(payday)
+            if payday:
+                time.sleep(payday)
+                self.await_backlog()
             self.await_votes()
             payday = 0
         time.sleep(4 * POLL_SECONDS)
@@ -325,7 +335,9 @@ def main() -> int:
     traffic.add_argument(
         "--sender", type=Path, help="this build's program, which sends the load when --binary is 0.6.0's"
     )
-    traffic.add_argument("--cut", type=float, default=600, help="seconds to give a change (%(default)s)")
+    traffic.add_argument(
+        "--cut", type=float, default=600, help="seconds to give a change, or a backlog (%(default)s)"
+    )
     roles = parser.add_subparsers(dest="role", required=True)
     roles.add_parser("client", parents=[traffic])
     validator, local = roles.add_parser("validator"), roles.add_parser("local", parents=[traffic])
