@@ -583,3 +583,5 @@ A power loss drops unsynced writes. A node took at most 3.0 GB of memory and 5.2
 - **Two cores leave little room in a fold at 3,000 transfers a second.** The slowest validator sets what a block holds, so the backlog of an outage may not clear before the fold ends. Plan it for a quiet hour, or with more cores.
 - Slow disks were not tried.
 - Full disks, one-way cuts and lying validators were not tried here. The simulation has those.
+
+[The run of 0.7.0](trial-of-the-promises-on-60-machines.md) has its own entry.

@@ -14,3 +14,5 @@ We infer that the handshakes and requests of 1,250 returning connections took ea
 **Not tried.** Leaders could count on less for a few blocks whenever many peers connect, as they do after a stall. That may come too late for the first block, and only another run of this size could show it.
 
 **Test.** `known_issue_full_blocks_keep_the_budget_while_hundreds_of_validators_reconnect` gives the pace's model that rise in cost. It shows that blocks do not allow for it, and would not notice cheaper handshakes.
+
+**It does not need hundreds.** [When 15 of 60 returned](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns), a call cost the others 47 µs in place of 30, and six of them exceeded the budget.

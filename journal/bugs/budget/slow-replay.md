@@ -8,3 +8,6 @@ Steps do the same. In seeds 3000501 and 3000588 of `migration` and 3000211 of `e
 Nothing waits for a replayed block, and the validator neither votes nor answers meanwhile.
 
 **Test.** `known_issue_full_blocks_fit_a_slow_validator_that_has_been_away_for_long`.
+
+**On 60 machines it also hit ordinary validators in ordinary blocks.** [A region that was cut off for 45 s](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns) ran its first missed calls 2.5 times slower than before, and exceeded the budget 38 times, with up to 7,470 ms.
+Nobody has found why they were slow. The test models a validator that is always slow, and would not notice a fix of that.
