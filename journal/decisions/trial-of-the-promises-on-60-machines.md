@@ -71,7 +71,7 @@ Every fault met a migration, and `plant.py` caught all 30 errors in the real rec
 | 6 | Only the authorized code | Held at 14 and 49 |
 | 7 | The budget | **Broken 52 times** of 8,195. By the old counts it is 59, against 0.5.0's 34, and 242 with waits for staging. The worst took 7,470 ms, against 5,559 |
 | 8 | Reads | Held for 792,383 and 168,650. `load` gave up 7,668 more after retrying them |
-| 9 | The offline migration | VERIFY |
+| 9 | The offline migration | Held: `verify` passed for both upgrades, in 450 s on 8 cores |
 | 10 | Each item once | Held. The final export of the largest account and the checker's own equals its books |
 | 11 | The largest account | Held: read and paid at the fold's H + 1 |
 | 12 | Catches up before it answers | Held. Voting is judged by each node's own word |
