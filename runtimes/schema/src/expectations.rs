@@ -30,7 +30,7 @@ pub struct Expectations {
     pub(crate) examples: BTreeMap<String, Example>,
     /// The errors that no example can cause, each with the reason.
     pub(crate) untested_errors: BTreeMap<String, String>,
-    /// The invariants that earlier files state. They end with their fields.
+    /// The invariants that earlier files state. They end with their fields, which [`crate::Upgrade`] reports.
     #[serde(skip)]
     pub(crate) inherited_invariants: Vec<String>,
 }

@@ -68,8 +68,8 @@ pub(crate) struct Planner<'a> {
     pub thresholds: BTreeSet<u128>,
     /// The declarations that were needed.
     used: BTreeSet<&'a str>,
-    /// The old fields whose values are declared to have another place.
-    moved: Vec<String>,
+    /// The old fields whose values are declared to have another place, each with that place.
+    pub moved: Vec<(String, &'a str)>,
     gone: Vec<(String, &'a Shape)>,
 }
 
@@ -170,9 +170,9 @@ impl<'a> Planner<'a> {
             [&["old", "id", "old_entries"], &["old", "key", "old_header"], &["old", "key"]];
         let element: &[_] = if path.contains("[]") { &["element"] } else { &[] };
         let value = self.parse(text, &[names[root as usize], element].concat())?;
-        self.moved.extend(value.path_in("old").map(|from| format!("{}{from}", root.name())));
+        self.moved.extend(value.path_in("old").map(|from| (format!("{}{from}", root.name()), &**path)));
         let list = path.rsplit_once("[]").unwrap_or_default().0;
-        self.moved.extend(value.path_in("element").map(|from| format!("{list}[]{from}")));
+        self.moved.extend(value.path_in("element").map(|from| (format!("{list}[]{from}"), &**path)));
         Some(value)
     }
 
@@ -213,7 +213,7 @@ impl<'a> Planner<'a> {
         for (path, shape) in std::mem::take(&mut self.gone) {
             let dropped = self.declared.dropped.iter().find(|outer| is_within(&path, outer));
             self.used.extend(dropped.map(String::as_str));
-            let is_moved = self.moved.iter().any(|outer| is_within(&path, outer));
+            let is_moved = self.moved.iter().any(|(outer, _)| is_within(&path, outer));
             self.lines.push(format!("- {path}: {shape}{}", if is_moved { ", which has moved" } else { "" }));
             if !is_moved && dropped.is_none() {
                 let reason =

@@ -73,7 +73,7 @@ impl Upgrade {
         };
         let changes = new.expectations.changes.as_ref().filter(|it| it.from.contains(&old.schema.name));
         let accepted = changes.map(|it| it.accept.clone()).unwrap_or_default();
-        let Planner { lines, undeclared, unstated, by_invariant, recoded, thresholds, .. } = planner;
+        let Planner { lines, undeclared, unstated, by_invariant, recoded, thresholds, moved, .. } = planner;
         let (old, new) = (old.clone(), new.clone());
         let mut upgrade = Self {
             old,
@@ -93,6 +93,7 @@ impl Upgrade {
         }
         upgrade.compare_requests();
         upgrade.compare_statements();
+        upgrade.demand_invariants(&moved);
         upgrade
     }
 
@@ -165,13 +166,23 @@ impl Upgrade {
             let differing = own.invariants.iter().filter(|it| !is_shared(&it.field));
             self.lines.extend(differing.map(|it| format!("{sign} invariant {}", it.condition.text)));
         }
-        for field in old.expectations.invariants.keys() {
-            if new.schema.find(field).is_some() && !new.expectations.invariants.contains_key(field) {
-                let reason = format!("`{field}` loses its invariant, and {}", self.lacks_declaration());
+        self.lines.extend(self.accepted.iter().map(|kind| format!("~ accepted by the author: {kind}")));
+    }
+
+    /// Each old invariant needs a successor, under its field's path or one to which the field has `moved`.
+    fn demand_invariants(&mut self, moved: &[(String, &str)]) {
+        for field in self.old.expectations.invariants.keys() {
+            let moves = moved.iter().filter(|(from, _)| is_within(field, from));
+            let places = match self.new.schema.find(field) {
+                Some(_) => vec![field.clone()],
+                None => moves.map(|(from, to)| format!("{to}{}", &field[from.len()..])).collect(),
+            };
+            if !places.iter().any(|place| self.new.expectations.invariants.contains_key(place)) {
+                let mut reason = format!("`{field}` loses its invariant, and {}", self.lacks_declaration());
+                reason.extend(places.first().map(|place| format!(". Restate it under `{place}`")));
                 self.undeclared.push(Problem::new(format!("invariant.{field}-gone"), reason));
             }
         }
-        self.lines.extend(self.accepted.iter().map(|kind| format!("~ accepted by the author: {kind}")));
     }
 
     pub(crate) fn lacks_declaration(&self) -> String {

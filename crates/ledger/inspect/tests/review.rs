@@ -63,6 +63,25 @@ fn the_overflow_of_a_huge_hold_in_0_6_0_is_found() {
 }
 
 #[test]
+fn an_invariant_outlives_its_fields_path_unless_the_author_gives_it_up() {
+    let gone = "invariant.header.original.held-gone";
+    // A plain move of an outer field, and one that only a computation shows.
+    for (value, dropped) in [("old", json!([])), ("[old][0]", json!(["header"]))] {
+        for is_accepted in [false, true] {
+            let code = restated("marrow-v3", |stated| {
+                remove(&mut stated["invariants"], "header.money.original.held");
+                stated["conversion"]["values"]["header.money"] = value.into();
+                stated["conversion"]["dropped"] = dropped.clone();
+                stated["changes"] =
+                    json!(is_accepted.then(|| json!({"from": ["marrow-v2"], "accept": [gone]})));
+            });
+            let found = kinds("dist/marrow-v2", &code);
+            assert_eq!(found.iter().any(|kind| kind == gone), !is_accepted, "{value}: {found:?}");
+        }
+    }
+}
+
+#[test]
 fn an_addition_needs_examples_and_an_invariant_that_allows_one_value() {
     let weak = "invariant.header.hold_counts-weak";
     for (table, name, replacement, expected) in [
