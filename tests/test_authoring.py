@@ -529,3 +529,17 @@ def test_operators_see_the_difference_and_cannot_propose_a_module_that_fails_its
             assert (ended.returncode, words in ended.stderr) == (status, True), ended
     finally:
         attempt("devnet", "down", "--dir", tmp_path / "net")
+
+
+def test_a_module_with_a_new_pot_is_not_offered_or_proposed_with_a_way_back(devnet):
+    module, why = RUNTIMES / "faulty/tally.wasm", "the register `dust` is a new pot"
+    assert "with no way back if it adds a pot" in attempt("runtime", "check", module).stdout
+    checked = attempt("runtime", "check", module, "--against", RUNTIMES / "marrow-v1.wasm")
+    assert f"with no way back: {why}" in checked.stdout
+    for command in [
+        ["upgrade", "propose", "--height=+9000", "--out=proposal.json", "--node", devnet.apis[0]],
+        ["devnet", "upgrade", "--dir=net"],
+    ]:
+        ended = attempt(*command, "--code", module, "--provisional", cwd=devnet.folder)
+        assert ended.returncode != 0 and f"error: {why}" in ended.stderr, ended.stderr
+    assert devnet.run("upgrade", "status")["pending"] is None

@@ -7,6 +7,7 @@ use stepwise_client::{
     Nodes,
     governance::{Target, Wish},
 };
+use stepwise_engine::registers::misfit;
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
     api::{Cause, Governance, Proposal, Provisional, Status},
@@ -17,7 +18,13 @@ use stepwise_types::{
 use stepwise_vm::Manifest;
 
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
-pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Result<()> {
+/// `running` is from [`running_module`], and counts only if it is the chain's code.
+pub fn check_follows(
+    chain: &Governance,
+    running: Option<&[u8]>,
+    manifest: &Manifest,
+    mode: Mode,
+) -> Result<()> {
     if mode == Mode::Provisional {
         ensure!(
             manifest.layout != chain.layout || chain.provisional.is_some(),
@@ -28,7 +35,12 @@ pub fn check_follows(chain: &Governance, manifest: &Manifest, mode: Mode) -> Res
     ensure!(manifest.buckets.is_some() || !chain.rules.in_force().checks_totals, stepwise_vm::UNCHECKED);
     // Only the records show what a repair converts, and the chain takes it either way.
     let is_migrating = chain.is_migrating() && manifest.layout != chain.layout;
-    Chain { is_migrating, ..outline(chain) }.effect(manifest).map(drop).map_err(anyhow::Error::msg)
+    Chain { is_migrating, ..outline(chain) }.effect(manifest).map_err(anyhow::Error::msg)?;
+    let running =
+        running.filter(|code| Hash::of(code) == chain.code_hash).map(stepwise_vm::check).transpose()?;
+    running
+        .and_then(|old| misfit((old.layout, &old.registers), manifest, mode))
+        .map_or(Ok(()), |why| bail!(why))
 }
 
 fn outline(chain: &Governance) -> Chain {

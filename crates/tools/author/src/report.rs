@@ -7,10 +7,14 @@ use std::{
     fmt,
     path::{Path, PathBuf},
 };
-use stepwise_engine::State;
+use stepwise_engine::{State, registers::misfit};
 use stepwise_inspect::{Problem, Review, describe, review};
-use stepwise_types::{Hash, Layout, api::Status, governance::Ceiling};
-use stepwise_vm::Manifest;
+use stepwise_types::{
+    Hash, Layout,
+    api::Status,
+    governance::{Ceiling, Mode},
+};
+use stepwise_vm::{Manifest, abi::RegisterKind};
 
 /// A check of a module does not hold.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +34,9 @@ pub struct Report {
     folds: bool,
     /// Whether it can be proposed as provisional.
     reverts: bool,
+    /// Why it cannot after the module that it replaces, although it has an inverse.
+    #[serde(skip)]
+    one_way: Option<String>,
     /// Whether the host fails its calls if they change a total, from protocol 2 on.
     totals_checked: bool,
     /// The rate at which its calls may turn one asset into another.
@@ -67,6 +74,7 @@ impl Report {
             converts_from: manifest.converts_from,
             folds: manifest.folds,
             reverts: manifest.reverts,
+            one_way: None,
             totals_checked: manifest.buckets.is_some(),
             rate: manifest.rate.map(|rate| rate.to_string()),
             has_schema: describe(&code).map_err(Refused)?.is_some(),
@@ -81,7 +89,11 @@ impl Report {
     /// Runs its examples, and compares it with the module that it replaces.
     pub fn review(&mut self, old: Option<&[u8]>) -> Result<(), Refused> {
         if let Some(old) = old {
-            let Self { name, code_hash, has_schema, .. } = Self::of(old.to_vec(), Path::new(""))?;
+            let Self { name, code_hash, has_schema, layout, manifest, .. } =
+                Self::of(old.to_vec(), Path::new(""))?;
+            let misfit = misfit((layout, &manifest.registers), &self.manifest, Mode::Provisional);
+            self.reverts = self.manifest.reverts && misfit.is_none();
+            self.one_way = misfit.filter(|_| self.manifest.reverts);
             self.replaces = Some(Replaced { name, code_hash, has_schema });
         }
         self.review = Some(review(old, &self.code).map_err(Refused)?);
@@ -145,6 +157,16 @@ impl Report {
         self.review(old)
     }
 
+    fn write_way_back(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let has_pot = self.manifest.registers.iter().any(|it| it.kind == RegisterKind::Pot);
+        match &self.one_way {
+            Some(why) => write!(f, ", with no way back: {}", one_line(why)),
+            None if !self.reverts => f.write_str(", with no way back"),
+            None if has_pot && self.replaces.is_none() => f.write_str(", with no way back if it adds a pot"),
+            None => f.write_str(", with a way back"),
+        }
+    }
+
     fn write_review(&self, review: &Review, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\ntested  by its {} examples", review.examples)?;
         match &self.replaces {
@@ -185,7 +207,7 @@ impl fmt::Display for Report {
                 ", converted from {old} one {} at a time",
                 if self.folds { "account" } else { "record" }
             )?;
-            f.write_str(if self.reverts { ", with a way back" } else { ", with no way back" })?;
+            self.write_way_back(f)?;
         }
         f.write_str(match self.totals_checked {
             true => "\nmoney   from protocol 2 on, a call fails if it changes a total without declaring that",

@@ -138,17 +138,9 @@ fn refusal(
     manifest: &Manifest,
     mode: Mode,
 ) -> Result<Option<String>, Fault> {
-    let (new, is_provisional) = (&manifest.registers, mode == Mode::Provisional);
-    if mode == Mode::Return {
-        return Ok(None);
-    } else if manifest.layout == layout {
-        let is_same = old.len() == new.len()
-            && old.iter().all(|old| new.iter().any(|it| it.in_layout() == old.in_layout()));
-        return Ok((!is_same).then(|| {
-            format!(
-                "the module keeps layout {layout} but declares other registers, so it needs a higher layout"
-            )
-        }));
+    let (new, misfit) = (&manifest.registers, misfit((layout, old), manifest, mode));
+    if mode == Mode::Return || manifest.layout == layout {
+        return Ok(misfit);
     }
     let plan = Plan::between(old, new);
     for pot in plan.retired.iter().filter(|it| it.kind == RegisterKind::Pot) {
@@ -159,6 +151,24 @@ fn refusal(
             )));
         }
     }
+    Ok(misfit)
+}
+
+/// Why a module cannot follow a layout with the `old` registers, as far as the declarations alone show.
+pub fn misfit((layout, old): (Layout, &[Register]), manifest: &Manifest, mode: Mode) -> Option<String> {
+    let (new, is_provisional) = (&manifest.registers, mode == Mode::Provisional);
+    if mode == Mode::Return {
+        return None;
+    } else if manifest.layout == layout {
+        let is_same = old.len() == new.len()
+            && old.iter().all(|old| new.iter().any(|it| it.in_layout() == old.in_layout()));
+        return (!is_same).then(|| {
+            format!(
+                "the module keeps layout {layout} but declares other registers, so it needs a higher layout"
+            )
+        });
+    }
+    let plan = Plan::between(old, new);
     let flaws = [
         (plan.retired.iter().find(|it| has(new, it.number)), "has changed, so it needs a new number"),
         (
@@ -178,9 +188,7 @@ fn refusal(
             "is a new pot, and money that has moved cannot return, so the upgrade cannot be provisional",
         ),
     ];
-    Ok(flaws
-        .into_iter()
-        .find_map(|(register, flaw)| Some(format!("the register `{}` {flaw}", register?.name()))))
+    flaws.into_iter().find_map(|(register, flaw)| Some(format!("the register `{}` {flaw}", register?.name())))
 }
 
 impl State {

@@ -29,7 +29,7 @@ mod read;
 mod runs;
 
 pub use books::{Books, Effects};
-pub use catalog::{Catalog, Defined};
+pub use catalog::{Catalog, Defined, misfit};
 pub(crate) use cells::Cells;
 pub use cells::{Amount, CellList, decode_amount, encode_amount};
 pub use counter::Counter;

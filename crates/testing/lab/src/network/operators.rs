@@ -3,7 +3,7 @@
 use super::Devnet;
 use anyhow::{Context, Result};
 use std::time::Duration;
-use stepwise_admin::upgrade::{check_follows, return_terms};
+use stepwise_admin::upgrade::{check_follows, return_terms, running_module};
 use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
@@ -48,8 +48,9 @@ impl Devnet {
         mode: Mode,
     ) -> Result<Upgrade> {
         let manifest = stepwise_vm::check(code).context("this is not a usable runtime")?;
+        let (_, running) = running_module(nodes).await?;
         let chain = nodes.retry(|client| async move { client.governance().await }).await?;
-        check_follows(&chain, &manifest, mode)?;
+        check_follows(&chain, running.as_deref(), &manifest, mode)?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
         let height = chain.height + self.notice_blocks(&chain);

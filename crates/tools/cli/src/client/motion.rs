@@ -178,16 +178,20 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    /// Runs the examples of the new module, and shows how it differs.
-    pub async fn compare(&self, new: &mut Report, connection: Option<&Connection>) -> anyhow::Result<()> {
-        let old = match (&self.against, connection) {
-            (Some(path), _) => Some(read_code(path)?),
-            (None, Some(connection)) => running_module(&connection.for_reading()?).await?.1,
-            (None, None) => None,
+    /// Runs the examples of the new module, and shows how it differs. Gives the module that the node runs.
+    pub async fn compare(
+        &self,
+        new: &mut Report,
+        connection: Option<&Connection>,
+    ) -> anyhow::Result<Option<Vec<u8>>> {
+        let against = self.against.as_deref().map(read_code).transpose()?;
+        let running = match connection {
+            Some(connection) => running_module(&connection.for_reading()?).await?.1,
+            None => None,
         };
-        new.review(old.as_deref())?;
+        new.review(against.as_deref().or(running.as_deref()))?;
         note(new);
-        Ok(())
+        Ok(running)
     }
 }
 

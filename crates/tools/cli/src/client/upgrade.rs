@@ -259,14 +259,14 @@ pub struct Propose {
 impl Propose {
     async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
-        self.replaced.compare(&mut module, Some(&self.draft.connection)).await?;
+        let running = self.replaced.compare(&mut module, Some(&self.draft.connection)).await?;
         module.examples_hold()?;
         let (code_hash, manifest) = (module.code_hash, module.manifest);
         self.draft.module = Some(manifest.clone());
         let choose = |chain: &Governance| {
             let mode = Mode::forward(self.provisional);
             stepwise_client::governance::check_safe_protocol(chain)?;
-            check_follows(chain, &manifest, mode)?;
+            check_follows(chain, running.as_deref(), &manifest, mode)?;
             let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
             let terms = |height| Upgrade {
                 ceiling,
