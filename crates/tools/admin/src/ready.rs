@@ -138,13 +138,13 @@ async fn witness(home: &Home) -> anyhow::Result<Check> {
     Ok(check("witness", true, detail))
 }
 
-/// Either answer is safe, so neither fails.
+/// Either answer is safe, so neither fails. A validator knows only of the peers that it has heard in a roll call.
 fn power_cut(node: &NodeStatus) -> Check {
     let (count, needed) = (node.remotely_witnessed, stepwise_types::quorum(node.validators));
     let outcome =
-        if count >= needed { "would come back unattended" } else { "would need its operators to vouch" };
+        if count >= needed { "would come back unattended" } else { "may need its operators to vouch" };
     let detail = format!(
-        "after one on all validators, the chain {outcome}: {count} of {} have a remote witness, and a quorum is {needed}",
+        "after one on all validators, the chain {outcome}: {count} of {} are known to have a remote witness, and a quorum is {needed}",
         node.validators
     );
     check("power-cut", true, detail)

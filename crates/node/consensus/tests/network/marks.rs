@@ -213,3 +213,25 @@ fn a_witness_from_a_snapshot_or_a_false_word_can_contradict_a_vote_that_nobody_s
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a remote witness is not counted")]
+fn known_issue_a_validator_counts_the_remote_witness_of_a_peer_that_connects_late() {
+    run(7, 4, BLOCK_TIME, async |cluster| {
+        cluster.nodes.iter().for_each(|node| node.behaviour.lock().is_witness_remote = true);
+        cluster.start(0..4);
+        cluster.advance(5).await;
+        cluster.all_sign().await;
+        cluster.crash([0]).await;
+        cluster.partition(&[0], &[3]);
+        cluster.start([0]);
+        cluster.all_sign().await;
+        cluster.advance(2).await;
+        let count = || cluster.nodes[0].status().unwrap().remotely_witnessed;
+        assert_eq!(count(), 3);
+        cluster.sim.heal();
+        cluster.advance(20).await;
+        assert_eq!(cluster.nodes[0].status().unwrap().connected.len(), 3);
+        assert_eq!(count(), 4, "known issue: a remote witness is not counted");
+    });
+}

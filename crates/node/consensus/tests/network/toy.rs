@@ -93,6 +93,8 @@ pub struct Behaviour {
     pub witness_delay: Duration,
     /// Whether the answers of its witness are lost.
     pub is_witness_down: bool,
+    /// Whether it tells its peers that its witness is on another machine.
+    pub is_witness_remote: bool,
     /// Builds on an epoch's last block, and votes for that.
     pub overruns: bool,
     /// Has no time for repairs, nor to fetch blocks by itself.
@@ -111,6 +113,10 @@ impl Witness for Toy {
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
         Box::pin(self.ask_witness(self.witness.swap(expected, new)))
+    }
+
+    fn is_remote(&self) -> bool {
+        self.behaviour.lock().is_witness_remote
     }
 }
 
