@@ -252,6 +252,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
 | [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
 | [any-treasury.md](bugs/checks/any-treasury.md) | Any member can own the treasury of `marrow-jobs` (open) |
+| [moved-field-lost-its-invariant.md](bugs/checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
 
 ### Clients
 
@@ -303,6 +304,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [legs-by-alias.md](bugs/clients/legs-by-alias.md) | An excerpt tells a batch's legs apart by their text |
 | [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
 | [what-a-member-could-learn.md](bugs/clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
+| [advice-for-a-future-moment.md](bugs/clients/advice-for-a-future-moment.md) | A balance for today gave advice that fits only a statement |
+| [mirror-opened-for-another-feed.md](bugs/clients/mirror-opened-for-another-feed.md) | A mirror was opened that could never run |
+| [refused-token-named-no-node.md](bugs/clients/refused-token-named-no-node.md) | A refused token named no node |
+| [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
 
 ### Clocks
 
@@ -378,6 +383,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [drafts-before-protocol-3.md](bugs/governance/drafts-before-protocol-3.md) | Commands drafted upgrades and corrections under protocols that do not guard them |
 | [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 | [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
+| [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
 
 ### Import
 
@@ -455,6 +461,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
 | [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
+| [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counts too few remote witnesses |
 
 ### Pool
 

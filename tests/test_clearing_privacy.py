@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from contextlib import contextmanager
 
 import pytest
 from access import PrivateNet
@@ -43,18 +44,42 @@ def test_a_search_does_not_point_at_anothers_payment_with_the_same_reference(net
     assert [(len(it["calls"]), bool(it["next"])) for it in pages] == [(1, False), (1, True)]
 
 
-def test_a_mirror_of_the_whole_ledger_takes_no_page_from_a_members_feed(net):
-    (net.folder / "all.jsonl").write_text(attempt("snapshot", "balances", net.folder / "marrow-v4").stdout)
+@contextmanager
+def new_mirror(net, urls):
+    """Gives the mirror's command on an empty database. Its first argument says whose certificate it shows."""
     variables = os.environ | {"PYTHONPATH": f"{ROOT}/clients/python/src:{ROOT}/clients/mirror/src"}
     options = {"cwd": net.folder, "env": variables, "capture_output": True, "timeout": HANG_SECONDS}
     with Postgres() as postgres:
-        common = ["--database", postgres.new_database(), "--node", ",".join(net.urls), "--tls-ca=ca.crt"]
+        common = ["--database", postgres.new_database(), "--node", ",".join(urls), "--tls-ca=ca.crt"]
 
         def mirror(who, *arguments):
             command = [sys.executable, "-m", "stepwise_mirror", *arguments, *common]
             command += [f"--tls-cert={who}.crt", f"--tls-key={who}.key"]
             return subprocess.run(command, check=False, **options)
 
+        yield mirror
+
+
+def test_a_mirror_of_the_whole_ledger_takes_no_page_from_a_members_feed(net):
+    (net.folder / "all.jsonl").write_text(attempt("snapshot", "balances", net.folder / "marrow-v4").stdout)
+    with new_mirror(net, net.urls) as mirror:
         assert mirror("bank", "init", "--chain-id", net.chain, "--balances=all.jsonl").returncode == 0
         assert f"is of the member {net.bank}" in mirror("bank", "run", "--until=1").stderr.decode()
         assert mirror("operator", "run", "--until=1").returncode == 0
+
+
+def test_a_member_cannot_open_a_mirror_of_the_whole_ledger_from_its_own_accounts(net):
+    home, (port,) = net.folder / "opening", own_ports(1)
+    api = follower(net, home)
+    net.add_listener(home, port)
+    (net.folder / "ids.json").write_text('["ours"]')
+    init = ["bank", "init", "--chain-id", net.chain, "--accounts=ids.json"]
+    with (
+        running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "opening.log"),
+        new_mirror(net, [f"https://localhost:{port}"]) as mirror,
+    ):
+        opened = net.send("bank", {"transfer": {"from": "ours", "to": "ours", "amount": 0}})["height"]
+        eventually("the index", lambda: fetch(f"http://{api}/v1/balance?account=ours&at={opened}"))
+        refused = mirror(*init)
+        assert refused.returncode == 1 and f"gets is of the member {net.bank}" in refused.stderr.decode()
+        assert mirror(*init, "--owner", net.bank).returncode == 0

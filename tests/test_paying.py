@@ -10,6 +10,7 @@ import pytest
 import urllib3
 from harness import HANG_SECONDS, PROGRAM, attempt, eventually
 from mock_chain import CHAIN_ID, LOST, MockNode, problem
+from scripted_nodes import scripted
 from stepwise_client import Client, Key, Succeeded, Unavailable, Unknown, calls
 from unruly_chain import OTHER_CHAIN, Chain
 
@@ -336,3 +337,13 @@ def test_a_real_node_names_its_chain_and_finds_flaws_without_a_signature(shared_
         assert (ended.returncode, json.loads(ended.stdout)["type"]) == (1, f"urn:stepwise:{flaw}")
         rejected = client.settle(client.sign(Key.load(signer), call), never_sent=True)
         assert rejected.type == f"urn:stepwise:{flaw}"
+
+
+def test_a_timeout_does_not_blame_a_node_for_a_request_that_succeeded():
+    page = {"chain_id": "ab" * 32, "height": 1, "calls": [], "next": "2", "complete_height": 1}
+    with scripted(lambda _: (200, page | {"block_time_ms": 1000})) as address:
+        client = Client([f"http://{address}"], page["chain_id"])
+        transaction = client.sign(Key(SEED), CALL)
+        client.feed(1)
+        outcome = client.settle(transaction, timeout=0)
+    assert outcome == Unknown("no final status (the time ran out, and no node has failed)")

@@ -10,7 +10,7 @@ import time
 from collections.abc import Iterator
 
 import psycopg
-from stepwise_client import Balances, Client, Pruned, Refused, Tls, Unavailable
+from stepwise_client import Balances, Client, FeedPage, Pruned, Refused, Tls, Unavailable
 
 from . import database
 
@@ -76,8 +76,7 @@ def run(options: argparse.Namespace) -> None:
                     now = database.progress(connection)
                     if options.until is not None and now.complete_height >= options.until:
                         return
-                    page = client.feed(now.next, PAGE_CALLS, WAIT_SECONDS, owner=now.owner)
-                    require_owner(now.owner, page.owner, "the feed that this certificate gets")
+                    page = read_feed(client, now.owner, now.next, PAGE_CALLS, WAIT_SECONDS)
                     database.apply(connection, now.next, page)
         except (psycopg.OperationalError, Unavailable) as error:
             log.warning("trying again after this: %s", error)
@@ -103,6 +102,8 @@ def opening(options: argparse.Namespace) -> Iterator[Balances]:
                 if options.owner:
                     require_owner(options.owner, balances.owner, f"the account {account!r}")
                 yield balances
+            if height is not None:
+                read_feed(client, options.owner, height + 1, limit=1, wait=0)
         for number, line in enumerate(file, 1):
             try:
                 balances = Balances.parse(row := json.loads(line))
@@ -112,6 +113,12 @@ def opening(options: argparse.Namespace) -> Iterator[Balances]:
                 ) from None
             require_owner(options.owner, row.get("owner"), file.name)
             yield balances
+
+
+def read_feed(client: Client, owner: str | None, cursor: int | str, limit: int, wait: float) -> FeedPage:
+    page = client.feed(cursor, limit, wait, owner=owner)
+    require_owner(owner, page.owner, "the feed that this certificate gets")
+    return page
 
 
 def require_owner(wanted: str | None, found: str | None, source: str) -> None:

@@ -5,7 +5,7 @@ import json
 import os
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlencode
 
@@ -31,6 +31,7 @@ OUT_FACTOR, MAX_OUT_SECONDS = 4, 20.0
 PAUSE_SECONDS = 0.1
 # The answers that are kept for each node, for a slower one to match.
 REMEMBERED = 8
+NO_TROUBLE = "it answered its last request"
 
 
 class Unavailable(Exception):
@@ -173,6 +174,7 @@ class Nodes:
         """
         not_before = dict.fromkeys(self._nodes, 0.0)
         answers: list[T] = []
+        unconfirmed: dict[_Node, str] = {}
         refused = pruned = 0
         while not_before and (now := time.monotonic()) < deadline:
             free_at = {
@@ -185,17 +187,17 @@ class Nodes:
                 time.sleep(min(free_at[node], deadline) - now)
                 continue
             try:
-                answer = self._ask_node(node, request, parse, deadline)
+                answer = self._try_node(node, request, parse, deadline)
                 answers.append(answer)
                 if answers.count(answer) >= agreeing:
                     return answer
-                node.trouble = f"too few nodes confirm its answer, {answer}"
+                unconfirmed[node] = f"too few nodes confirm its answer, {answer}"
                 del not_before[node]
             except Refused as refusal:
                 refused += 1
                 if refused >= self.witnesses:
                     raise
-                node.trouble = f"too few nodes confirm its refusal, {refusal}"
+                unconfirmed[node] = f"too few nodes confirm its refusal, {refusal}"
                 del not_before[node]
             except _Setback as setback:
                 if queued is not None and setback.type == PROBLEM + "queued":
@@ -207,8 +209,8 @@ class Nodes:
                 elif setback.type in ABOUT_THE_REQUEST:
                     not_before[node] = time.monotonic() + setback.rest
         if pruned and not not_before:
-            raise Pruned(self._troubles())
-        raise Unavailable(self._troubles())
+            raise Pruned(self._troubles(unconfirmed))
+        raise Unavailable(self._troubles(unconfirmed))
 
     def each(
         self,
@@ -228,15 +230,18 @@ class Nodes:
     def concur(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
         """Asks again and again for an answer that changes with the blocks, until the deciding nodes have given one."""
         said: list[tuple[_Node, T]] = []
+        unconfirmed: dict[_Node, str] = {}
         refusing, pruned = set[_Node](), set[_Node]()
         while time.monotonic() < deadline:
             for node, answer in self._round(request, parse, deadline, lambda _: True):
+                unconfirmed.pop(node, None)
                 if isinstance(answer, Refused):
                     refusing.add(node)
                     if len(refusing) >= self.witnesses:
                         raise answer
+                    unconfirmed[node] = f"too few nodes confirm its refusal, {answer}"
                 elif not isinstance(answer, _Setback):
-                    node.trouble = "too few nodes confirm its answer"
+                    unconfirmed[node] = "too few nodes confirm its answer"
                     if (node, answer) not in said:
                         said = [*said[-REMEMBERED * len(self._nodes) :], (node, answer)]
                     if sum(other == answer for _, other in said) >= self.deciding:
@@ -244,9 +249,9 @@ class Nodes:
                 elif answer.type == PROBLEM + "pruned":
                     pruned.add(node)
             if len(self._nodes) - len(pruned) < self.witnesses:
-                raise Pruned(self._troubles())
+                raise Pruned(self._troubles(unconfirmed))
             time.sleep(PAUSE_SECONDS)
-        raise Unavailable(self._troubles())
+        raise Unavailable(self._troubles(unconfirmed))
 
     def _round(
         self,
@@ -260,7 +265,7 @@ class Nodes:
         for node in self._nodes:
             if node.rests_until <= time.monotonic() < deadline:
                 try:
-                    if (answer := self._ask_node(node, request, parse, deadline)) is not None:
+                    if (answer := self._try_node(node, request, parse, deadline)) is not None:
                         answers[node] = answer
                     yield node, answer
                 except Refused as refusal:
@@ -315,18 +320,32 @@ class Nodes:
                 height, _, tag = seen[self.witnesses - 1]
                 return height, min(seconds for _, seconds, _ in seen), tag
             if (left := deadline - time.monotonic()) <= 0:
-                raise Unavailable(f"{self.witnesses} nodes must give their height: {self._troubles()}")
+                raise Unavailable(self._troubles({}, f"{self.witnesses} nodes must give their height: "))
             time.sleep(min(REST_SECONDS, left))
 
     def _set_back(self, node: _Node, setback: _Setback) -> None:
-        node.trouble = str(setback)
         if setback.type not in ABOUT_THE_REQUEST | {PROBLEM + "pruned"}:
             node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
             node.chain_checked = False  # What comes back at this address may be another node.
         self.move_on(node)
 
-    def _troubles(self) -> str:
-        return "; ".join(f"{node.url}: {node.trouble}" for node in self._nodes)
+    def _troubles(self, unconfirmed: Mapping[_Node, str], need: str = "") -> str:
+        """A lack of agreement concerns one request, so only a node's own failure is kept for the next."""
+        troubles = {node.url: unconfirmed.get(node, node.trouble) for node in self._nodes}
+        if set(troubles.values()) == {NO_TROUBLE}:
+            return "the time ran out, and no node has failed"
+        return need + "; ".join(f"{url}: {trouble}" for url, trouble in troubles.items())
+
+    def _try_node(self, node: _Node, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
+        """Asks a node, and notes how that went."""
+        trouble = NO_TROUBLE
+        try:
+            return self._ask_node(node, request, parse, deadline)
+        except (Refused, _Setback) as failure:
+            trouble = str(failure)
+            raise
+        finally:
+            node.trouble = trouble
 
     def _ask_node(self, node: _Node, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
         """Takes only an answer from the right chain, since a URL can come to serve another at any time."""

@@ -143,7 +143,7 @@ impl Index {
 
 fn still_ahead<T>(chain: &dyn Chain, is_soon: bool) -> Result<T> {
     let detail = format!(
-        "that is after the latest block, {}; leave the end out to read up to that",
+        "that ends after the latest block, {}; give that height, or a day or time that is over",
         chain.tip().height
     );
     refuse(if is_soon { Cause::NotYet } else { Cause::Malformed }, detail)

@@ -366,6 +366,10 @@ fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_fut
         assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 7), (8, 7)]);
         assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 7));
         refused(blocks("1", "1970-01-05T04:00:01Z"), Cause::NotYet);
+        let balance =
+            |at: &str| index.balance(&chain, BalanceRequest { account: "a0".into(), at: Some(at.into()) });
+        let today = format!("{:?}", balance("1970-01-05"));
+        assert!(today.contains("the latest block, 8; give that height") && balance("8").is_ok(), "{today}");
         for (from, to) in [
             ("1", "1970-01-05"),
             ("1970-01-03", "1970-01-01"),

@@ -410,6 +410,10 @@ impl Client {
         let retry_after = header_of(response, header::RETRY_AFTER.as_str());
         let own = serde_json::from_slice(body).ok().filter(Problem::is_from_a_node);
         let problem = match (own, status.as_u16()) {
+            // These are about how this one node is addressed, and a command may have been given several.
+            (Some(problem), _) if problem.is(Cause::Unauthorized) || problem.is(Cause::WrongHost) => {
+                Problem { detail: format!("for {}, {}", self.url, problem.detail), ..problem }
+            }
             (Some(problem), _) => problem,
             (None, 408 | 429 | 500..) => Problem::new(Cause::Busy, format!("{} said {status}", self.url)),
             (None, 413) => return self.unexpected(crate::error::OVER_PROXY_LIMIT.to_owned()),

@@ -105,6 +105,17 @@ async fn the_deadline_ends_in_a_retryable_error() {
 }
 
 #[tokio::test]
+async fn a_refused_token_or_host_names_its_node_and_not_the_token() {
+    for cause in [Cause::Unauthorized, Cause::WrongHost] {
+        let (plain, _) = node(vec![refusal(cause)]).await;
+        let client = Client::new(&plain.url().replace("//", "//:secret@")).unwrap();
+        let error = client.query("{}", 5).await.unwrap_err();
+        let text = error.to_string();
+        assert!(error.is(cause) && text.contains(plain.url()) && !text.contains("secret"), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn an_error_names_the_node_without_its_password() {
     for status in [401, 502] {
         let url = node(vec![(status, String::new())]).await.0.url().replace("//", "//bank:secret@");
