@@ -103,6 +103,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
 | [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
 | [feature-times.md](decisions/feature-times.md) | The time that each feature of 0.7.0 takes |
+| [seeds-of-the-release.md](decisions/seeds-of-the-release.md) | The simulator's seeds for 0.7.0 |
 
 | File | Findings of |
 |---|---|
