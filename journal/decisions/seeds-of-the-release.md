@@ -1,7 +1,7 @@
 # The simulator's seeds for 0.7.0
 
 The release asked for 10,000 new seeds with all features mixed, among them 2,000 of disasters and 5,000 with migrations. **Only 3,450 ran,** of which 1,090 had a migration and 100 mixed every feature.
-25 seeds failed, four of them in batches that were cut short and are not counted. None showed a fork, a lost final payment, an honest double vote or a wrong balance.
+22 of them failed, and so did four more in batches that were cut short and are not counted. None showed a fork, a lost final payment, an honest double vote or a wrong balance.
 
 ## A family with every feature
 
