@@ -117,7 +117,7 @@ fn a_new_layout_is_not_signed_in_mid_migration_and_afterwards_everyone_is_told_t
         assert!(warns(&format!("{command} --node {}", network.api(0))), "{command}");
     }
     network.run(&format!("upgrade cancel {key} {nodes}"));
-    enact(&network, &format!("devnet upgrade --dir net --code {fold}"));
+    network.run(&format!("devnet upgrade --dir net --code {fold}"));
     network.status_when(0, "the fold", |status| status.layout == 3);
     assert!(refusal(&network, "devnet return --dir net").contains("closed the way back"));
 }
