@@ -31,3 +31,5 @@ Events such as a return before F follow from timing, so a scenario cannot force 
 `one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end` plants a wrong read and two needless refusals in each of five layouts. No planted error tests the other changes.
 
 A model that wrote none of these changes read this list, and agrees with it. The further seeds rest on the rule that a wrong test is replaced.
+
+The same reader checked that the fault `Discard` now counts as a loss of data. It erases the state, so that is what it is.
