@@ -85,3 +85,28 @@ One run on two cores, with 20 million accounts, took 8 minutes: 40 s for the see
 | This build | 6, 6, 6 s | 139, 140, 137 s | 744, 1,240, 550 ms | 6.5 to **12.2**; 6.3 s | 1,407 to 1,523 MiB |
 
 One block is the least that a migration can take, so this size hides any further gain. The demo as a whole is no faster, since it mostly waits for blocks, and a node needs a third more memory. The 12.2 s of the second run were not traced.
+
+## `snapshot save`
+
+An earlier run gave 23 s against 0.6.0's 11 s, while four benchmarks shared one disk. Alone and in turns, on 400,000 `marrow` accounts, this build took 10.2, 10.2 and 9.1 s, and 0.6.0 took 21.1, 18.1 and 18.1 s. Nothing was changed.
+
+## A projection for 900 GB
+
+`whole_job.py local --profile marrow --memory 3 --cores 8` ran once for each size, with `marrow-v2-padded`, which costs Marrow's 120 µs an account. Each tool started cold, with 3 GiB for itself and the page cache.
+Each of four validators had eight cores, and one was away. They shared 15 GiB and, through hard links, their cached pages, so **the migration was not shown to exceed its memory.** The disk was not capped.
+
+| Step | 3.60 GB | 5.74 GB | 9.35 GB | Scaled to 900 GB | Its bytes at 300 MB/s |
+|---|---|---|---|---|---|
+| `snapshot save` | 11.5 s | 4.6 s | 15.9 s | 48, 12 and 26 min | 55 min |
+| `rehearse` | 130 s | 105 s | 156 s | 9.0, 4.6 and 4.2 h | 2.8 h |
+| H to F | Cut off | Cut off | 54 s | 1.4 h | 50 min to read the state |
+| The return with an empty disk | | | 24 s | 39 min | 50 min |
+| `verify` | | | 244 s | 6.5 h | 2.7 h |
+
+The largest run passed every check. Scratch space was 0.08 to 0.10 of the state. The host was about half as fast during the smallest run, and withheld 567 processor seconds during the largest.
+
+The middle run had only 230 s left of the machine's time. **The smallest was stopped after 860 s while it still waited for its upgrade, and that is not explained.** Its tools account for 166 s. It was the first to fill the machine's memory, which may have taken minutes, but no logs were kept, so a slow migration is not ruled out.
+
+The conversion that changes every byte got no turn. An earlier rehearsal of it, with no memory limit and no padding, took 113 s for 3.6 GB, which scales to 7.9 hours. Its migration must read and write 900 GB, which takes at least 100 minutes at 300 MB/s.
+
+With `--memory`, the script reports its own ballast as each tool's peak memory, since a child inherits that figure.
