@@ -188,6 +188,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
 | [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
 | [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that cannot be staged passes the budget (open) |
+| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
 
 ### Checks
 

@@ -1,4 +1,4 @@
-//! The run of `scripts/benchmarks/crowd.py`, with one modelled machine for every ten of its validators.
+//! What runs on many machines showed. That of `crowd.py` has one modelled machine for every ten of its validators.
 
 use super::{check, play};
 
@@ -14,4 +14,18 @@ fn known_issue_full_blocks_keep_the_budget_while_hundreds_of_validators_reconnec
         "{before} \n set 25..49 honest \n set 1..99 call_us=112 \n warm 1 80000 \n expect percent=..100"
     ));
     assert!(!played.contains("BROKEN"), "known issue: many-return: {played}");
+}
+
+/// The model has no downloads either. On the bad day, a call cost five times as much in a few replayed blocks.
+#[test]
+#[should_panic(expected = "known issue: replay-after-sample")]
+fn known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return() {
+    let replay = |call_us| {
+        format!(
+            "warm 12 20000 \n set 3 away call_us={call_us} \n warm 1 20000 \n expect replay_percent=..100"
+        )
+    };
+    check(&replay(20));
+    let played = play(&replay(100));
+    assert!(!played.contains("BROKEN"), "known issue: replay-after-sample: {played}");
 }

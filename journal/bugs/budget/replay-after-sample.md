@@ -1,0 +1,12 @@
+# A returning validator passes its budget in the block after it has timed a download (open)
+
+**How it showed.** On [the bad day](../../decisions/bad-day.md), at `ce8c239`, validators of the returning region spent 2,831, 2,747 and 2,486 ms on a replayed block, and waited for no staging.
+One more spent 2,273 ms on a block with no steps, for a reason that is not known. Nothing waited for these blocks, and all returned in time.
+
+**Cause.** A validator that is far behind downloads a sample of the state for 4 s, to choose between that and a replay. The three overruns were in the next block.
+In the first run, 42 such blocks had a median of 1,023 ms, and the other 1,990 replayed ones 598 ms. The sample ends with up to 192 requests open.
+We infer that their answers, and the checks of those that came, still take the cores while the block runs. Nobody profiled it.
+
+**Not tried.** The sample could stop asking at its deadline, and wait for what it has asked.
+
+**Test.** `known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return` gives the pace's model that rise in cost. It would not notice a fix of the sample, since no simulation charges processor time for traffic.
