@@ -99,7 +99,7 @@ def test_with_remote_witnesses_a_power_cut_needs_no_person_though_one_stays_off(
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
 def test_without_them_it_waits_until_a_quorum_has_vouched_one_by_one(devnet, machines):
     height = goes_on(devnet.apis)
-    assert "would need" in machines.check(devnet.homes[0], "power-cut")["detail"]
+    assert "may need" in machines.check(devnet.homes[0], "power-cut")["detail"]
     machines.cut_power(*devnet.homes)
     refused = attempt("devnet", "up", "--dir", devnet.folder / "net", **machines.on(devnet.homes[0]))
     assert refused.returncode == 1 and "--vouch" in refused.stderr
