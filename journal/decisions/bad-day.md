@@ -95,3 +95,27 @@ The machine that crashed really was under 70% of the median, and so asked at onc
 
 They ask whether the release holds each row of the target, so they need its 60 validators and one client machine. The same machines run 0.6.0 too.
 Validators now keep their data on the machines' own disks. In the first two runs it was on a loop device over those, under the same caps.
+
+Generating the state took the hosts 43 to 105 s, and one with 72 s was stopped for half of the time. Each run had new accounts. Two machines of the absent region were lost, at the ends of the second and third runs, and were replaced. We do not know why.
+[The performance page](../../docs/reference/performance.md#the-bad-day) has each figure.
+
+| Run | Build | Changes | Result |
+|---|---|---|---|
+| Control | 0.6.0 | v2 | 12.3% after 126 s, so about 17 minutes. Its answers from H on went unchecked, through a bug of `load` that is fixed |
+| 1 | ce8c239c | v2, the fold, v4 | 84, 174 and 414 s. **Four overruns.** All 4,713,661 calls were checked |
+| 2 | ce8c239c | v2 | 60 s. **One overrun** |
+| 3 | ce8c239c | A provisional v2, 1 s blocks, the return | 60 s with no overrun. **The short blocks failed** |
+| 4 | 31d03cb0, which lets [a sample](../bugs/budget/replay-after-sample.md) end | v2 | 54 s with no overrun |
+
+`verify` passed for every change, and no answer was wrong. Every validator returned in time, and none used two thirds of its time. **The number counts only if the budget holds, so it does not in runs 1 and 2.**
+
+**The hosts' speed moves the number more than any change did.** The slow host staged v2 in 45 core-seconds in run 1, while another 60 machines ran beside these, and in 36 in run 2.
+In both it staged from H - 1 until the last block and never rested, and no block eased. So the pace is at its roofline, and the rest is the cost of items and calls.
+The changes were not measured singly, and neither was the move from the loop device.
+
+**The fold's p99 is worse than before,** at 22.8 s against 14.9. H and H + 1 held 6,585 and 11,732 calls, on which the slow host spent only 844 and 1,103 ms.
+So their leaders were too careful, but we did not find out by which of their two limits. The slow host then allowed 19,000 to 25,000 calls, and the backlog lasted ten blocks. The giant was converted in H + 2.
+The smaller cache removed the page faults by its arithmetic alone: H was not profiled again.
+
+**At 1 s blocks the chain carried about 2,000 of 3,300 calls a second,** with no fault and before any migration. The upgrade was still provisional, so every call also ran the inverse, and the return served as the migration.
+Finality p99 was 50 s, 118,995 payments stayed out, 340 accepted ones expired, and 12 blocks passed 333 ms. The expiries were not traced. I stopped the traffic at 13% of the return, which then finished. So no return ran on a bad day.
