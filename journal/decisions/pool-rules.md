@@ -85,3 +85,10 @@ A node's **rate** is an even part of a block, or what recent blocks took from it
 A smaller run at f2d7c09f, with one-core validators and 1,000 transfers a second, took 76.6 s and shows where the time goes. The first block came 2 s after the start, before clients had resent anything, so it held 274 new calls.
 The second held 13,037, but not all of the oldest, so some of those ran in the third, 14 s after the start. Probably members' shares filled the second, since no block had yet made anybody late.
 A first block that waited about 2 s for the resends might save 4 s. That was not built, since it touches the timeouts of every restart.
+
+At 4a8cfe76, three full-size networks ran side by side for each row. No block overran, and every check held. The limit of 75 s is still missed.
+
+| `outage.py` | The slowest payment | Payments that never ran |
+|---|---|---|
+| With no migration | 77.0, 78.5, 76.8 s | 0 of about 360,000 in each |
+| In a fold | 79.4, 76.9, 78.1 s | 0 of about 630,000 in each |
