@@ -106,6 +106,7 @@ Generating the state took the hosts 43 to 105 s, and one with 72 s was stopped f
 | 2 | ce8c239c | v2 | 60 s. **One overrun** |
 | 3 | ce8c239c | A provisional v2, 1 s blocks, the return | 60 s with no overrun. **The short blocks failed** |
 | 4 | 31d03cb0, which lets [a sample](../bugs/budget/replay-after-sample.md) end | v2 | 54 s with no overrun |
+| 5 | The same | v2, the payday | 84 s with no overrun up to F. **One overrun in the payday** |
 
 `verify` passed for every change, and no answer was wrong. Every validator returned in time, and none used two thirds of its time. **The number counts only if the budget holds, so it does not in runs 1 and 2.**
 
@@ -113,9 +114,16 @@ Generating the state took the hosts 43 to 105 s, and one with 72 s was stopped f
 In both it staged from H - 1 until the last block and never rested, and no block eased. So the pace is at its roofline, and the rest is the cost of items and calls.
 The changes were not measured singly, and neither was the move from the loop device.
 
+**Easing still cost run 5 five blocks.** The slow host was fast in it, so the two that crashed gained little on the sweep, and asked when one full block was left. They were back in 40 s of 91.
+The sweep does not ask whether finishing would be cheaper for them than easing.
+
+**The payday was easier than the target's.** No payment expired or stayed out, and the slowest waited 123 s. But the script stopped the usual traffic right after the surge.
+It goes by the median wait in one node's status, which was already short, and should go by the calls that wait. Blocks then held about 28,000 calls, so the backlog of about 250,000 would have taken some 30 more.
+A validator with no fault spent 2,555 ms on the third block after F, for a reason that is not known.
+
 **The fold's p99 is worse than before,** at 22.8 s against 14.9. H and H + 1 held 6,585 and 11,732 calls, on which the slow host spent only 844 and 1,103 ms.
 So their leaders were too careful, but we did not find out by which of their two limits. The slow host then allowed 19,000 to 25,000 calls, and the backlog lasted ten blocks. The giant was converted in H + 2.
-The smaller cache removed the page faults by its arithmetic alone: H was not profiled again.
+H was not profiled again after the cache was made smaller.
 
 **At 1 s blocks the chain carried about 2,000 of 3,300 calls a second,** with no fault and before any migration. The upgrade was still provisional, so every call also ran the inverse, and the return served as the migration.
 Finality p99 was 50 s, 118,995 payments stayed out, 340 accepted ones expired, and 12 blocks passed 333 ms. The expiries were not traced. I stopped the traffic at 13% of the return, which then finished. So no return ran on a bad day.
