@@ -38,6 +38,21 @@ impl Peers {
         max_bytes: u64,
         progress: &(dyn Fn(Transfer) + Sync),
     ) -> Result<Tree> {
+        self.import_while(lease, importer, sink, &|transfer| {
+            progress(transfer);
+            transfer.done_bytes < max_bytes
+        })
+        .await
+    }
+
+    /// The same, but it asks for chunks for as long as `wants_more` holds, and then takes those on their way.
+    pub(super) async fn import_while(
+        &self,
+        lease: &Lease,
+        importer: Importer,
+        sink: Sink,
+        wants_more: &(dyn Fn(Transfer) -> bool + Sync),
+    ) -> Result<Tree> {
         let height = lease.offer.height();
         let intake = Arc::new(self.blocking(move |_| Intake::new(importer, height, sink)).await?);
         let (mut flow, mut asked) = (Flow::new(&lease.holders), BTreeSet::new());
@@ -45,8 +60,8 @@ impl Peers {
         let mut running = FuturesUnordered::new();
         let retry = loop {
             let Outlook { mut wanted, transfer } = intake.outlook();
-            progress(transfer);
-            wanted.retain(|(id, _)| transfer.done_bytes < max_bytes && !asked.contains(id));
+            let goes_on = wants_more(transfer);
+            wanted.retain(|(id, _)| goes_on && !asked.contains(id));
             for wanted in wanted {
                 let Some(first) = flow.take(self.host().elapsed()) else { break };
                 asked.insert(wanted.0.clone());
