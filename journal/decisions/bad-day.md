@@ -105,7 +105,7 @@ Generating the state took the hosts 43 to 105 s, and one with 72 s was stopped f
 | 1 | ce8c239c | v2, the fold, v4 | 84, 174 and 414 s. **Four overruns.** All 4,713,661 calls were checked |
 | 2 | ce8c239c | v2 | 60 s. **One overrun** |
 | 3 | ce8c239c | A provisional v2, 1 s blocks, the return | 60 s with no overrun. **The short blocks failed** |
-| 4 | 31d03cb0, which lets [a sample](../bugs/budget/replay-after-sample.md) end | v2 | 54 s with no overrun |
+| 4 | ec82e77, which lets [a sample](../bugs/budget/replay-after-sample.md) end | v2 | 54 s with no overrun |
 | 5 | The same | v2, the payday | 84 s with no overrun up to F. **One overrun in the payday** |
 
 `verify` passed for every change, and no answer was wrong. Every validator returned in time, and none used two thirds of its time. **The number counts only if the budget holds, so it does not in runs 1 and 2.**

@@ -7,6 +7,6 @@ One more spent 2,273 ms on a block with no steps, for a reason that is not known
 In the first run, 42 such blocks had a median of 1,023 ms, and the other 1,990 replayed ones 598 ms. The sample ends with up to 192 requests open.
 We infer that their answers, and the checks of those that came, still take the cores while the block runs. Nobody profiled it.
 
-**Not tried.** The sample could stop asking at its deadline, and wait for what it has asked.
+**Tried.** Since `ec82e77` the sample stops asking at its deadline, and waits for what it has asked. Neither of two runs then had an overrun on return. But one of three runs without it had none either, so this stays open. The change has no test of its own.
 
 **Test.** `known_issue_a_replayed_block_keeps_the_budget_beside_the_other_work_of_a_return` gives the pace's model that rise in cost. It would not notice a fix of the sample, since no simulation charges processor time for traffic.
