@@ -65,7 +65,9 @@ def test_a_whole_upgrade_goes_through_the_balancer(shared_devnet, balancer):
     # Each begins at another node.
     for turn in range(3):
         assert run("snapshot", "save", "--chain-id", chain, f"--out=before{turn}")["height"] >= sent["height"]
-    run("upgrade", "propose", "--code", code, "--height", run("status")["height"] + 90, "--key=net/operators")
+    # `status` asks only once, and by now it may be a useless node's turn.
+    height = shared_devnet.run("status")["height"] + 90
+    run("upgrade", "propose", "--code", code, "--height", height, "--key=net/operators")
     run("upgrade", "upload", "--code", code)
     run("upgrade", "status")
     shared_devnet.await_phase("finished")

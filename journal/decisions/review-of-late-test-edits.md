@@ -31,4 +31,7 @@ The rest moves code or adds checks.
 
 - `lock_in` reads the nodes' logs. A lapse fails the test if a quorum had tried the module five blocks before it.
 - The first read of the damaged archive must be refused again. The test first waits until `archive check` sees the damage through the server.
-- `test_a_conversion_of_every_byte_and_a_second_backup_take_little_room` retries a status that is refused while it waits for the finish. These three edits have had no second reader.
+- `test_a_conversion_of_every_byte_and_a_second_backup_take_little_room` retries a status that is refused while it waits for the finish.
+- `test_a_whole_upgrade_goes_through_the_balancer` takes the height from a sound node, since `status` asks once and the balancer may choose a useless one.
+
+These four edits have had no second reader.
