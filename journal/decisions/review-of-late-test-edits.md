@@ -34,4 +34,4 @@ The rest moves code or adds checks.
 - `test_a_conversion_of_every_byte_and_a_second_backup_take_little_room` retries a status that is refused while it waits for the finish.
 - `test_a_whole_upgrade_goes_through_the_balancer` takes the height from a sound node, since `status` asks once and the balancer may choose a useless one.
 
-These four edits have had no second reader.
+The outside checker also plants its stale answer twice, since a record that ended with that node down hid the first. These five edits have had no second reader.

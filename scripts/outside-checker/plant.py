@@ -46,8 +46,10 @@ def vote_early(events: Events) -> None:
 
 
 def linger(events: Events) -> None:
-    read = events["read"][-1]
-    events["read"].append({**read, "at": read["at"] + 40, "sent": read["sent"] + 40})
+    """The record may end with the node down, so the first repeat brings it back, and the second is stale."""
+    read = max(events["read"], key=lambda it: (it["height"], it["at"]))
+    for delay in (40, 80):
+        events["read"].append({**read, "at": read["at"] + delay, "sent": read["at"] + delay})
 
 
 def first(events: Events, kind: str, text: str) -> Json:
