@@ -102,7 +102,7 @@ impl Rules {
 
 /// A released row never changes, since stored history replays by it. So a new rule is off in the first row, and
 /// the newest row turns it on.
-static TABLE: [Rules; 4] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4];
+static TABLE: [Rules; 5] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5];
 
 /// Released with 0.4.0.
 const PROTOCOL_1: Rules = Rules {
@@ -187,7 +187,7 @@ const PROTOCOL_3: Rules = Rules {
     ..PROTOCOL_2
 };
 
-/// Open until 0.7.0 is released. Its fingerprint changes with every rule that is added.
+/// Released with 0.7.0.
 const PROTOCOL_4: Rules = Rules {
     version: 4,
     fingerprint: "9e064d0c3aed7055b16e505d38193f5756f1bde0d2ed9a1e53ac8e6d0025b292",
@@ -207,6 +207,13 @@ const PROTOCOL_4: Rules = Rules {
     commits_postings: true,
     has_signing_keys: true,
     ..PROTOCOL_3
+};
+
+/// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
+const PROTOCOL_5: Rules = Rules {
+    version: 5,
+    fingerprint: "5011793166497f50b8f7f45e3242b75619e349aaae82880bdc22c9d9fc46ffd3",
+    ..PROTOCOL_4
 };
 
 /// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
@@ -343,9 +350,17 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_fingerprint_leaves_no_rule_out() {
-        let hash = Hash::of_parts(&[b"stepwise-rules-v3", &encode(&TABLE[3])]);
+    fn the_fingerprint_of_protocol_4_is_the_hash_of_its_pinned_rules() {
+        // Later rules are declared after these.
+        const PINNED_BYTES: usize = 4 + 4 * 8 + 34;
+        let hash = Hash::of_parts(&[b"stepwise-rules-v3", &encode(&TABLE[3])[..PINNED_BYTES]]);
         assert_eq!(hash.to_string(), TABLE[3].fingerprint);
+    }
+
+    #[test]
+    fn the_newest_fingerprint_leaves_no_rule_out() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v4", &encode(&TABLE[4])]);
+        assert_eq!(hash.to_string(), TABLE[4].fingerprint);
     }
 
     fn rules_of_protocol_3(rules: &Rules) -> Vec<u8> {
