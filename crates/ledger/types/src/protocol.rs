@@ -91,6 +91,12 @@ pub struct Rules {
     pub commits_postings: bool,
     /// A member may add and revoke the keys that sign for it.
     pub has_signing_keys: bool,
+    /// In a migration, the ceiling that was decided last binds, whether it came alone or with an upgrade.
+    pub binds_latest_ceiling: bool,
+    /// A block's weight must fit four steps of the size that they will have after the open migration.
+    pub fits_later_steps: bool,
+    /// While an upgrade is provisional, a call fails if a return would give an account that it writes another owner.
+    pub returns_to_owner: bool,
 }
 
 impl Rules {
@@ -146,6 +152,9 @@ const PROTOCOL_1: Rules = Rules {
     converts_at_rate: false,
     commits_postings: false,
     has_signing_keys: false,
+    binds_latest_ceiling: false,
+    fits_later_steps: false,
+    returns_to_owner: false,
 };
 
 /// Released with 0.5.0.
@@ -212,7 +221,10 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "5011793166497f50b8f7f45e3242b75619e349aaae82880bdc22c9d9fc46ffd3",
+    fingerprint: "83fccae1f99ee72ceacea2c1f97913f9239e899f75f78b716b84b8152983498e",
+    binds_latest_ceiling: true,
+    fits_later_steps: true,
+    returns_to_owner: true,
     ..PROTOCOL_4
 };
 
