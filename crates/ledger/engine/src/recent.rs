@@ -1,9 +1,9 @@
-//! The ids that have run and have not expired, so that none runs twice.
+//! The ids of short-lived transactions that have run and have not expired, so that none runs twice.
 
 use crate::ledger::leading;
 use rayon::prelude::*;
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
-use stepwise_types::{Hash, Height, Receipt};
+use stepwise_types::{Hash, Height, Receipt, limits::EXPIRY_WINDOW};
 
 /// Sorted ids by expiry, in a few lists for each. An id covers its expiry, so a lookup
 /// needs only those lists, and a fork shares them all with its parent.
@@ -54,7 +54,9 @@ impl Recent {
 
     /// Adds the receipts of block `height`, and forgets what no later block could run.
     pub fn add(&mut self, height: Height, receipts: &[Receipt]) {
-        let mut ids: Vec<_> = receipts.iter().map(|receipt| (receipt.expires, receipt.id)).collect();
+        // Only a long-lived transaction expires later, and its outcome is in the state.
+        let brief = receipts.iter().filter(|receipt| receipt.expires <= height + EXPIRY_WINDOW);
+        let mut ids: Vec<_> = brief.map(|receipt| (receipt.expires, receipt.id)).collect();
         ids.par_sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| order(&a.1, &b.1)));
         for run in ids.chunk_by(|a, b| a.0 == b.0) {
             let lists = self.0.entry(run[0].0).or_default();
@@ -87,6 +89,15 @@ mod tests {
             );
             assert!(!recent.contains(&id(height, 10), 99) && recent.0[&99].len() <= 6);
         }
+    }
+
+    #[test]
+    fn only_the_expiries_of_short_lives_take_memory() {
+        let id = |expires: Height| Hash::of(&expires.to_le_bytes());
+        let receipt = |expires| Receipt { id: id(expires), expires, outcome: Outcome::Succeeded };
+        let (mut recent, furthest) = (Recent::default(), 7 + EXPIRY_WINDOW);
+        recent.add(7, &Vec::from_iter((7..5000).map(receipt)));
+        assert!(recent.0.keys().copied().eq(8..=furthest) && recent.contains(&id(furthest), furthest));
     }
 
     #[test]
