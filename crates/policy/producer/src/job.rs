@@ -231,6 +231,7 @@ impl Ahead {
         let due_ns = orders.due_time.as_nanos().max(1);
         let due = DueShare {
             weight: orders.due_calls * weight::of_typical_transaction(self.draft.parent().rules()),
+            bytes: orders.due_bytes,
             time_used: &|| (machine.now().saturating_sub(start).as_nanos() * 1000 / due_ns) as u64,
         };
         let proposal = self.draft.propose_with_late(

@@ -1,7 +1,10 @@
 //! Scheduled calls: what a leader runs, and what a follower refuses.
 
 use serde_json::{Value, json};
-use stepwise_engine::{ApplyError, DueShare, WriteLimit, weight::TYPICAL_TRANSACTION};
+use stepwise_engine::{
+    ApplyError, DueShare, WriteLimit,
+    weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES},
+};
 use stepwise_fixtures::ledger::{Account, Chain, accounts, release_hold, transfer};
 use stepwise_types::{
     Block, Outcome, Phase,
@@ -134,4 +137,25 @@ fn scheduled_calls_in_a_migration_equal_the_offline_run() {
     while !run(chain, 99, 60, &[]).is_empty() {}
     assert_eq!(chain.balance("treasury"), 260);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+}
+
+#[test]
+fn scheduled_calls_leave_payments_their_part_of_the_write_limit() {
+    let chain = &mut upgraded(&accounts(300, 0), &[]);
+    place_holds(chain, 200);
+    let payments = Vec::from_iter((0..100).map(|at| chain.sign(&transfer(&format!("a{at}"), "a299", 1))));
+    let limit = WriteLimit { bytes: 1000 * TYPICAL_WRITTEN_BYTES, least_calls: 5 };
+    let share = DueShare { bytes: limit.bytes / 2, ..DueShare::of_weight(500 * TYPICAL_TRANSACTION) };
+    let (draft, late) = (chain.state.draft().unwrap(), std::iter::empty());
+    let led = draft.propose_with_late(
+        0,
+        CUT_OFF_MS + 999,
+        Vec::new(),
+        payments,
+        late,
+        (&|| true, limit, Some(share)),
+    );
+    let block = led.unwrap().block;
+    assert!((20..200).contains(&block.body.due_calls()), "{}", block.body.due_calls());
+    assert_eq!(chain.finalize(block).len(), 100);
 }

@@ -116,6 +116,8 @@ pub struct Orders {
     pub due_calls: u64,
     /// They may take this much of the deadline.
     pub due_time: Duration,
+    /// They may take this much of the write limit.
+    pub due_bytes: u64,
 }
 
 impl Pace {
@@ -272,6 +274,7 @@ impl Pace {
             plan,
             due_calls,
             due_time: Duration::from_nanos(self.running.expected().saturating_mul(due_calls)),
+            due_bytes: self.written.expected().saturating_mul(due_calls),
             weight: (self.call_weight + self.call_weight / 8).saturating_mul(plan.transactions.into()),
             deadline: Duration::from_nanos(self.running.expected().saturating_mul(calls)),
             write_limit: WriteLimit {
