@@ -261,7 +261,6 @@ impl Draft {
             Err(LeftOut::NoRoom) => false,
             _ => true,
         };
-        // The first batch runs whatever the time, so that a slow leader still makes progress.
         for batch in iter::once(candidates).chain(late.take_while(|_| in_time())) {
             let fates = execution.transactions(&batch, has_room, in_time)?;
             let is_whole = fates.len() == batch.len() && fates.last().is_none_or(|(_, fate)| has_room(fate));

@@ -3,7 +3,7 @@
 
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
-    calls::{Batch, Calls, Deferred, Logic, Preparer, held},
+    calls::{BATCH, Batch, Calls, Deferred, Logic, Preparer, held},
     caution::caution,
     due::{DueShare, Schedules},
     governance::Governance,
@@ -12,6 +12,7 @@ use crate::{
     numbering::Numbering,
     records::{self, Changes},
     sweep::Stage,
+    weight,
 };
 use rayon::prelude::*;
 use std::iter;
@@ -24,9 +25,15 @@ use stepwise_types::{
 };
 use stepwise_vm::{Block, Runtime, Signer};
 
+/// A batch ends once its calls have so many bytes for each that it could hold. They are read before any is timed.
+const BATCH_BYTES_PER_CALL: usize = 512;
+
 /// In a fold, a batch ends once its accounts weigh this many steps. They are converted before any call is
 /// weighed, so nothing else bounds that work and its memory.
 const BATCH_STEPS: u64 = 3;
+
+/// A leader runs calls of the weight of so many transfers whatever the time, so that a slow one still makes progress.
+const UNTIMED_CALLS: u64 = 500;
 
 /// Why a transaction is not in the block.
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +66,8 @@ pub(crate) struct Execution<'a> {
     messages: usize,
     message_bytes: usize,
     transaction_bytes: usize,
+    /// What storing the outcomes of long-lived transactions will write.
+    outcome_bytes: u64,
     write_limit: WriteLimit,
     /// The places of the receipts, by id.
     ids: Numbering,
@@ -79,7 +88,13 @@ impl<'t> Checked<'t> {
         preparer: &mut Preparer<'_>,
         rest: &mut &'t [Transaction],
     ) -> Result<Self, Fault> {
-        let batch = &rest[..rest.len().min(preparer.width)];
+        let mut bytes = 0;
+        let fits = |transaction: &&Transaction| {
+            let had_room = bytes < BATCH.max(preparer.width) * BATCH_BYTES_PER_CALL;
+            bytes += transaction.call.len();
+            had_room
+        };
+        let batch = &rest[..rest.iter().take(preparer.width).take_while(fits).count()];
         let mut fates: Vec<_> = (batch.par_iter().with_min_len(64))
             .map(|transaction| {
                 let id = transaction.id(parent.chain_id());
@@ -137,6 +152,7 @@ impl<'a> Execution<'a> {
             messages: 0,
             message_bytes: 0,
             transaction_bytes: 0,
+            outcome_bytes: 0,
             write_limit: WriteLimit::NONE,
             ids: Numbering::default(),
             receipts: Vec::new(),
@@ -155,7 +171,7 @@ impl<'a> Execution<'a> {
     }
 
     fn written_bytes(&self) -> u64 {
-        self.transaction_bytes as u64 + self.calls.written_bytes()
+        self.transaction_bytes as u64 + self.outcome_bytes + self.calls.written_bytes()
     }
 
     /// Adds a governance message, or says why it is left out.
@@ -215,7 +231,8 @@ impl<'a> Execution<'a> {
     }
 
     /// Adds the block's transactions, whose signatures hold, and gives each one's id and fate. It stops
-    /// when `goes_on` says so of a fate, or, past the first batch, once `in_time` does not hold.
+    /// when `goes_on` says so of a fate, or once `in_time` does not hold. That is first asked after the first
+    /// batch or the weight of [`UNTIMED_CALLS`], whichever ends sooner.
     ///
     /// Calls are settled one after another, so the other cores prepare the next batch meanwhile.
     pub fn transactions(
@@ -234,8 +251,10 @@ impl<'a> Execution<'a> {
         let mut batches =
             iter::from_fn(|| (!rest.is_empty()).then(|| Checked::take(parent, &mut preparer, &mut rest)));
         let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
+        let untimed = self.due_weight + UNTIMED_CALLS * weight::of_typical_transaction(self.system.rules());
         while let Some(batch) = next {
-            let is_due = |fate: &Fate| goes_on(fate) && (fates.is_empty() || in_time());
+            let is_due =
+                |fate: &Fate, weight| goes_on(fate) && (fates.is_empty() && weight < untimed || in_time());
             let batch = batch?;
             let end = fates.len() + batch.batch.len();
             let ran;
@@ -251,7 +270,7 @@ impl<'a> Execution<'a> {
     fn run(
         &mut self,
         checked: Checked<'_>,
-        goes_on: impl Fn(&Fate) -> bool,
+        goes_on: impl Fn(&Fate, u64) -> bool,
     ) -> Result<Vec<(Hash, Fate)>, Fault> {
         let Checked { batch, fates: checked, runnable } = checked;
         let (mut calls, most_bytes) =
@@ -272,12 +291,13 @@ impl<'a> Execution<'a> {
                     let ran = self.calls.run(&mut calls)?;
                     ran.map_err(LeftOut::Deferred).map(|outcome| {
                         self.transaction_bytes = bytes;
+                        self.outcome_bytes += transaction.starts.map_or(0, |_| Range::System.page_bytes());
                         self.receipts.push(Receipt { id, expires: transaction.expires, outcome });
                         self.ids.insert(self.receipts.len() - 1, |at| &self.receipts[at].id.0);
                     })
                 };
             }
-            let goes_on = goes_on(&fate);
+            let goes_on = goes_on(&fate, self.calls.weight);
             fates.push((id, fate));
             if !goes_on {
                 break;

@@ -5,7 +5,10 @@ use std::{
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
-use stepwise_engine::{ApplyError, Rejection, WriteLimit, weight::TYPICAL_WRITTEN_BYTES};
+use stepwise_engine::{
+    ApplyError, Rejection, WriteLimit,
+    weight::{TYPICAL_TRANSACTION, TYPICAL_WRITTEN_BYTES, of_typical_transaction},
+};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Block, Hash, Nonce, Outcome, Params, Phase, Protocol, SecretKey, Transaction,
@@ -209,8 +212,12 @@ fn a_leader_stops_for_good_once_it_was_out_of_time() {
     let transactions = Vec::from_iter((0..9000).map(|_| chain.sign(&transfer("a0", "a1", 1))));
     let looks = std::sync::atomic::AtomicU32::new(0);
     let in_time = || looks.fetch_add(1, std::sync::atomic::Ordering::Relaxed) != 10;
-    let proposal = chain.state.draft().unwrap().propose(0, 0, Vec::new(), transactions, &in_time).unwrap();
-    assert!((4096..4200).contains(&chain.finalize(proposal.block).len()));
+    let draft = chain.state.draft().unwrap();
+    let untimed =
+        draft.propose(0, 0, Vec::new(), transactions.clone(), &|| false).unwrap().applied.receipts.len();
+    let proposal = draft.propose(0, 0, Vec::new(), transactions, &in_time).unwrap();
+    assert!(untimed >= 500);
+    assert_eq!(chain.finalize(proposal.block).len(), untimed + 10);
 }
 
 #[test]
@@ -278,15 +285,29 @@ fn calls_see_earlier_writes_though_their_items_were_read_ahead() {
     let messages = approvals(&chain.motion(Action::Call(add.to_string())), 0..3);
 
     let late = chain.state.draft().unwrap().propose(0, 0, messages.clone(), transactions.clone(), &|| false);
-    assert_eq!(late.unwrap().block.body.transactions, transactions[..4096]);
-    // Past the first batch, a block ends with the call in which its time runs out, and others can run it.
+    let late = late.unwrap().block;
+    let untimed = late.body.transactions.len();
+    assert_eq!(late.body.transactions, transactions[..untimed]);
+    assert_eq!(late.header.weight / of_typical_transaction(chain.state.rules()), 500);
+    // Past those, a block ends with the call in which its time runs out, and others can run it.
     let (mut draft, looks) = (chain.state.draft().unwrap(), AtomicU32::new(0));
     let in_time = || looks.fetch_add(1, Relaxed) < 100;
     let cut = draft.propose(0, 0, messages.clone(), transactions.clone(), &in_time).unwrap().block;
-    assert_eq!(cut.body.transactions, transactions[..4196]);
+    assert_eq!(cut.body.transactions, transactions[..untimed + 100]);
     draft.apply(&cut).unwrap();
     let outcomes = chain.finalize(chain.propose(0, messages, transactions).block);
     assert_eq!(outcomes, vec![Outcome::Succeeded; 9002]);
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
+}
+
+#[test]
+fn a_leader_that_is_out_of_time_takes_few_dear_calls() {
+    let mut chain = Chain::with_params(&accounts(1, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    let hold = |id: u64| json!({"place_hold": {"account": "a0", "hold": id, "amount": 1, "memo": "\t".repeat(16_000)}});
+    let holds = Vec::from_iter((0..200).map(|id| chain.sign(&hold(id))));
+    let late =
+        chain.state.draft().unwrap().propose(0, 0, Vec::new(), holds.clone(), &|| false).unwrap().block;
+    assert!(!late.body.transactions.is_empty() && late.header.weight < 500 * TYPICAL_TRANSACTION);
+    assert_eq!(chain.finalize(chain.propose(0, Vec::new(), holds).block), vec![Outcome::Succeeded; 200]);
 }

@@ -71,3 +71,11 @@ fn a_life_must_be_signed_within_the_limit_and_known_to_the_protocol() {
     let early = sign(&mut old, 1, 9, 1);
     assert_eq!(refusal(&old, early), Some(Rejection::NoLongLives));
 }
+
+#[test]
+fn its_outcome_counts_among_what_a_block_writes() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let payments = [chain.sign(&transfer("a0", "a1", 1)), sign(&mut chain, 1, 5000, 1)];
+    let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).applied.written_bytes);
+    assert!(long >= brief + Range::System.page_bytes(), "{brief} {long}");
+}

@@ -268,6 +268,8 @@ impl Pace {
         let spare =
             u64::from(plan.full) * u64::from(CUTOFF_PERCENT - TARGET_PERCENT) / u64::from(TARGET_PERCENT);
         let calls = u64::from(plan.room) + if begins_fold { 0 } else { spare };
+        // A plan has room for `MIN_CALLS` however dear they are, but the budget may not.
+        let affordable = nanos(self.share(CUTOFF_PERCENT)) / (self.call.expected() + self.writing.expected());
         // Scheduled calls also get half of the room that payments and the sweep leave.
         let due_calls = u64::from(plan.full / DUE_PARTS + plan.room.saturating_sub(plan.transactions) / 2);
         Orders {
@@ -276,7 +278,7 @@ impl Pace {
             due_time: Duration::from_nanos(self.running.expected().saturating_mul(due_calls)),
             due_bytes: self.written.expected().saturating_mul(due_calls),
             weight: (self.call_weight + self.call_weight / 8).saturating_mul(plan.transactions.into()),
-            deadline: Duration::from_nanos(self.running.expected().saturating_mul(calls)),
+            deadline: Duration::from_nanos(self.running.expected().saturating_mul(calls.min(affordable))),
             write_limit: WriteLimit {
                 bytes: self.written.expected().saturating_mul(calls),
                 least_calls: MIN_CALLS as usize,

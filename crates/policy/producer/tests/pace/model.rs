@@ -14,7 +14,7 @@ pub const BUDGET: Duration = Duration::from_secs(2);
 const SLOT: Duration = Duration::from_secs(6);
 
 /// The calls that the engine runs whatever the time.
-const FIRST_BATCH: u32 = 4096;
+const UNTIMED_CALLS: u32 = 500;
 
 /// The most steps in a block, and the most that a machine stages ahead.
 const ALLOWANCE: usize = 192;
@@ -350,7 +350,7 @@ impl Network {
         let (leader, plan) = (&self.machines[self.leader], limits.plan(waiting, self.lag, self.failed));
         let orders = leader.pace.orders(plan, is_enactment && self.folds);
         let cut = (0..plan.transactions).step_by(16).find(|&run| {
-            run >= FIRST_BATCH && leader.running(run) >= orders.deadline
+            run >= UNTIMED_CALLS && leader.running(run) >= orders.deadline
                 || orders.write_limit.is_reached(run as usize, leader.written_bytes(run))
         });
         let steps = if std::mem::take(&mut self.is_withheld) { 0 } else { plan.steps };
