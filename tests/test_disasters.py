@@ -146,6 +146,7 @@ def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
     # With their marks, the backups would show whether any block was lost at all.
     for home in site.homes:
         site.run("node", "release", "--home", home)
+        site.run("node", "release", "--home", site.folder / "backup" / home.name, "--last-witness-is-gone")
     site.start(*(site.folder / "backup" / home.name for home in site.homes))
     eventually("a recovery", site.recover)
     site.go_on(0)
@@ -260,8 +261,8 @@ def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(sit
     site.run("devnet", "down", "--dir=net")
     for home in site.homes[2:]:
         site.run("node", "release", "--home", home)
-        site.run("node", "release", "--home", home, "--last-witness-is-gone")
         shutil.rmtree(home / "consensus")
+        site.run("node", "release", "--home", home, "--last-witness-is-gone")
     site.start(*site.homes)
     eventually("a recovery", site.recover)
     site.go_on(0, past=site.go_on(1))

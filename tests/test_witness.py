@@ -143,6 +143,29 @@ def test_vouching_for_a_running_backup_fails_if_its_witness_or_a_follower_knows_
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_clients_checkpoint_stops_vouching_for_a_backup_even_after_a_restart(devnet, machines):
+    home, api = devnet.homes[0], devnet.apis[0]
+    goes_on(devnet.apis)
+    stop(home)
+    backup = shutil.copytree(home, devnet.folder / "backup")
+    goes_on(devnet.apis[1:])
+    query = ["query", '{"account":{"account":"nobody"}}', "--seen", devnet.folder / "seen", "--node"]
+    attempt(*query, devnet.apis[1])
+    assert (devnet.folder / "seen").exists()
+    devnet.run("devnet", "down", "--dir=net")
+    machines.reboot(backup)
+    machines.start(backup)
+    eventually("its state", lambda: node(api).get("applied_height"))
+    with running([PROGRAM, *query, api], devnet.folder / "query.log", signal.SIGKILL):
+        waits(api, "shown a final block")
+    eventually("the seal on its disk", (backup / "shown-seal").exists)
+    stop(backup)
+    machines.start(backup)
+    refused = machines.node("vouch", backup)
+    assert refused.returncode == 1 and "shown a final block" in refused.stderr, refused.stderr
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
 def test_a_follower_without_upstream_is_a_witness_and_a_missing_memory_is_reported(devnet, machines):
     home = devnet.folder / "follower"
     api = follower(devnet, home)
@@ -264,7 +287,8 @@ def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, 
     for api in devnet.apis[:2]:
         waits(api, "stepwise node release")
     for home in changed:
-        assert machines.node("release", home).returncode == 0
+        receipt = json.loads(machines.node("release", home).stdout)["receipt"]
+        assert machines.node("release", home, "--receipt", receipt).returncode == 0
     goes_on(devnet.apis, height)
 
 

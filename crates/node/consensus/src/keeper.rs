@@ -25,7 +25,8 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    pub fn start(host: &Host, signer: Signer, witness: Arc<dyn Witness>) -> Arc<Self> {
+    pub fn start(host: &Host, mut signer: Signer, witness: Arc<dyn Witness>) -> Arc<Self> {
+        signer.set_unreleased(witness.unreleased());
         let (signer, work, answers) = (Mutex::new(signer), Notify::new(), watch::Sender::default());
         let keeper = Arc::new(Self { host: host.clone(), witness, signer, work, answers });
         host.spawn("witness", keeper.clone().run());
@@ -69,6 +70,7 @@ impl Keeper {
                     continue;
                 }
             }
+            self.signer.lock().set_unreleased(self.witness.unreleased());
             self.answers.send_replace(());
             read_at = self.host.elapsed() + READ_PERIOD;
         }
@@ -92,9 +94,7 @@ impl Keeper {
 
     async fn fetch(&self) {
         if let Some(mark) = self.ask(|| self.witness.read()).await {
-            let mut signer = self.signer.lock();
-            signer.set_unreleased(self.witness.unreleased());
-            signer.found(mark);
+            self.signer.lock().found(mark);
         }
     }
 

@@ -34,7 +34,7 @@ pub trait Witness: Send + Sync {
         false
     }
 
-    /// Says so, with the remedy, if another witness may still hold the validator's mark.
+    /// Says so, with the remedy, unless an operator has told this process that no other witness holds the mark.
     fn unreleased(&self) -> Option<String> {
         None
     }

@@ -3,17 +3,18 @@
 use crate::{
     Memory, first,
     remote::Remote,
-    slot::{Owner, Slot, Swap, bounds_votes, is_unused},
-    trail::{Holder, NO_TRAIL, Trail, bar_unwitnessed_votes},
+    slot::{Owner, Slot, Swap, bounds_votes, is_unused, tombstone},
+    trail::{Holder, Trail, UNRELEASED, bar_unwitnessed_votes},
     unusable,
-    wire::{Answer, Claim, Deed},
-    word::Word,
+    wire::{self, Answer, Ask, Claim, Deed},
+    word::{Saying, Word},
 };
 use futures::future::BoxFuture;
 use std::{
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
+use stepwise_client::Client;
 use stepwise_home::Home;
 use stepwise_signer::{Mark, Witness, WitnessError};
 use stepwise_types::{Hash, SecretKey};
@@ -25,15 +26,16 @@ pub struct Custody {
     owner: Owner,
     identity: SecretKey,
     local: Slot,
-    word: Word,
+    latest: Word,
+    released: Word,
+    /// Whether this is the validator's own process, and no command.
+    is_node: bool,
     /// A witness that is a validator does not count, since a power cut on all validators hits it too.
     is_remote: AtomicBool,
     /// Names this process to whoever brings the first mark.
     run: Hash,
     /// Whether this process has seen no mark yet. Only then may it take one from elsewhere.
     lacks_mark: AtomicBool,
-    /// As of the last read.
-    unreleased: parking_lot::Mutex<Option<String>>,
     state: Mutex<State>,
 }
 
@@ -79,11 +81,12 @@ impl Custody {
             home: home.dir().to_owned(),
             owner,
             identity,
-            word: Word::new(memory.clone(), owner, home.dir()),
+            latest: Word::new(Saying::Latest, memory.clone(), owner, home.dir()),
+            released: Word::new(Saying::Released, memory.clone(), owner, home.dir()),
+            is_node: false,
             local: Slot::own(memory, owner),
             is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
-            unreleased: Default::default(),
             lacks_mark: AtomicBool::new(true),
             state: Mutex::new(State {
                 remote,
@@ -110,20 +113,55 @@ impl Custody {
         Ok(bounds_votes(mark.as_ref()))
     }
 
-    /// Notes an operator's word that this stopped home, as it is now, is the validator's latest.
-    pub fn leave_word(&self) -> Result<(), WitnessError> {
-        self.word.give().map_err(unusable)
+    fn word(&self, saying: Saying) -> &Word {
+        match saying {
+            Saying::Latest => &self.latest,
+            Saying::Released => &self.released,
+        }
     }
 
-    /// Whether such a word waits for this home.
+    /// Notes an operator's word for the next start of this stopped home, as it is now.
+    pub fn leave_word(&self, saying: Saying) -> Result<(), WitnessError> {
+        self.word(saying).give(None).map_err(unusable)
+    }
+
+    /// Gives an operator's word to the run of the validator that answers `client`. It fails unless that takes it.
+    pub async fn tell(&self, saying: Saying, client: &Client) -> Result<(), WitnessError> {
+        let greet = async || match wire::exchange(client, Ask::Greet).await? {
+            wire::Reply { answer: Answer::Validator { chain_id, run, .. }, signer: identity, .. }
+                if self.owner == (Owner { chain_id, identity }) =>
+            {
+                Ok(run)
+            }
+            _ => Err(unusable(format_args!("{} is another node than this home's", client.url()))),
+        };
+        let (word, run) = (self.word(saying), greet().await?);
+        word.give(Some(run)).map_err(unusable)?;
+        if greet().await? == run && !word.waits(Some(run)) {
+            return Ok(());
+        }
+        Err(unusable(format_args!(
+            "the node did not take your word. It has just restarted, or its memory folder is not {}",
+            self.memory().path().display()
+        )))
+    }
+
+    /// Whether an operator has vouched for this stopped home.
     pub fn has_word(&self) -> bool {
-        self.word.stands()
+        self.latest.waits(None)
     }
 
-    /// Has the first read pass that word on. The node calls this before it opens its consensus data.
+    /// Makes this the custody of the validator's process, which takes the words that were left for its home. The node
+    /// calls this before it opens its consensus data.
     pub fn hearing_word(mut self) -> Self {
-        self.state.get_mut().has_word = self.has_word();
+        self.take_words(None);
+        (self.is_node, self.state.get_mut().has_word) = (true, self.latest.is_taken());
         self
+    }
+
+    fn take_words(&self, run: Option<Hash>) {
+        self.latest.take(run);
+        self.released.take(run);
     }
 
     /// Fails if an earlier witness may still hold the mark. `receipt` is from [`Custody::release`].
@@ -135,24 +173,12 @@ impl Custody {
         }
     }
 
-    /// Notes in the home that no other witness holds the mark: by the last one's receipt, or else on an operator's word.
-    pub async fn note_released(&self, receipt: Option<&str>) -> Result<(), WitnessError> {
-        self.holds_mark().await?;
-        let state = self.state.lock().await;
-        let Some(remedy) = self.doubt(&state) else { return Ok(()) };
-        if receipt.is_some() {
-            self.earlier(&state).ok_or_else(|| unusable(remedy))?.check_receipt(receipt)?;
-        }
-        Trail::begin(self.holder(&state)).write(&self.home).map(drop)
-    }
-
-    /// Says what to do, unless the home shows that the mark came to this witness, or that the last one let go of it.
-    fn doubt(&self, state: &State) -> Option<String> {
-        match &state.trail {
-            Some(trail) if trail.is_released != trail.holder.is(&self.holder(state)) => None,
-            Some(trail) if !trail.is_released => Some(trail.remedy()),
-            _ => Some(NO_TRAIL.to_owned()),
-        }
+    /// Fails unless `receipt` is from the witness that this home last used.
+    pub async fn check_receipt(&self, receipt: &str) -> Result<(), WitnessError> {
+        let trail = self.state.lock().await.trail.clone();
+        let unknown =
+            "this home has never had a mark, so it can check no receipt. Give --last-witness-is-gone instead";
+        trail.ok_or_else(|| unusable(unknown))?.check_receipt(Some(receipt))
     }
 
     /// Whether the last witness is another than the settings name, so that no running node uses it.
@@ -173,7 +199,15 @@ impl Custody {
             Holder::Node { url, key } => {
                 Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take_if(|_| true).await?;
             }
-            holder if *holder == Holder::this_machine(self.memory().user()) => drop(self.local.take()?),
+            holder if *holder == Holder::this_machine(self.memory().user()) => {
+                if self
+                    .local
+                    .take_if(|mark| bounds_votes(Some(mark)) && mark.number >= trail.number)?
+                    .is_none()
+                {
+                    return Err(self.nothing_to_release(&trail));
+                }
+            }
             _ => {
                 return Err(unusable(
                     "this home last voted on another machine, or as another user: release it there",
@@ -183,11 +217,28 @@ impl Custody {
         Ok(state.trail.insert(trail.release(&self.home)?).receipt())
     }
 
+    fn nothing_to_release(&self, trail: &Trail) -> WitnessError {
+        if trail.is_released {
+            return unusable(format_args!(
+                "this home was released before, with the receipt {}",
+                trail.receipt()
+            ));
+        }
+        unusable(format_args!(
+            "nothing was erased, since this home's mark is not in {}. Run this on the node's machine, with its {}. If \
+             that machine has rebooted, the mark is gone, so give the next home --last-witness-is-gone",
+            self.memory().path().display(),
+            crate::MEMORY_VARIABLE
+        ))
+    }
+
     pub(crate) fn chain_id(&self) -> Hash {
         self.owner.chain_id
     }
 
+    /// Names this run, and takes any word that was given for it.
     pub(crate) fn greeting(&self) -> (Answer, SecretKey) {
+        self.take_words(Some(self.run));
         let (chain_id, lacks_mark) = (self.owner.chain_id, self.lacks_mark.load(SeqCst));
         (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.identity.clone())
     }
@@ -244,12 +295,30 @@ impl Custody {
         Ok(state.carried.take())
     }
 
+    async fn store(&self, state: &mut State, swap: &Swap) -> Result<(), WitnessError> {
+        match &mut state.remote {
+            Some(remote) => remote.swap(swap).await,
+            None => self.local.swap(swap),
+        }
+    }
+
+    /// What the node puts in place of a mark that it must not take as it is: one from an earlier stay at this witness,
+    /// or one that bears a word for another process.
+    fn correction(&self, state: &State, mark: &Mark) -> Option<Mark> {
+        let is_void = state.trail.as_ref().is_some_and(|trail| mark.number < trail.number);
+        if is_void && !state.is_settled && bounds_votes(Some(mark)) {
+            return Some(tombstone());
+        }
+        (mark.is_vouched && !self.latest.is_taken()).then(|| Mark { is_vouched: false, ..mark.clone() })
+    }
+
     /// Notes in the home where its mark is, before any vote depends on that witness.
-    fn settle(&self, state: &mut State) -> Result<(), WitnessError> {
+    fn settle(&self, state: &mut State, number: u32) -> Result<(), WitnessError> {
         self.lacks_mark.store(false, SeqCst);
         let holder = self.holder(state);
-        if state.trail.as_ref().is_none_or(|trail| trail.is_released || trail.holder != holder) {
-            state.trail = Some(Trail::begin(holder).write(&self.home)?);
+        if state.trail.as_ref().is_none_or(|it| it.is_released || it.holder != holder || it.number != number)
+        {
+            state.trail = Some(Trail::begin(holder, number).write(&self.home)?);
         }
         bar_unwitnessed_votes(&self.home)?;
         state.is_settled = true;
@@ -262,22 +331,22 @@ impl Witness for Custody {
         Box::pin(async {
             let has_word = std::mem::take(&mut self.state.lock().await.has_word);
             if has_word {
-                self.word.erase().map_err(unusable)?;
                 let passed = stepwise_signer::vouch(self).await;
                 self.state.lock().await.has_word = passed.is_err();
                 passed?;
             }
             let state = &mut *self.state.lock().await;
-            let mark = self.fetch(state).await?;
+            let mut mark = self.fetch(state).await?;
+            if let Some(right) =
+                mark.as_ref().filter(|_| self.is_node).and_then(|it| self.correction(state, it))
+            {
+                self.store(state, &Swap::new(mark.as_ref(), Some(&right))).await?;
+                mark = Some(right);
+            }
             if bounds_votes(mark.as_ref()) {
                 self.lacks_mark.store(false, SeqCst);
                 state.carried = None;
             }
-            if self.doubt(state).is_some() {
-                // `node release` may have run since.
-                state.trail = Trail::read(&self.home)?;
-            }
-            *self.unreleased.lock() = self.doubt(state);
             Ok(mark)
         })
     }
@@ -289,15 +358,21 @@ impl Witness for Custody {
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
         Box::pin(async move {
             let state = &mut *self.state.lock().await;
-            if !state.is_settled && bounds_votes(new) {
+            let number = |mark: Option<&Mark>| mark.filter(|it| bounds_votes(Some(it))).map(|it| it.number);
+            if let Some(number) = number(new).filter(|it| !state.is_settled || Some(*it) != number(expected))
+            {
                 // This uses up the key's ticket, and learns a remote witness's key.
                 self.fetch(state).await?;
-                self.settle(state)?;
+                self.settle(state, number)?;
             }
-            match &mut state.remote {
-                Some(remote) => remote.swap(&Swap::new(expected, new)).await,
-                None => self.local.swap(&Swap::new(expected, new)),
+            self.store(state, &Swap::new(expected, new)).await?;
+            if number(new) > number(expected) {
+                self.released.use_up();
             }
+            if expected.is_some_and(|it| it.is_vouched) && new.is_some_and(|it| !it.is_vouched) {
+                self.latest.use_up();
+            }
+            Ok(())
         })
     }
 
@@ -306,6 +381,6 @@ impl Witness for Custody {
     }
 
     fn unreleased(&self) -> Option<String> {
-        self.unreleased.lock().clone()
+        (!self.released.is_taken()).then(|| UNRELEASED.to_owned())
     }
 }

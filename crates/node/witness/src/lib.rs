@@ -22,6 +22,7 @@ pub use custody::Custody;
 pub use desk::Desk;
 pub use first::{Delivery, deliver_first_mark, note_new_key, pass_first_mark};
 pub use memory::{MEMORY_VARIABLE, Memory};
+pub use word::Saying;
 
 use std::fmt::Display;
 use stepwise_signer::WitnessError;

@@ -60,6 +60,13 @@ impl Machine {
         Arc::new(Custody::open_in(home, self.memory()).unwrap())
     }
 
+    /// Starts the validator's own process, with its API.
+    async fn start(&self, home: &Home) -> (Arc<Custody>, Client) {
+        let custody = Arc::new(Custody::open_in(home, self.memory()).unwrap().hearing_word());
+        let desk = Desk::new(home.dir(), self.memory(), Some(custody.clone()), |_, _| false);
+        (custody, serve(desk).await.0)
+    }
+
     fn desk(&self, home: &TempDir) -> Desk {
         Desk::new(home.path(), self.memory(), None, |chain_id, _| chain_id == Hash([7; 32]))
     }
@@ -188,28 +195,77 @@ async fn only_an_unused_mark_follows_to_another_witness_and_a_release_stops_the_
     let moved = machine.run(&plain);
     assert!(lacks_mark(&moved).await && moved.unreleased().unwrap().contains("node release"));
     machine.run(&plain).release().await.unwrap();
-    assert!(lacks_mark(&moved).await && moved.unreleased().is_none());
+    assert!(lacks_mark(&moved).await);
     assert_eq!(new.swap(Some(&mark(1)), Some(&mark(2))).await, Err(WitnessError::Conflict));
 }
 
 #[tokio::test]
-async fn a_home_that_was_remade_or_left_behind_doubts_where_its_mark_is_until_it_is_told() {
-    for is_remade in [true, false] {
+async fn no_file_in_a_home_lets_a_recovery_give_a_mark_and_a_word_for_that_serves_one_run() {
+    for trail in ["as it was", "released", "missing"] {
         let (machine, elsewhere) = (Machine::new(), Machine::new());
         let home = machine.found();
         advance(&machine.run(&home), 1).await;
-        let rebooted = elsewhere.run(&home);
-        assert!(lacks_mark(&rebooted).await && rebooted.unreleased().is_none());
-        let receipt = machine.run(&home).release().await.unwrap();
-        if is_remade {
-            fs::remove_file(home.dir().join("witness.json")).unwrap();
+        match trail {
+            "released" => drop(machine.run(&home).release().await.unwrap()),
+            "missing" => fs::remove_file(home.dir().join("witness.json")).unwrap(),
+            _ => {}
         }
-        let running = elsewhere.run(&home);
-        assert!(elsewhere.run(&home).note_released(Some(&receipt)).await.is_err());
+        let ((running, api), command) = (elsewhere.start(&home).await, elsewhere.run(&home));
+        assert!(command.check_receipt("00").await.is_err());
+        assert!(machine.run(&home).tell(Saying::Released, &api).await.is_err(), "it has another memory");
         assert!(lacks_mark(&running).await && running.unreleased().unwrap().contains("is-gone"));
-        elsewhere.run(&home).note_released(None).await.unwrap();
+        command.tell(Saying::Released, &api).await.unwrap();
         assert!(lacks_mark(&running).await && running.unreleased().is_none());
+        assert!(elsewhere.start(&home).await.0.unreleased().is_some());
+        advance(&running, 2).await;
+        assert!(running.unreleased().is_some());
+
+        command.leave_word(Saying::Released).unwrap();
+        assert!(elsewhere.start(&home).await.0.unreleased().is_none());
+        assert!(elsewhere.start(&home).await.0.unreleased().is_some());
     }
+}
+
+#[tokio::test]
+async fn a_word_that_its_process_did_not_use_passes_to_no_other() {
+    for is_running in [false, true] {
+        let (maker, machine) = (Machine::new(), Machine::new());
+        let home = maker.found();
+        let command = machine.run(&home);
+        if !is_running {
+            command.leave_word(Saying::Latest).unwrap();
+        }
+        let (first, api) = machine.start(&home).await;
+        if is_running {
+            command.tell(Saying::Latest, &api).await.unwrap();
+            stepwise_signer::vouch(&*command).await.unwrap();
+        }
+        assert!(first.read().await.unwrap().unwrap().is_vouched);
+        assert!(!machine.start(&home).await.0.read().await.unwrap().unwrap().is_vouched);
+    }
+}
+
+#[tokio::test]
+async fn a_home_that_moves_back_erases_the_void_mark_of_its_earlier_stay() {
+    let (first, second) = (Machine::new(), Machine::new());
+    let home = first.found();
+    advance(&first.start(&home).await.0, 1).await;
+    advance(&second.start(&home).await.0, 2).await;
+    assert!(lacks_mark(&first.start(&home).await.0).await);
+    assert_eq!(second.start(&home).await.0.read().await, Ok(Some(mark(2))));
+}
+
+#[tokio::test]
+async fn a_release_fails_unless_it_erases_the_homes_own_mark() {
+    let (first, second) = (Machine::new(), Machine::new());
+    let home = first.found();
+    advance(&first.run(&home), 1).await;
+    advance(&second.run(&home), 2).await;
+    for other in [&Machine::new(), &first] {
+        assert!(other.run(&home).release().await.unwrap_err().to_string().contains("nothing was erased"));
+    }
+    let receipt = second.run(&home).release().await.unwrap();
+    assert!(second.run(&home).release().await.unwrap_err().to_string().contains(&receipt));
 }
 
 #[tokio::test]
@@ -219,7 +275,7 @@ async fn a_word_for_a_stopped_home_serves_once_and_not_for_a_backup() {
     let votes = home.consensus_dir().join("votes");
     fs::create_dir_all(&votes).unwrap();
     fs::write(votes.join("0"), "latest").unwrap();
-    rebooted.run(&home).leave_word().unwrap();
+    rebooted.run(&home).leave_word(Saying::Latest).unwrap();
     for (content, is_heard) in [("backup", false), ("latest", true)] {
         fs::write(votes.join("0"), content).unwrap();
         let node = Custody::open_in(&home, rebooted.memory()).unwrap().hearing_word();

@@ -16,10 +16,10 @@ const BAR: &str = "consensus/birthmarks";
 const BAR_TEXT: &str =
     "This file keeps 0.6.0 from voting. To go back to it, first run `stepwise node release`.\n";
 
-/// The remedy for a home that was made again from its keys, or left behind by a move.
-pub const NO_TRAIL: &str = "this home does not know where the validator's mark was last kept, and another home may \
-    still be able to vote with it. Run `stepwise node release` on that home, or make sure that its witness's machine \
-    has rebooted or is gone for good. Then run `stepwise node release --last-witness-is-gone` here";
+/// Why a recovery gives a validator no mark. No file can rule that out, since it may have come back with a backup.
+pub const UNRELEASED: &str = "this witness lacks the validator's mark, and another home may still be able to vote with \
+    it. Run `stepwise node release` on the home that voted last, and then here with the --receipt that it prints. If \
+    that home's witness has rebooted since, or is gone for good, run `stepwise node release --last-witness-is-gone` here";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Trail {
@@ -27,6 +27,13 @@ pub struct Trail {
     /// Drawn when the mark comes to the holder, so that a receipt serves once.
     pub stay: Hash,
     pub is_released: bool,
+    /// The mark's join number. Any mark with a lower one is void.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub number: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +62,8 @@ impl Holder {
 }
 
 impl Trail {
-    pub fn begin(holder: Holder) -> Self {
-        Self { holder, stay: Hash(rand::random()), is_released: false }
+    pub fn begin(holder: Holder, number: u32) -> Self {
+        Self { holder, stay: Hash(rand::random()), is_released: false, number }
     }
 
     /// A damaged file counts as a missing one, since a damaged disk must need no person.
@@ -90,17 +97,17 @@ impl Trail {
         }
     }
 
-    pub fn remedy(&self) -> String {
+    fn remedy(&self) -> String {
         let (place, how) = match &self.holder {
             Holder::Machine(_) => (
                 "in a machine's own memory".to_owned(),
-                "on that machine, as the node's user, and then here with the --receipt that it prints",
+                "on that machine, as the node's user, and vouch with the --receipt that it prints",
             ),
             Holder::Node { url, .. } => (format!("at {}", stepwise_client::without_login(url)), "here"),
         };
         format!(
             "this home's mark was last kept by another witness, {place}, which may still hold it. Run `stepwise node \
-             release` {how}. If that witness's machine has rebooted since, or is gone for good, run it here with \
+             release` {how}. If that witness's machine has rebooted since, or is gone for good, vouch with \
              --last-witness-is-gone"
         )
     }

@@ -3,12 +3,13 @@
 use crate::{may_stop::own_node, processes::local_client};
 use anyhow::{Context, Result, anyhow, bail};
 use std::time::{Duration, Instant};
+use stepwise_client::Nodes;
 use stepwise_consensus::{check_word, unpack};
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
 use stepwise_signer::{Mark, Past, Witness, WitnessError};
 use stepwise_types::lag::stale_after;
-use stepwise_witness::Custody;
+use stepwise_witness::{Custody, Saying};
 use tokio::{task::spawn_blocking, time::sleep};
 
 /// How long a running node may take to read an operator's word. It looks once a second, and waits some blocks
@@ -40,7 +41,7 @@ pub async fn has_mark(home: &Home) -> Result<bool> {
 }
 
 /// Takes an operator's word that a validator's home is its latest. A stopped node acts on it at its next start.
-/// It says whether the witness already held a mark, which no word overrules.
+/// It says whether the witness already held a mark with its last vote, which no word overrules.
 pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     let is_running = running_pid(home.dir())?.is_some();
     let _lock = (!is_running).then(|| home.lock_as_owner()).transpose()?;
@@ -49,7 +50,7 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     if mark.as_ref().is_some_and(|mark| mark.past == Past::Unused) {
         return Ok(true);
     }
-    let had_mark = mark.as_ref().is_some_and(|mark| mark.past != Past::Unknown);
+    let had_mark = matches!(mark, Some(Mark { past: Past::In(place), .. }) if place.voted > place.floor);
     if !last.last_witness_is_gone {
         custody.check_released(last.receipt.as_deref()).await?;
     }
@@ -60,14 +61,16 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
     let check = async move |host: Host| check_word(&host, &chain_id, &identity, mark.as_ref()).await;
     spawn_blocking(|| Host::run(config, check)).await?.map_err(refuse)?;
-    custody.leave_word()?;
+    custody.leave_word(Saying::Latest)?;
     Ok(had_mark)
 }
 
-/// A running node checks its vote record itself. A word that it refuses or does not read is taken back.
+/// A running node checks its vote record itself. A word that it refuses or does not read is taken back, and
+/// no later run can use one that is left.
 async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
     let client = local_client(home)?;
     let deadline = Instant::now() + PATIENCE + stale_after(crate::blocks::block_time(home, &client).await);
+    tell(home, custody, Saying::Latest).await?;
     while let Err(error) = stepwise_signer::vouch(custody).await {
         if error != WitnessError::Conflict || Instant::now() > deadline {
             bail!(error);
@@ -79,9 +82,9 @@ async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
         let refusal = own_node(home, &client).await.map(|node| node.vouch_refusal);
         let error = match refusal {
             Ok(Some(refusal)) => anyhow!("your word does not count: {refusal}"),
-            _ if !mark.is_vouched && mark.past == Past::Unknown => {
-                refuse("the node refused: this home has never voted, or lacks a known vote")
-            }
+            _ if !mark.is_vouched && mark.past == Past::Unknown => refuse(
+                "the node has restarted, or has refused because this home never voted or lacks a known vote",
+            ),
             Ok(None) if !mark.is_vouched => return Ok(()),
             _ if Instant::now() < deadline => continue,
             Ok(None) => anyhow!("the node has not acted on it. Stop the node, vouch again, and start it"),
@@ -95,6 +98,17 @@ async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
     }
 }
 
+/// Gives a word to a running node, whose API may not listen yet.
+async fn tell(home: &Home, custody: &Custody, saying: Saying) -> Result<()> {
+    let client = local_client(home)?;
+    let nodes = Nodes::new(vec![client.clone()], PATIENCE)?;
+    nodes
+        .retry(|client| async move { client.node().await })
+        .await
+        .context("the node's API does not answer")?;
+    Ok(custody.tell(saying, &client).await?)
+}
+
 fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
     anyhow!(
         "{refusal}. It joins by itself once a quorum of the others runs. If too few can, see \
@@ -102,12 +116,20 @@ fn refuse(refusal: impl std::fmt::Display) -> anyhow::Error {
     )
 }
 
-/// Erases a validator's mark from its last witness, and gives a receipt. With `last`, it only notes that this was done.
+/// Erases a validator's mark from its last witness, and gives a receipt. With `last`, it only tells the node that this
+/// was done, so that a recovery may give it a new mark.
 pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> {
     home.check_owner()?;
     let custody = Custody::open(home)?;
     if last.receipt.is_some() || last.last_witness_is_gone {
-        return Ok(custody.note_released(last.receipt.as_deref()).await.map(|()| None)?);
+        if let Some(receipt) = &last.receipt {
+            custody.check_receipt(receipt).await?;
+        }
+        match running_pid(home.dir())? {
+            Some(_) => tell(home, &custody, Saying::Released).await?,
+            None => custody.leave_word(Saying::Released)?,
+        }
+        return Ok(None);
     }
     let lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
     if lock.is_some() && home.consensus_dir().is_dir() {

@@ -66,9 +66,6 @@ impl Devnet {
         }
         ports::renew(&self.dir)?;
         self.start_witnesses(program, Lifetime::Detached).await?;
-        for node in &self.nodes {
-            marks::release(&Home::open(&node.home)?, &LastWitness::GONE).await?;
-        }
         let mut started = Processes::start(&mut self.nodes, program, Lifetime::Detached)?;
         self.save()?;
         let (clients, patience) = (self.clients()?, self.params.block_time() * 20);
@@ -106,6 +103,9 @@ impl Devnet {
             }
             let sign_and_send = async {
                 let mut file = drafted?;
+                for node in &self.nodes {
+                    marks::release(&Home::open(&node.home)?, &LastWitness::GONE).await?;
+                }
                 self.operator_keys()?.iter().for_each(|key| file.approve(key));
                 let file = &*recovery.insert(file);
                 anyhow::Ok(try_join_all(clients.iter().map(|client| client.recover(file))).await?)

@@ -3,6 +3,7 @@
 use crate::{
     arguments::{NodeUrls, served_genesis},
     files::read_json,
+    node::settings::Settings,
     output::Output,
 };
 use serde_json::json;
@@ -42,6 +43,8 @@ pub enum Command {
         home: PathBuf,
         #[command(flatten)]
         last_witness: LastWitness,
+        #[command(flatten)]
+        settings: Box<Settings>,
     },
     /// Erase a stopped validator's mark from its last witness, so that a home left behind cannot vote
     Release {
@@ -50,6 +53,8 @@ pub enum Command {
         home: PathBuf,
         #[command(flatten)]
         last_witness: LastWitness,
+        #[command(flatten)]
+        settings: Box<Settings>,
     },
     /// Write the home of a node that is only a witness. It holds validators' marks, and no ledger
     Witness {
@@ -128,8 +133,8 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Init(arguments) => init(arguments)?,
         Command::Follow(arguments) => vec![follow(arguments).await?],
         Command::Join(arguments) => vec![join(*arguments).await?],
-        Command::Vouch { home, last_witness } => {
-            let home = Home::open(&home)?;
+        Command::Vouch { home, last_witness, settings } => {
+            let home = settings.open(&home)?;
             let had_mark = marks::vouch(&home, &last_witness).await?;
             let text = match had_mark {
                 true => {
@@ -144,11 +149,13 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             return output
                 .print(&json!({ "chain_id": chain_id, "nodes": nodes, "had_mark": had_mark }), text);
         }
-        Command::Release { home, last_witness } => {
-            let receipt = marks::release(&Home::open(&home)?, &last_witness).await?;
-            let text = receipt.as_ref().map_or("The last witness is noted as released.".to_owned(), |receipt| {
-                format!("The mark is erased. A copy of this home that was made earlier needs --receipt {receipt}")
-            });
+        Command::Release { home, last_witness, settings } => {
+            let receipt = marks::release(&settings.open(&home)?, &last_witness).await?;
+            let text = receipt.as_ref().map_or(
+                "A recovery may give this validator a new mark. That holds for one run of its node."
+                    .to_owned(),
+                |receipt| format!("The mark is erased. The next home may ask for --receipt {receipt}"),
+            );
             return output.print(&json!({ "receipt": receipt }), text);
         }
         Command::Witness { home, api } => {

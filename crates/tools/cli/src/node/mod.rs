@@ -3,7 +3,7 @@
 mod clock;
 mod may_stop;
 mod ready;
-mod settings;
+pub mod settings;
 
 use crate::{block_on, founding::homes, output::Output};
 use anyhow::Context;

@@ -239,8 +239,8 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     network.run("devnet down --dir net");
     (1..4).for_each(|node| {
         network.run(&format!("node release --home net/node{node}"));
+        fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap();
         network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
-        fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap()
     });
     let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
     eventually("the draft", || network.start(&draft).wait().stderr.contains("--accept-loss").then_some(()));
