@@ -163,7 +163,7 @@ impl Certificates {
         let notarized = self.recent.last_key_value().map_or(0, |((view, _), _)| *view);
         let certified = self.highest().map(|certificate| certificate.view().get()).max().unwrap_or(0);
         let reach = self.height + notarized.saturating_sub(self.tip_view.max(MARGIN));
-        Sight { certified, notarized, reach, shown: 0 }
+        Sight { certified, notarized, reach, shown: 0, shown_final: 0 }
     }
 
     /// The highest certificate of each kind.

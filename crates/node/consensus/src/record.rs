@@ -27,6 +27,8 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 const COMPLETE_FROM: U64 = U64::new(1);
 /// The term that the record speaks of. Without it, the first.
 const TERM: U64 = U64::new(2);
+/// See [`Recorded::gap`].
+const GAP: U64 = U64::new(4);
 const JOIN_NUMBERS: U64 = U64::new(1);
 
 /// The suffixes of the folders for the record, the join numbers, and one term's journal.
@@ -176,6 +178,7 @@ impl Store {
         let mut record = self.open_as_left().await;
         if record.term() < term {
             record.views.put(TERM, term);
+            record.views.remove(&GAP);
             if record.complete_from().is_some() {
                 record.views.put(COMPLETE_FROM, MARGIN + 1);
             }
@@ -221,6 +224,7 @@ impl Store {
         Recorded {
             term: record.term(),
             complete_from: record.complete_from(),
+            gap: record.gap(),
             // A vote to nullify that was refused at first leaves later without an entry.
             voted: voted.max(seen.sight().certified + 1),
             // Votes up to the last final view may have been pruned.
@@ -244,6 +248,16 @@ impl Record {
 
     fn complete_from(&self) -> Option<u64> {
         self.views.get(&COMPLETE_FROM).copied()
+    }
+
+    pub fn gap(&self) -> u64 {
+        self.views.get(&GAP).copied().unwrap_or(0)
+    }
+
+    pub async fn store_gap(mut self, gap: u64) -> Self {
+        self.views.put(GAP, gap);
+        self.views = self.views.sync().await.expect("cannot write the vote record");
+        self
     }
 
     /// What to [store](Self::store), if the signer knows more.

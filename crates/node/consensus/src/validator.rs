@@ -206,7 +206,9 @@ impl Network {
         let index = committee.index(&self.keys.identity.public());
         let view =
             index.and_then(|index| certificates.finalize_of(index)).map_or(0, |it| it.round.view().get());
-        Some(self.keeper().read(|signer| Votes::new(signer, committee, view, certificates.final_view())))
+        let votes =
+            self.keeper().read(|signer| Votes::new(signer, committee, view, certificates.final_view()));
+        Some(Votes { is_intact: votes.is_intact && record.gap() <= view.max(votes.final_view), ..votes })
     }
 
     /// Joins a term of consensus, and leaves any earlier one. The validator follows the chain once a quorum has

@@ -10,6 +10,8 @@ pub struct Recorded {
     pub term: u64,
     /// It holds every vote from this view on. `None` means that the home has never voted.
     pub complete_from: Option<u64>,
+    /// It may lack a vote to finalize of its key up to this view, whatever an operator says.
+    pub gap: u64,
     /// It has cast no vote above this view.
     pub voted: u64,
     /// It has cast no vote to finalize above this view.

@@ -64,7 +64,8 @@ impl RollCall {
         let mut seed: Nonce = host.random();
         seed[..NONCE_TAG.len()].copy_from_slice(NONCE_TAG);
         let (heard, stuck, questions) = Default::default();
-        let mut caller = Caller { post, seed, shown: 0, heard, stuck, questions, requires_marks, found };
+        let mut caller =
+            Caller { post, seed, shown: 0, shown_final: 0, heard, stuck, questions, requires_marks, found };
         caller.review();
         host.spawn("roll call", caller.run(record, ordered));
         Self { orders, findings }
@@ -91,6 +92,8 @@ struct Caller {
     seed: Nonce,
     /// The highest view in which a peer has shown a vote of ours for a block.
     shown: u64,
+    /// The highest in which that was a vote to finalize.
+    shown_final: u64,
     heard: BTreeSet<usize>,
     /// When each peer last said that it is stuck.
     stuck: BTreeMap<usize, Duration>,
@@ -122,6 +125,12 @@ impl Caller {
                 self.receive(peer, &message);
             }
             self.review();
+            let gap = gate.read(Signer::gap);
+            if gap > record.gap() {
+                record = record.store_gap(gap).await;
+                gate.update(|signer| signer.stored_gap(gap));
+                self.review();
+            }
             if let Some((complete_from, joins)) = gate.read(|signer| record.lacks(signer)) {
                 record = record.store(complete_from, joins).await;
             }
@@ -196,7 +205,8 @@ impl Caller {
 
     fn review(&mut self) {
         let Post { host, committee, gate, pacer, progress, .. } = &self.post;
-        let sight = Sight { shown: self.shown, ..progress.certificates().sight() };
+        let sight =
+            Sight { shown: self.shown, shown_final: self.shown_final, ..progress.certificates().sight() };
         let (view, idle) = pacer.view();
         // Among f + 1 peers one is honest. A notarized view is left to its deadlines, since its block may yet run.
         self.stuck.retain(|_, at| host.elapsed() <= *at + FRESH);
@@ -315,9 +325,11 @@ impl Caller {
         }
         for bytes in evidence.votes.into_iter().flatten() {
             let vote = Vote::decode(Bytes::from(bytes)).ok().filter(|vote| signer(vote) == *index)?;
-            if vote.view().get() > self.shown && !matches!(vote, Vote::Nullify(_)) {
+            let view = vote.view().get();
+            let finalized = if matches!(vote, Vote::Finalize(_)) { view } else { 0 };
+            if (view > self.shown || finalized > self.shown_final) && !matches!(vote, Vote::Nullify(_)) {
                 committee.is_signed(&vote).then_some(())?;
-                self.shown = vote.view().get();
+                (self.shown, self.shown_final) = (self.shown.max(view), self.shown_final.max(finalized));
             }
         }
         let height = progress.certificates().height();

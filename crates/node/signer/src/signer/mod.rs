@@ -25,6 +25,8 @@ pub struct Sight {
     pub reach: Height,
     /// The highest view in which a peer has shown a signature of this key.
     pub shown: u64,
+    /// The highest in which that was a vote to finalize.
+    pub shown_final: u64,
 }
 
 /// Decides what one key may sign. Events go in, and permissions and writes for the witness come out.
@@ -46,6 +48,8 @@ struct Sitting {
     committee: Committee,
     /// With the votes of this run.
     recorded: Recorded,
+    /// The gap as the disk has it. No vote may make the home look complete before it has the whole.
+    stored_gap: u64,
     answers: Answers,
     entry: Entry,
     /// The join number that a quorum has yet to acknowledge.
@@ -104,8 +108,8 @@ impl Signer {
 
     /// That answer, if it keeps a recovery from giving this validator a mark.
     pub fn awaited_release(&self) -> Option<String> {
-        let is_named = self.sitting.as_ref().is_some_and(|sitting| sitting.entry == Entry::Named);
-        self.unreleased.clone().filter(|_| is_named && self.place().is_none())
+        let named = self.sitting.as_ref().filter(|sitting| sitting.entry == Entry::Named)?;
+        self.unreleased.clone().filter(|_| self.place_of(self.custody.wanted(), &named.committee).is_none())
     }
 
     /// The write that the witness is to make next. No earlier one may have had the `token`.
@@ -230,6 +234,7 @@ impl Signer {
             noted_nullify: 0,
             sent_nullify: 0,
             finalized: 0,
+            stored_gap: recorded.gap,
             recorded,
         });
     }

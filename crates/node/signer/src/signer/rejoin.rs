@@ -44,6 +44,16 @@ impl Signer {
         self.sitting().recorded.complete_from
     }
 
+    /// See [`crate::Recorded::gap`]. The home is to store it.
+    pub fn gap(&self) -> u64 {
+        self.sitting().recorded.gap
+    }
+
+    /// Notes that the home's disk has this gap.
+    pub fn stored_gap(&mut self, gap: u64) {
+        self.sitting_mut().stored_gap = gap;
+    }
+
     /// Draws every conclusion that the answers and the witness allow.
     pub fn review(&mut self, sight: &Sight, now_ms: u64) {
         if self.custody.is_usable() {
@@ -106,6 +116,8 @@ impl Signer {
                 let (voted, finalized) = (recorded.voted, recorded.finalized);
                 let floor =
                     recorded.complete_from.filter(|from| *from > MARGIN + 1).map_or(0, |from| from - 1);
+                // A word frees a joiner that has yet to pass its gap. Past it, the home may have voted on the floor's strength.
+                let floor = if voted > recorded.gap { floor.max(recorded.gap) } else { floor };
                 let place = Place { voted, finalized, floor, ..Place::start(committee) };
                 (Past::In(place), self.joins.number(&self.identity))
             }
@@ -121,14 +133,18 @@ impl Signer {
     fn keep_mark(&mut self, sight: &Sight) -> bool {
         let (committee, recorded) = (&self.sitting().committee, &self.sitting().recorded);
         let Some(mut place) = self.place_of(self.custody.wanted(), committee) else { return false };
+        let missing = if place.finalized > recorded.finalized { place.finalized } else { 0 };
+        let gap =
+            [place.floor, missing].into_iter().filter(|view| *view > MARGIN).fold(recorded.gap, u64::max);
         place.voted = place.voted.max(recorded.voted);
         place.finalized = place.finalized.max(recorded.finalized);
-        let is_true = sight.shown <= place.top();
+        let is_true = sight.shown <= place.top() && sight.shown_final <= place.finalized.max(place.floor);
         if !is_true {
             tracing::warn!(view = sight.shown, "dropped a mark that lacks a vote which a peer has shown");
         }
         self.custody.want(if is_true { Past::In(place) } else { Past::Unknown }, self.number());
         self.sitting_mut().joining = None;
+        self.sitting_mut().recorded.gap = gap;
         is_true
     }
 

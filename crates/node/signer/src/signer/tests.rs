@@ -4,7 +4,7 @@ use std::time::Duration;
 use stepwise_trust::{Occasion, Recovery, VoteKind::*};
 use stepwise_types::{Genesis, Header, Params};
 
-const SIGHT: Sight = Sight { certified: 20, notarized: 20, reach: 15, shown: 0 };
+const SIGHT: Sight = Sight { certified: 20, notarized: 20, reach: 15, shown: 0, shown_final: 0 };
 
 fn keys(index: u8) -> Keys {
     Keys::from_seed([index; 32])
@@ -84,6 +84,7 @@ impl Signer {
         self.review(&SIGHT, 0);
         self.store();
         self.review(&SIGHT, 0);
+        self.stored_gap(self.gap());
     }
 
     fn hears(&mut self, peers: impl IntoIterator<Item = u8>, standing: Standing, acknowledged: u32) {
@@ -263,4 +264,40 @@ fn a_word_for_a_restored_home_that_has_joined_and_voted_keeps_its_floor() {
     rebooted.hears(1..6, Informed, 1);
     assert_eq!(rebooted.first_views(), [Some(23), Some(24)]);
     assert!(!rebooted.is_intact(&founders(), 6, 6));
+}
+
+fn vouched_for(recorded: Recorded) -> Signer {
+    Signer::started(Some(Mark { is_vouched: true, ..Mark::new(Past::Unknown, 0) }), &founders(), recorded)
+}
+
+#[test]
+fn a_home_that_lacks_votes_casts_none_before_its_disk_says_so() {
+    for (mut signer, gap) in [(joined(), 22), (confirmed(), 20)] {
+        signer.stored_gap(gap - 1);
+        assert_eq!((signer.gap(), signer.first_views()), (gap, [None, None]));
+        signer.stored_gap(gap);
+        assert!(signer.allows(Notarize, 23));
+    }
+}
+
+#[test]
+fn a_word_frees_a_joiner_to_vote_but_does_not_make_its_record_intact() {
+    let image = Recorded { complete_from: Some(3), voted: 7, finalized: 6, ..Recorded::default() };
+    let mut signer = Signer::started(None, &founders(), image);
+    signer.hears(1..6, Informed, 0);
+    signer.hears(1..6, Informed, 1);
+    let mut freed = vouched_for(signer.sitting().recorded.clone());
+    freed.hears(1..6, Informed, 1);
+    assert!(freed.allows(Nullify, 21));
+    assert_eq!([21, 22].map(|view| freed.is_intact(&founders(), 6, view)), [false, true]);
+}
+
+#[test]
+fn certificates_that_a_home_only_heard_do_not_cover_a_vote_to_finalize_that_a_peer_shows() {
+    for (shown_final, standing) in [(6, Informed), (19, Unmarked)] {
+        let mut signer =
+            vouched_for(Recorded { complete_from: Some(3), voted: 21, finalized: 6, ..Recorded::default() });
+        signer.review(&Sight { shown: 19, shown_final, ..SIGHT }, 0);
+        assert_eq!(signer.standing(&SIGHT), standing);
+    }
 }

@@ -10,6 +10,7 @@ impl Signer {
         let sitting = self.sitting();
         let Some((place, bound)) = self.place().zip(sitting.bound) else { return false };
         sitting.activity == Activity::Voting
+            && sitting.stored_gap >= sitting.recorded.gap
             && match kind {
                 VoteKind::Notarize => view > bound,
                 VoteKind::Finalize => view > bound && view != sitting.noted_nullify && !sitting.has_testified,
@@ -107,7 +108,9 @@ impl Signer {
     /// Whether the mark proves that the key has voted to finalize nothing above both these views, and has cast no vote
     /// in a later term.
     pub fn is_intact(&self, committee: &Committee, recorded_view: u64, final_view: u64) -> bool {
-        self.place_of(self.custody.claimed(), committee).is_some()
+        let gap = if self.is_in(committee) { self.gap() } else { 0 };
+        gap <= recorded_view.max(final_view)
+            && self.place_of(self.custody.claimed(), committee).is_some()
             && self.place_of(self.custody.wanted(), committee).is_some_and(|place| {
                 place.finalized <= recorded_view.max(final_view) && place.floor <= final_view.max(MARGIN)
             })
