@@ -8,6 +8,7 @@ use axum::{
 };
 use stepwise_chain::{self as chain, Error, History, Sealed};
 use stepwise_engine::State;
+use stepwise_node::Unavailable;
 use stepwise_trust::Relation;
 use stepwise_types::{
     Hash, Height,
@@ -16,11 +17,17 @@ use stepwise_types::{
 
 /// Checks the request's checkpoint, if it has one, and gives it the next.
 pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Response, Refusal> {
-    // A node that does not serve refuses by itself, or marks its answer as stale.
-    let Some(text) = request.headers().get(SEEN_HEADER).filter(|_| app.node.serving().is_ok()) else {
-        return Ok(next.run(request).await);
-    };
+    let Some(text) = request.headers().get(SEEN_HEADER) else { return Ok(next.run(request).await) };
     let seen: Checkpoint = text.to_str().unwrap_or_default().parse().map_err(extract::malformed)?;
+    // A node that does not serve refuses by itself, or marks its answer as stale. But it may be waiting for an operator's
+    // word, which a later block must stop. One such block is enough, or a node that catches up would chase the newest.
+    if let Err(why) = app.node.serving() {
+        let is_news = why != Unavailable::Disputed && seen.height > *app.node.heights().borrow();
+        if let Some(sealed) = seen.sealed.filter(|_| is_news) {
+            Box::pin(show(app, sealed)).await.ok();
+        }
+        return Ok(next.run(request).await);
+    }
     let is_void = Box::pin(check(app, &seen)).await? == Standing::Void;
     let response = next.run(request).await;
     // This is read after the answer, so that it covers every block that the answer shows.

@@ -1,10 +1,11 @@
 //! Sealed headers that others show to a node, and that its history lacks.
 //!
-//! Anybody may show one, so only a seal of the latest known term counts. Even that may be a former quorum's, if the node
-//! is behind. So it only keeps the node from serving, until peers have confirmed that the term has not ended.
+//! Anybody may show one, so only a seal of the latest known term counts, or of a signed recovery from it. Even that may be
+//! a former quorum's, if the node is behind.
+//! So it only keeps the node from serving, until peers have confirmed that the term has not ended.
 
 use super::{Data, terms::conflict};
-use crate::{Result, Sealed};
+use crate::{Handover, Result, Sealed};
 use stepwise_trust::{Outline, Relation, compare};
 use stepwise_types::{Hash, Header, Height};
 
@@ -13,6 +14,8 @@ use stepwise_types::{Hash, Header, Height};
 pub struct Dispute {
     /// The header and its seal.
     pub sealed: Sealed,
+    /// The recoveries that lead to the seal's term, if the node lacks them.
+    pub recoveries: Vec<Handover>,
     /// The node's own block at that height, if it has one.
     pub rival: Option<Header>,
     /// The term in which the seal was checked.
@@ -32,16 +35,18 @@ impl Data {
     }
 
     /// Compares the history with a sealed header from anybody, and remembers one that it lacks.
-    pub fn show(&self, sealed: Sealed) -> Result<Relation> {
+    pub fn show(&self, recoveries: Vec<Handover>, sealed: Sealed) -> Result<Relation> {
         let (relation, rival) = self.relation_to(&sealed.header)?;
         if !matches!(relation, Relation::Behind | Relation::Forked) {
             return Ok(relation);
         }
         let epochs = self.epochs();
-        if !epochs.is_of_present_term(&sealed) {
+        if recoveries.iter().any(|it| it.recovery().is_none())
+            || !epochs.extended(&recoveries).is_ok_and(|it| it.is_of_present_term(&sealed))
+        {
             return Ok(Relation::Unknown);
         }
-        let new = Dispute { sealed, rival, term: epochs.latest().committee.id() };
+        let new = Dispute { sealed, recoveries, rival, term: epochs.latest().committee.id() };
         let mut dispute = self.0.dispute.lock();
         self.review_dispute(&mut dispute)?;
         let gravity = |it: &Dispute| (it.rival.is_some(), it.sealed.header.height);

@@ -130,6 +130,8 @@ pub enum Request {
     /// The same as [`Request::Stays`], with a short answer. This is the hash of the keys of the present and the pending
     /// roster, as one sorted list. A peer that knows other rosters refuses it, and so does one of 0.6.0.
     StaysAmong(Hash),
+    /// The same as [`Request::Show`], for a peer that lacks these recoveries, which lead to the seal's term.
+    ShowAfter(Vec<Handover>, Box<Sealed>),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.

@@ -50,6 +50,7 @@ impl Server {
             | Request::Stays
             | Request::StaysAmong(_)
             | Request::Leaving
+            | Request::ShowAfter(..)
             | Request::Show(_) => Ok(Response::Unavailable),
             Request::FirstCode => Ok(state
                 .code(&genesis.code_hash)?

@@ -331,6 +331,40 @@ impl Source for Crowded {
     }
 }
 
+/// Counts its requests, and answers them only if it is awake.
+struct Counting {
+    is_awake: bool,
+    requests: Mutex<u32>,
+}
+
+impl Source for Counting {
+    fn ask(&self, _: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        *self.requests.lock().unwrap() += 1;
+        if self.is_awake {
+            async { Ok(Response::Unavailable) }.boxed()
+        } else {
+            std::future::pending().boxed()
+        }
+    }
+
+    fn name(&self) -> String {
+        self.is_awake.to_string()
+    }
+}
+
+#[test]
+fn a_silent_peer_keeps_no_other_from_being_shown_a_seal() {
+    let sealed = Machine::at(1).open().unwrap().sealed();
+    simulate(0, async |host| {
+        let sources =
+            [false, true].map(|is_awake| Arc::new(Counting { is_awake, requests: Mutex::default() }));
+        let peers = peers(host, sources.iter().map(|it| it.clone() as Arc<dyn Source>));
+        let showing = peers.keep_showing(|| (sealed.clone(), Duration::from_secs(1)));
+        host.timeout(Duration::from_millis(9500), showing).await;
+        assert_eq!(*sources[1].requests.lock().unwrap(), 10);
+    });
+}
+
 #[test]
 fn a_quorum_of_a_thousand_is_heard_over_a_crowded_line() {
     simulate(0, async |host| {

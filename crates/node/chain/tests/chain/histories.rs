@@ -40,17 +40,17 @@ fn after_a_loss(is_of_0_5_0: bool) -> Data {
 #[test]
 fn a_seal_that_is_ahead_stays_in_dispute_until_the_history_has_that_very_block() {
     let data = at(2);
-    assert_eq!(data.show(at(1).sealed().unwrap()), Ok(Relation::Ahead));
-    assert_eq!(data.show(at(4).sealed().unwrap()), Ok(Relation::Behind));
-    assert_eq!(data.show(at(3).sealed().unwrap()), Ok(Relation::Behind));
+    assert_eq!(data.show(Vec::new(), at(1).sealed().unwrap()), Ok(Relation::Ahead));
+    assert_eq!(data.show(Vec::new(), at(4).sealed().unwrap()), Ok(Relation::Behind));
+    assert_eq!(data.show(Vec::new(), at(3).sealed().unwrap()), Ok(Relation::Behind));
     blocks(&data, 1);
     assert_eq!(data.believe_shown(term(&data)), Ok(Some(4)));
     blocks(&data, 1);
     assert!(data.dispute().unwrap().is_none());
 
-    assert_eq!(data.show(forged(5)), Ok(Relation::Behind));
+    assert_eq!(data.show(Vec::new(), forged(5)), Ok(Relation::Behind));
     blocks(&data, 2);
-    assert_eq!(data.show(at(9).sealed().unwrap()), Ok(Relation::Behind));
+    assert_eq!(data.show(Vec::new(), at(9).sealed().unwrap()), Ok(Relation::Behind));
     assert!(matches!(data.believe_shown(term(&data)), Err(Error::Conflict { height: 5, .. })));
 }
 
@@ -58,7 +58,7 @@ fn a_seal_that_is_ahead_stays_in_dispute_until_the_history_has_that_very_block()
 fn no_seal_of_a_former_quorum_or_of_an_abandoned_branch_counts() {
     for data in [after_changes(1).1, after_a_loss(false), after_a_loss(true)] {
         for height in [2, 1000] {
-            assert_eq!(data.show(forged(height)), Ok(Relation::Unknown));
+            assert_eq!(data.show(Vec::new(), forged(height)), Ok(Relation::Unknown));
         }
         assert!(data.dispute().unwrap().is_none());
     }
@@ -67,7 +67,7 @@ fn no_seal_of_a_former_quorum_or_of_an_abandoned_branch_counts() {
 #[test]
 fn a_node_that_is_behind_forgets_a_former_quorums_seal_once_it_learns_that_they_have_left() {
     let (behind, live) = (at(0), after_changes(1).1);
-    assert_eq!(behind.show(forged(1000)), Ok(Relation::Behind));
+    assert_eq!(behind.show(Vec::new(), forged(1000)), Ok(Relation::Behind));
     assert_eq!(behind.believe_shown(term(&live)), Ok(None));
     behind.learn(&Vec::from_iter(live.epochs().handovers().cloned())).unwrap();
     assert!(behind.dispute().unwrap().is_none());

@@ -24,6 +24,9 @@ const LOG_PAUSE: Duration = Duration::from_secs(2);
 /// and the node that is shown it passes it on in the next.
 const HEARING_BLOCKS: u32 = 3;
 
+/// The least time for that. A follower's last request may have gone to a silent machine, and must first time out.
+const LEAST_HEARING: Duration = Duration::from_secs(8);
+
 /// Joins each term, and passes on what the validator's voter reports.
 pub struct Seating {
     pub env: Arc<Env>,
@@ -49,7 +52,7 @@ impl Seating {
         let mut logged = (None, self.env.host.elapsed());
         // The height, and since when the node has been at it.
         let mut idle = (None, self.env.host.elapsed());
-        let heard_at = self.env.host.elapsed() + HEARING_BLOCKS * self.env.block_time();
+        let heard_at = self.env.host.elapsed() + LEAST_HEARING.max(HEARING_BLOCKS * self.env.block_time());
         let mut defers_word = false;
         loop {
             let may_lack_block = self.env.host.elapsed() < heard_at

@@ -15,18 +15,26 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
-use stepwise_chain::{Data, Dispute, Peers};
+use stepwise_chain::{Data, Dispute, Handover, Peers};
 use stepwise_trust::{Relation, Sealed};
-use stepwise_types::Height;
+use stepwise_types::{Hash, Height, encode};
+
+/// The file in a validator's home with the last seal that it lacked. A client does not show it again after a restart.
+const SHOWN: &str = "shown-seal";
+
+/// The longest that a follower waits before it shows its block to an upstream node again.
+const SHOW_PAUSE: Duration = Duration::from_secs(2);
 
 /// Weighs the seals that others show, and shows its own.
 pub struct Seals {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
-    /// Keeps the lifecycle's events in the order of the findings. Only blocking work takes it.
-    reviewing: Mutex<()>,
+    /// Keeps the lifecycle's events in the order of the findings. Only blocking work takes it. It holds the hash of the
+    /// block in [`SHOWN`].
+    reviewing: Mutex<Option<Hash>>,
     is_disputed: AtomicBool,
 }
 
@@ -36,18 +44,32 @@ impl Seals {
     }
 
     /// Says where the node's history stands against a seal from anybody. It blocks.
-    pub fn weigh(&self, sealed: Sealed) -> Option<Relation> {
-        let relation = self.chain.data()?.show(sealed).map_err(|error| self.life.fault(error)).ok()?;
+    pub fn weigh(&self, recoveries: Vec<Handover>, sealed: Sealed) -> Option<Relation> {
+        let relation =
+            self.chain.data()?.show(recoveries, sealed).map_err(|error| self.life.fault(error)).ok()?;
         self.review();
         Some(relation)
     }
 
     fn review(&self) -> Option<Dispute> {
-        let _reviewing = self.reviewing.lock();
+        let mut stored = self.reviewing.lock();
         let dispute = self.chain.data()?.dispute().map_err(|error| self.life.fault(error)).ok()?;
         self.is_disputed.store(dispute.is_some(), Ordering::SeqCst);
         self.life.tell(Event::Disputed(dispute.is_some()));
+        if let Some(Dispute { recoveries, sealed, .. }) = &dispute
+            && self.env.identity.is_some()
+            && stored.replace(sealed.header.hash()) != *stored
+            && let Err(error) = self.env.storage.home.replace(SHOWN, &encode(&(recoveries, sealed)))
+        {
+            tracing::warn!(%error, "could not store a seal that it was shown");
+        }
         dispute
+    }
+
+    /// Weighs again what an earlier run was shown.
+    fn recall(&self) -> Option<Relation> {
+        let (recoveries, sealed) = borsh::from_slice(&self.env.storage.home.read(SHOWN).ok()?).ok()?;
+        self.weigh(recoveries, sealed)
     }
 
     async fn dispute(self: &Arc<Self>) -> Option<Dispute> {
@@ -57,6 +79,7 @@ impl Seals {
 
     /// Serves again once a block that was shown has come, and passes its seal on until then.
     pub async fn watch(self: &Arc<Self>, peers: &Peers) -> Infallible {
+        self.env.blocking(self, |this| this.recall()).await;
         let settle = async {
             let mut heights = self.life.heights();
             loop {
@@ -68,7 +91,7 @@ impl Seals {
             loop {
                 self.env.host.sleep(self.env.block_time()).await;
                 if let Some(dispute) = self.dispute().await {
-                    peers.show(&dispute.sealed).await;
+                    peers.pass_on(&dispute).await;
                 }
             }
         };
@@ -79,13 +102,17 @@ impl Seals {
     /// Keeps showing a follower's block to its upstream nodes, which never ask it for blocks. Each block is a block time
     /// old by then, so a node that keeps up has it.
     pub async fn show_upstream(&self, data: &Data, peers: &Peers) -> Infallible {
-        loop {
-            let held = data.sealed();
-            self.env.host.sleep(self.env.block_time()).await;
-            if let Some(sealed) = held {
-                peers.show(&sealed).await;
+        let aged = Mutex::new(data.sealed());
+        let age = async {
+            loop {
+                let held = data.sealed();
+                self.env.host.sleep(self.env.block_time()).await;
+                *aged.lock() = held;
             }
-        }
+        };
+        let show = peers.keep_showing(|| (aged.lock().clone(), self.env.block_time().min(SHOW_PAUSE)));
+        let (never, _): (Infallible, Infallible) = futures::join!(age, show);
+        never
     }
 
     /// Shows peers both sides of the fork at `height`, so that each halts whichever side it is on.

@@ -10,7 +10,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
-use stepwise_chain::{History, Request, Response, Server, UNLINKED};
+use stepwise_chain::{Handover, History, Request, Response, Sealed, Server, UNLINKED};
 use stepwise_lifecycle::Halt;
 
 /// Answers peers' requests.
@@ -52,10 +52,15 @@ impl Answerer {
                 this.leave.stays_among(hash).map_or(Response::Unavailable, Response::Reach)
             }
             Request::Proposal(part, index) => this.files.proposal_piece(part, index),
-            Request::Show(sealed) => this.seals.weigh(*sealed).map_or(Response::Unavailable, Response::Shown),
+            Request::Show(sealed) => this.weigh(Vec::new(), *sealed),
+            Request::ShowAfter(recoveries, sealed) => this.weigh(recoveries, *sealed),
             request => this.answer_from_data(&request).unwrap_or(Response::Unavailable),
         };
         self.env.blocking(self, answer).await
+    }
+
+    fn weigh(&self, recoveries: Vec<Handover>, sealed: Sealed) -> Response {
+        self.seals.weigh(recoveries, sealed).map_or(Response::Unavailable, Response::Shown)
     }
 
     fn answer_from_data(&self, request: &Request) -> Option<Response> {

@@ -135,6 +135,37 @@ fn no_word_for_an_image_counts_while_a_running_follower_holds_later_blocks() {
     }
 }
 
+async fn take_no_word(cluster: &mut Cluster, nodes: &[usize]) {
+    for &index in nodes {
+        cluster.vouch(index).await;
+    }
+    cluster.start_all(nodes).await;
+    cluster.pass(20 * BLOCK_TIME).await;
+    assert!(nodes.iter().all(|&index| !cluster.sites[index].has_mark()));
+}
+
+#[test]
+fn no_word_for_an_image_from_before_a_recovery_counts_beside_a_follower_or_after_it_has_gone() {
+    simulate(9, async |cluster| {
+        let follower = follower_of_one(cluster);
+        cluster.reach(3, ALL).await;
+        cluster.crash_all(ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+        cluster.start_all(&[ALL, &[follower]].concat()).await;
+        let file = cluster.draft(ALL).await;
+        for &index in ALL {
+            cluster.node(index).recover(file.clone()).await.unwrap();
+        }
+        cluster.reach(cluster.held(0) + 5, &[follower]).await;
+        cluster.crash_all(ALL).await;
+        ALL.iter().for_each(|&index| cluster.put_back(index, &backups[index]));
+        take_no_word(cluster, ALL).await;
+        cluster.crash_all(&[ALL, &[follower]].concat()).await;
+        take_no_word(cluster, ALL).await;
+    });
+}
+
 #[test]
 fn validators_that_voted_for_a_block_take_its_seal_from_whoever_shows_it_and_go_on() {
     simulate(6, async |cluster| {
