@@ -5,6 +5,9 @@
 //! block. A recovery that keeps that branch stands in for the vote, with the vote's view, until its own term has votes.
 //! That holds within one epoch. If the branch ends it, only the next roster's records can rule out later blocks.
 //!
+//! With fewer records, a rival of that branch may have been final on the lost disks, and members were then told that its
+//! transactions failed or expired. So it runs none unless its own votes rule a rival out. The operators accept that loss.
+//!
 //! A Byzantine validator can hide its vote, or claim a higher one for another branch. [`Assurance`] allows for both.
 
 use super::{
@@ -62,8 +65,29 @@ impl<'a> Ending<'a> {
             view: of_epoch().map(|it| it.held_view).max().unwrap_or(0),
             validators: of_epoch().filter_map(|it| Some((it.identity?, it))).collect(),
         };
+        if branch.is_some_and(|(view, _)| ending.may_have_rival(view, testimonies)) {
+            let harmless =
+                ending.blocks.iter().take_while(|block| block.body.transactions.is_empty()).count();
+            ending.blocks.truncate(harmless);
+        }
         ending.doubts = ending.find_doubts(testimonies);
         Ok(ending)
+    }
+
+    /// Whether other blocks may have become final in place of those that had a vote in `view`. More than f votes to
+    /// finalize leave no quorum that could give the view up.
+    fn may_have_rival(&self, view: u64, testimonies: &[Testimony]) -> bool {
+        let faults = faults(self.highest.validators as usize);
+        let has_voted = |it: &&&Testimony| it.held_view == view && it.blocks.last() == self.blocks.last();
+        (self.intact.len() <= faults || self.follows_loss(testimonies))
+            && self.validators.values().filter(has_voted).count() <= faults
+            && testimonies.iter().all(|it| it.final_view != view)
+    }
+
+    /// Whether no block has been final since the operators last accepted a loss.
+    fn follows_loss(&self, testimonies: &[Testimony]) -> bool {
+        let height = self.last.height;
+        testimonies.iter().any(|it| it.height() == height && it.cuts.iter().any(|cut| cut.end >= height))
     }
 
     /// The height of the last block that is kept.
@@ -92,7 +116,7 @@ impl<'a> Ending<'a> {
             ));
         }
         doubts.extend(self.doubt_of_next_epoch());
-        if testimonies.iter().any(|it| it.height() == height && it.cuts.iter().any(|cut| cut.end >= height)) {
+        if self.follows_loss(testimonies) {
             doubts.push("an earlier recovery could not rule out later blocks".to_owned());
         }
         doubts

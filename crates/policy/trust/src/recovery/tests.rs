@@ -64,6 +64,26 @@ fn a_draft_keeps_the_branch_of_the_highest_vote_and_says_when_payments_may_be_lo
 }
 
 #[test]
+fn a_draft_runs_no_transaction_of_a_block_that_a_rival_may_have_replaced() {
+    let kept = |change: fn(&mut [Testimony])| {
+        let (mut words, mut paying) = (testimonies(), block(&first(), 1));
+        let transaction = BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
+        Arc::make_mut(&mut paying).body.transactions.push(transaction);
+        words[..2].iter_mut().for_each(|word| vote(word, 8, std::slice::from_ref(&paying)));
+        words[2].is_intact = false;
+        change(&mut words);
+        let file = draft(&words);
+        assert!(words.iter().all(|word| weigh(word, &file).is_ok()));
+        (file.blocks.len(), file.loss().is_some())
+    };
+    assert_eq!(kept(|_| ()), (0, true));
+    assert_eq!(kept(|words| words[4].final_view = 9), (0, true));
+    assert_eq!(kept(|words| words[4].final_view = 8), (1, true));
+    assert_eq!(kept(|words| (words[4].held_view, words[4].blocks) = (8, words[0].blocks.clone())), (1, true));
+    assert_eq!(kept(|words| words[2].is_intact = true), (1, false));
+}
+
+#[test]
 fn a_doubt_that_waiting_may_clear_up_says_so() {
     let mut words = testimonies();
     words[4].is_failing = true;
