@@ -313,11 +313,11 @@ impl Custody {
     }
 
     /// Notes in the home where its mark is, before any vote depends on that witness.
-    fn settle(&self, state: &mut State, number: u32) -> Result<(), WitnessError> {
+    fn settle(&self, state: &mut State) -> Result<(), WitnessError> {
         self.lacks_mark.store(false, SeqCst);
         let holder = self.holder(state);
-        if state.trail.as_ref().is_none_or(|it| it.is_released || it.holder != holder || it.number != number)
-        {
+        if state.trail.as_ref().is_none_or(|trail| trail.is_released || trail.holder != holder) {
+            let number = state.trail.as_ref().map_or(0, |trail| trail.number);
             state.trail = Some(Trail::begin(holder, number).write(&self.home)?);
         }
         bar_unwitnessed_votes(&self.home)?;
@@ -359,13 +359,18 @@ impl Witness for Custody {
         Box::pin(async move {
             let state = &mut *self.state.lock().await;
             let number = |mark: Option<&Mark>| mark.filter(|it| bounds_votes(Some(it))).map(|it| it.number);
-            if let Some(number) = number(new).filter(|it| !state.is_settled || Some(*it) != number(expected))
-            {
+            if !state.is_settled && bounds_votes(new) {
                 // This uses up the key's ticket, and learns a remote witness's key.
                 self.fetch(state).await?;
-                self.settle(state, number)?;
+                self.settle(state)?;
             }
             self.store(state, &Swap::new(expected, new)).await?;
+            // A write that failed must not void the mark that stays.
+            if let Some(number) = number(new)
+                && state.trail.as_ref().is_some_and(|trail| trail.number != number)
+            {
+                state.trail = Some(Trail::begin(self.holder(state), number).write(&self.home)?);
+            }
             if number(new) > number(expected) {
                 self.released.use_up();
             }
