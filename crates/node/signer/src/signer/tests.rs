@@ -301,3 +301,13 @@ fn certificates_that_a_home_only_heard_do_not_cover_a_vote_to_finalize_that_a_pe
         assert_eq!(signer.standing(&SIGHT), standing);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: an old home takes its successor's mark")]
+fn known_issue_an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know() {
+    let mut old = Signer::new(keys(0), founders().chain_id());
+    old.found(mark(&branch_after(&founders(), 1), 5, 4));
+    old.enter(&founders(), Recorded::default(), false);
+    old.review(&SIGHT, 0);
+    assert!(old.next_write(|| [9; 16]).is_none(), "known issue: an old home takes its successor's mark");
+}
