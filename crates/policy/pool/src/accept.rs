@@ -78,14 +78,17 @@ impl Queue {
         let soon = self.size.soon_blocks() * self.size.cost();
         // Half of what is safe stays free for members within their share.
         let all_fit = !self.is_crowded && self.sums.load < soon.min(safe / 2);
-        let share =
-            || (self.size.soon_blocks() * self.shares.of(&checked.signer)).max(LEAST_CALLS * COMMON_COST);
         !member.is_behind
             && self.size.time.as_millis() * u128::from(blocks_left) >= LEAST_LIFE.as_millis()
             // A member's own calls count twice, so the more it sends, the sooner it is stopped.
             && self.sums.accepted_load + member.load + member.held_load + 2 * (load - COMMON_COST) < safe
-            && (all_fit || member.load + load <= share())
+            && (all_fit || member.load + load <= self.allowance(&checked.signer))
             && self.may_pin(member)
+    }
+
+    /// The cost of a member's calls that run soon whatever others send.
+    pub(crate) fn allowance(&self, member: &PublicKey) -> u64 {
+        (self.size.soon_blocks() * self.shares.of(member)).max(LEAST_CALLS * COMMON_COST)
     }
 
     /// An accepted call would overtake its member's queued ones, so those go with it.

@@ -15,7 +15,8 @@ use stepwise_types::{Hash, Height, PublicKey};
 /// The blocks for which a copy is kept.
 pub const COPY_BLOCKS: Height = 3;
 
-/// Any peer may fill the clients' memory over this. Each also has an even part of as much again to itself.
+/// Any peer may fill the clients' memory over this. As much again is kept for each peer's even part, and for each
+/// member's allowance.
 const MEMORY_DIVISOR: u64 = 4;
 
 #[derive(Default)]
@@ -25,21 +26,26 @@ pub struct Copies {
     /// Never iterated.
     numbers: HashMap<Hash, u64, RandomState>,
     peer_bytes: BTreeMap<PublicKey, u64>,
+    /// Never iterated.
+    member_costs: HashMap<PublicKey, u64, RandomState>,
     bytes: u64,
 }
 
 impl Queue {
     /// Whether a peer's copy would be kept. A second one is, only if it is the first to be accepted.
-    pub fn wants_copy(&self, peer: &PublicKey, label: Label, id: &Hash) -> bool {
+    pub fn wants_copy(&self, peer: &PublicKey, label: Label, id: &Hash, member: &PublicKey) -> bool {
         let (room, held) = (self.room() / MEMORY_DIVISOR, self.copies.peer_bytes.get(peer).unwrap_or(&0));
         let is_news = |known: &Entry| label.is_accepted() && !known.is_accepted;
-        (self.copies.bytes < room || held * (self.size.validators as u64) < room)
+        let is_modest =
+            || self.copies.member_costs.get(member).is_none_or(|cost| *cost < self.allowance(member));
+        self.copies.bytes < 2 * room
+            && (self.copies.bytes < room || held * (self.size.validators as u64) < room || is_modest())
             && [self.own(id), self.copies.get(id)].into_iter().flatten().all(is_news)
     }
 
     /// Keeps a peer's copy, if it is [wanted](Self::wants_copy).
     pub fn insert_copy(&mut self, peer: PublicKey, label: Label, checked: Arc<Checked>) {
-        if self.wants_copy(&peer, label, &checked.id()) {
+        if self.wants_copy(&peer, label, &checked.id(), &checked.signer) {
             self.latest += 1;
             let mut entry = Entry::new(checked, self.latest, label);
             entry.lapses = entry.lapses.min(self.height + COPY_BLOCKS);
@@ -70,6 +76,7 @@ impl Copies {
         self.take(&entry.checked.id());
         self.bytes += memory(&entry.checked);
         *self.peer_bytes.entry(peer).or_default() += memory(&entry.checked);
+        *self.member_costs.entry(entry.checked.signer).or_default() += entry.cost;
         self.numbers.insert(entry.checked.id(), entry.number);
         self.entries.insert(entry.number, (peer, entry));
     }
@@ -78,6 +85,11 @@ impl Copies {
         if let Some((peer, entry)) = self.numbers.remove(id).and_then(|number| self.entries.remove(&number)) {
             self.bytes -= memory(&entry.checked);
             self.peer_bytes.entry(peer).and_modify(|bytes| *bytes -= memory(&entry.checked));
+            let cost = self.member_costs.get_mut(&entry.checked.signer).expect("each copy has its member");
+            *cost -= entry.cost;
+            if *cost == 0 {
+                self.member_costs.remove(&entry.checked.signer);
+            }
         }
     }
 

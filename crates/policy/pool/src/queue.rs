@@ -248,7 +248,9 @@ impl Queue {
         member.line.extend(entry.is_awake().then(|| (entry.due(), entry.number)));
         member.queued.extend((!entry.is_accepted).then_some(entry.number));
         parts(&entry, member, &mut self.sums).into_iter().for_each(|(sum, part)| *sum += part);
-        self.outboxes.values_mut().for_each(|outbox| outbox.note(&entry));
+        let mut outboxes = std::mem::take(&mut self.outboxes);
+        outboxes.values_mut().for_each(|outbox| outbox.note(&entry, self));
+        self.outboxes = outboxes;
         self.numbers.insert(entry.checked.id(), entry.number);
         self.entries.insert(entry.number, entry);
     }

@@ -35,7 +35,7 @@ impl Owner {
                 return false;
             }
             let id = transaction.id(&self.env.chain_id);
-            !head.state.has_run(&id, transaction) && queue.wants_copy(peer, *label, &id)
+            !head.state.has_run(&id, transaction) && queue.wants_copy(peer, *label, &id, &transaction.signer)
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
         let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));

@@ -129,3 +129,24 @@ fn any_label_from_a_peer_is_safe() {
     }
     assert_eq!(queue.take(9).len(), 5);
 }
+
+#[test]
+fn a_leader_that_one_member_has_filled_still_takes_anothers_call_from_the_same_peer() {
+    let mut queue = queue();
+    assert!((0..10_000).any(|number| !queue.copy(1, 0, number)));
+    queue.insert_copy(key(1), Label(1), admitted(7, 10_000, 100));
+    assert!(queue.first(4).contains(&10_000));
+}
+
+#[test]
+fn a_call_that_comes_behind_anothers_flood_is_sent_at_once_and_ahead_of_it() {
+    // One is accepted, and the other has too little time left for that.
+    for life in [50, 1] {
+        let mut queue = queue_among(4);
+        queue.fill(0, 0..300);
+        assert!(queue.sent(1).len() > 40);
+        assert_eq!(queue.insert(admitted(7, 300, queue.height() + life)), life == 50);
+        assert_eq!(queue.sent(1), [300]);
+        assert!(queue.sent(2)[..10].contains(&300));
+    }
+}
