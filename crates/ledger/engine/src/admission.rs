@@ -8,7 +8,7 @@ use crate::{
 };
 use rayon::prelude::*;
 use std::ops::Deref;
-use stepwise_types::{Hash, Transaction};
+use stepwise_types::{Hash, PublicKey, Signature, Transaction};
 
 /// The most single checks that one bad signature can cause.
 const GROUP: usize = 32;
@@ -39,6 +39,11 @@ impl Checked {
     /// Takes the caller's word for the signature, as a rehearsal without members' keys must.
     pub fn vouched(chain_id: &Hash, transaction: Transaction) -> Self {
         Self { id: transaction.id(chain_id), transaction }
+    }
+
+    /// The same transaction, with a signature that has been checked on another copy of it.
+    pub fn signed_as(&self, key: PublicKey, signature: Signature) -> Self {
+        Self { id: self.id, transaction: self.transaction.clone().with_signature(key, signature) }
     }
 
     /// The transaction's id.

@@ -46,7 +46,8 @@ impl Keyring {
         self.0.iter().map(|(member, it)| MemberKeys { member: *member, keys: it.keys.clone() }).collect()
     }
 
-    fn signs_for(&self, key: &PublicKey, member: &PublicKey) -> bool {
+    /// Whether `key` is one of the member's.
+    pub fn signs_for(&self, key: &PublicKey, member: &PublicKey) -> bool {
         self.0.get(member).map_or(key == member, |it| it.keys.contains(key))
     }
 

@@ -47,7 +47,14 @@ impl Queue {
     /// After a batch of these, the caller has to [`shed`](Self::shed).
     pub fn insert(&mut self, checked: Arc<Checked>, weigh: impl FnOnce() -> Option<u64>) -> Option<Answer> {
         let id = checked.id();
-        if self.own(&id).is_none() && self.has_room(&checked.signer) {
+        if self.has_signature(&checked) {
+            return self.answer(&id);
+        } else if !self.has_room(&checked.signer) {
+            return None;
+        }
+        if self.own(&id).is_some() {
+            self.change(&id, |entry| entry.spares.push((*checked.signing_key(), checked.signature)));
+        } else {
             self.latest += 1;
             let mut entry = Entry::new(checked, self.latest, Label::new(self.now, true));
             entry.load = entry.cost.max(self.tried_load(&entry.checked, weigh));

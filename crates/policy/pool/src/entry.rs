@@ -3,7 +3,7 @@
 use crate::{BlockSize, sleep::Wait};
 use std::sync::Arc;
 use stepwise_engine::Checked;
-use stepwise_types::{Height, Transaction, limits::PROMISED_EXPIRY};
+use stepwise_types::{Height, PublicKey, Signature, Transaction, limits::PROMISED_EXPIRY};
 
 /// The cost of a common call, such as a transfer. No call costs less.
 pub const COMMON_COST: u64 = 256;
@@ -59,6 +59,8 @@ impl Label {
 
 pub struct Entry {
     pub checked: Arc<Checked>,
+    /// The signatures that clients have sent under other keys of its member.
+    pub spares: Vec<(PublicKey, Signature)>,
     /// Counts arrivals at this node.
     pub number: u64,
     pub cost: u64,
@@ -82,6 +84,7 @@ impl Entry {
         let (is_accepted, is_promised) = (label.is_accepted(), false);
         Self {
             checked,
+            spares: Vec::new(),
             number,
             cost,
             load: cost,

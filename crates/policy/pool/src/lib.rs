@@ -7,6 +7,7 @@
 //! | Accept what will run soon, and queue the rest | `accept` | [`insert`](Queue::insert) |
 //! | Blocks serve members in rounds, a share in each | `order` | [`in_block_order`](Queue::in_block_order) |
 //! | Send the leader the front of the queue | `outbox`, `copies` | [`outgoing`](Queue::outgoing), [`insert_copy`](Queue::insert_copy) |
+//! | A call stays while any key that signed it does | `signatures` | [`revoke`](Queue::revoke) |
 //! | A call that cannot run sleeps | `sleep` | [`hold_back`](Queue::hold_back), [`wake`](Queue::wake) |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
@@ -19,6 +20,7 @@ mod order;
 mod outbox;
 mod queue;
 mod shares;
+mod signatures;
 mod sleep;
 
 pub use accept::Answer;

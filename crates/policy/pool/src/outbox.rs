@@ -39,7 +39,7 @@ pub struct Outbox {
     /// What members have spent of their allowances. Never iterated.
     charged: HashMap<PublicKey, u64, RandomState>,
     /// Never iterated.
-    sent: HashSet<u64, RandomState>,
+    pub sent: HashSet<u64, RandomState>,
     /// What the window has left for queued calls that come later.
     spare: u64,
 }

@@ -160,11 +160,6 @@ impl Queue {
         gone
     }
 
-    /// Drops a transaction that no validator has taken after all.
-    pub fn withdraw(&mut self, id: &Hash) {
-        self.take(id);
-    }
-
     /// The transaction with this id, if a client or a peer has sent it here.
     pub fn get(&self, id: &Hash) -> Option<&Arc<Checked>> {
         self.own(id).or_else(|| self.copies.get(id)).map(|entry| &entry.checked)
@@ -279,7 +274,8 @@ impl Queue {
 
 /// Each sum, with what an entry adds to it.
 fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 9] {
-    let (bytes, accepted, ready) = (memory(&entry.checked), entry.is_accepted.into(), entry.wait.is_none());
+    let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
+    let (accepted, ready) = (entry.is_accepted.into(), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
     let held_load = if entry.wait == Some(Wait::Release) { entry.load } else { 0 };
     [

@@ -86,13 +86,14 @@ impl Owner {
             if is_barred && is_new {
                 return Decided(Err(Refused::Held));
             }
+            let must_ask = self.env.identity.is_none() && !self.queue.has_signature(&checked);
             let checked = Arc::new(checked);
             // The block that runs it meets any fault itself.
             let weigh = || state.try_weight(&checked).ok().flatten();
             let Some(answer) = self.queue.insert(checked.clone(), weigh) else {
                 return Decided(Err(Refused::Full));
             };
-            if is_new && self.env.identity.is_none() {
+            if must_ask {
                 self.asked.open.insert(id);
                 return Open(checked);
             }

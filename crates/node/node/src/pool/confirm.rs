@@ -25,8 +25,10 @@ impl Owner {
             self.asked.open.remove(&id);
             match reply {
                 Reply::Taken => self.queue.overrule(&id, Answer::Accepted),
+                // What was promised for a copy under another key stands.
+                Reply::Queued if self.queue.get(&id) != Some(checked) => {}
                 Reply::Queued => self.queue.overrule(&id, Answer::Queued),
-                Reply::Full | Reply::Unsure => self.queue.withdraw(&id),
+                Reply::Full | Reply::Unsure => self.queue.withdraw(checked),
             }
             accepted.extend(self.queue.get(&id).cloned());
         }

@@ -95,6 +95,7 @@ impl Owner {
         if has_same_keys && self.queue.signers().all(|signer| state.is_member(signer)) {
             return Vec::new();
         }
+        self.queue.revoke(|key, member| state.system().keyring.signs_for(key, member));
         self.queue.remove(state.height(), |checked| state.check_signer(checked).is_err())
     }
 

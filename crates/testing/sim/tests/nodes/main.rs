@@ -11,6 +11,7 @@ mod fold;
 mod followers;
 mod home;
 mod kept_blocks;
+mod keys;
 mod leave;
 mod motions;
 mod moves;
