@@ -42,6 +42,8 @@ pub struct Applied {
     pub sweep_weight: u64,
     /// The part of the scheduled calls.
     pub due_weight: u64,
+    /// The [common calls](crate::size::in_calls) that its transactions count as. For pacing only.
+    pub common_calls: u64,
     /// About how many bytes its calls add to the roots and the commit. For pacing only.
     pub written_bytes: u64,
     /// The calls that succeeded, in order, if the draft was [tracing](Draft::tracing).

@@ -354,6 +354,7 @@ impl<'a> Execution<'a> {
             receipts,
             sweep_weight: self.sweep_weight,
             due_weight: self.due_weight,
+            common_calls: crate::size::in_calls(&body.transactions),
             written_bytes,
             trace: trace.unwrap_or_default(),
             staged: self.staged.clone(),

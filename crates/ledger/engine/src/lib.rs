@@ -47,6 +47,7 @@ mod room;
 mod runtimes;
 mod schedule;
 mod signatures;
+pub mod size;
 mod stager;
 mod state;
 mod sweep;

@@ -29,6 +29,7 @@ pub struct Copies {
     /// Never iterated.
     member_costs: HashMap<PublicKey, u64, RandomState>,
     bytes: u64,
+    pub cost: u64,
 }
 
 impl Queue {
@@ -74,6 +75,7 @@ impl Copies {
 
     fn put(&mut self, peer: PublicKey, entry: Entry) {
         self.take(&entry.checked.id());
+        self.cost += entry.cost;
         self.bytes += memory(&entry.checked);
         *self.peer_bytes.entry(peer).or_default() += memory(&entry.checked);
         *self.member_costs.entry(entry.checked.signer).or_default() += entry.cost;
@@ -83,6 +85,7 @@ impl Copies {
 
     pub fn take(&mut self, id: &Hash) {
         if let Some((peer, entry)) = self.numbers.remove(id).and_then(|number| self.entries.remove(&number)) {
+            self.cost -= entry.cost;
             self.bytes -= memory(&entry.checked);
             self.peer_bytes.entry(peer).and_modify(|bytes| *bytes -= memory(&entry.checked));
             let cost = self.member_costs.get_mut(&entry.checked.signer).expect("each copy has its member");

@@ -5,23 +5,10 @@ use std::sync::Arc;
 use stepwise_engine::Checked;
 use stepwise_types::{Height, PublicKey, Signature, Transaction, limits::PROMISED_EXPIRY};
 
-/// The cost of a common call, such as a transfer. No call costs less.
-pub const COMMON_COST: u64 = 256;
-
-/// Up to this size a longer call usually does more, as a batch does. Further bytes are usually a memo.
-const WORKING_BYTES: u64 = 1024;
-
-/// So many bytes of a memo weigh as much as one byte of a common call.
-const MEMO_BYTES_PER_COST: u64 = 6;
+pub use stepwise_engine::size::{COMMON_COST, cost};
 
 /// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
 pub const OVERHEAD_BYTES: u64 = 512;
-
-/// How much of a block a transaction is taken to fill. Every node can tell it without running the call.
-pub fn cost(transaction: &Transaction) -> u64 {
-    let size = transaction.encoded_size() as u64;
-    size.clamp(COMMON_COST, WORKING_BYTES) + size.saturating_sub(WORKING_BYTES) / MEMO_BYTES_PER_COST
-}
 
 pub fn memory(transaction: &Transaction) -> u64 {
     transaction.encoded_size() as u64 + OVERHEAD_BYTES

@@ -79,6 +79,7 @@ pub struct Member {
 /// Sums over all members. Loads count only what waits for nothing but its turn.
 #[derive(Default)]
 pub struct Sums {
+    pub cost: u64,
     pub bytes: u64,
     pub load: u64,
     pub accepted: u64,
@@ -168,6 +169,11 @@ impl Queue {
     /// How many transactions wait, from clients and from peers.
     pub fn count(&self) -> usize {
         self.entries.len() + self.copies.count()
+    }
+
+    /// The common calls that they count as.
+    pub fn common_calls(&self) -> usize {
+        ((self.sums.cost + self.copies.cost) / COMMON_COST) as usize
     }
 
     /// Clients' transactions that wait for something other than their turn.
@@ -273,7 +279,7 @@ impl Queue {
 }
 
 /// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 9] {
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 10] {
     let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
     let (accepted, ready) = (entry.is_accepted.into(), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
@@ -282,6 +288,7 @@ fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a
         (&mut member.bytes, bytes),
         (&mut member.load, load),
         (&mut member.held_load, accepted * held_load),
+        (&mut sums.cost, entry.cost),
         (&mut sums.bytes, bytes),
         (&mut sums.load, load),
         (&mut sums.accepted, accepted),

@@ -2,7 +2,7 @@
 
 use crate::{Done, Job, Work, pace::Update};
 use std::sync::{Arc, mpsc::Receiver};
-use stepwise_engine::{Fault, Stager, State};
+use stepwise_engine::{Fault, Stager, State, size};
 use stepwise_types::{Block, Hash, Header, Height, PublicKey, Seal, Transaction, governance::Message};
 
 /// Pairs an answer with its request. The driver chooses it.
@@ -75,11 +75,12 @@ pub struct Late {
 }
 
 impl Late {
-    /// What has arrived each time, until nothing has or there are `most` in all.
-    pub(crate) fn up_to(self, mut most: usize) -> impl Iterator<Item = Vec<Transaction>> {
+    /// What has arrived each time, until nothing has or there are `most` common calls in all.
+    pub(crate) fn up_to(self, mut most: u64) -> impl Iterator<Item = Vec<Transaction>> {
         std::iter::from_fn(move || {
-            let batch = Vec::from_iter(self.batches.try_iter().flatten().take(most));
-            most -= batch.len();
+            let mut batch = Vec::from_iter(self.batches.try_iter().flatten().take(most as usize));
+            size::truncate(&mut batch, most);
+            most = most.saturating_sub(size::in_calls(&batch));
             Some(batch).filter(|batch| !batch.is_empty())
         })
     }

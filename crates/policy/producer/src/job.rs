@@ -10,7 +10,7 @@ use crate::{
 };
 use std::{sync::Arc, time::Duration};
 use stepwise_engine::{
-    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, weight,
+    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, size, weight,
 };
 use stepwise_types::{Block, Hash, Seal};
 
@@ -221,10 +221,10 @@ impl Ahead {
     fn build(mut self, offer: Offer, orders: Orders, machine: &dyn Machine) -> Result<Outcome, Fault> {
         self.drop_spoiled(machine);
         let Offer { time_ms, governance, mut transactions, late, .. } = offer;
-        let most = orders.plan.transactions.max(orders.plan.room) as usize;
-        let late = late.filter(|_| transactions.len() <= orders.plan.transactions as usize);
-        transactions.truncate(orders.plan.transactions as usize);
-        let late = late.map(|late| late.up_to(most - transactions.len())).into_iter().flatten();
+        let most = u64::from(orders.plan.transactions.max(orders.plan.room));
+        let late = late.filter(|_| size::in_calls(&transactions) <= orders.plan.transactions.into());
+        size::truncate(&mut transactions, orders.plan.transactions.into());
+        let late = late.map(|late| late.up_to(most - size::in_calls(&transactions))).into_iter().flatten();
         let steps = self.draft.leaving_room(orders.plan.steps, orders.weight);
         let start = machine.now();
         let in_time = || machine.now() < start + orders.deadline;
@@ -353,9 +353,10 @@ impl Storing {
         });
         let Some(uncounted) = uncounted else { return Outcome::NotStored };
         let work = Work { commit: time.saturating_sub(uncounted), ..work };
+        let due = calls - applied.receipts.len() as u64;
         let measured = Measured {
-            transactions: calls,
-            due: calls - applied.receipts.len() as u64,
+            transactions: applied.common_calls + due,
+            due,
             signatures: (!work.led).then_some(work.signatures),
             execution: work.execution,
             running,

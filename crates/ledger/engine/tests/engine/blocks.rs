@@ -311,3 +311,14 @@ fn a_leader_that_is_out_of_time_takes_few_dear_calls() {
     assert!(!late.body.transactions.is_empty() && late.header.weight < 500 * TYPICAL_TRANSACTION);
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), holds).block), vec![Outcome::Succeeded; 200]);
 }
+
+#[test]
+fn a_long_call_counts_as_several_so_that_it_does_not_make_common_ones_seem_dear() {
+    let mut chain = Chain::with_params(&accounts(2, 0), Params::for_devnet(Duration::from_secs(6), 1));
+    let hold = json!({"place_hold": {"account": "a0", "hold": 1, "amount": 1, "memo": "m".repeat(16_000)}});
+    let mut calls =
+        Vec::from([transfer("a0", "a1", 1), hold, transfer("a0", "a1", 1)].map(|it| chain.sign(&it)));
+    assert_eq!(chain.propose(0, Vec::new(), calls.clone()).applied.common_calls, 15);
+    stepwise_engine::size::truncate(&mut calls, 14);
+    assert_eq!(calls.len(), 2);
+}

@@ -79,3 +79,12 @@ fn its_outcome_counts_among_what_a_block_writes() {
     let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).applied.written_bytes);
     assert!(long >= brief + Range::System.page_bytes(), "{brief} {long}");
 }
+
+#[test]
+#[should_panic(expected = "its outcome weighs nothing")]
+fn known_issue_a_long_lived_call_weighs_its_outcome() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let payments = [chain.sign(&transfer("a0", "a1", 1)), sign(&mut chain, 1, 5000, 1)];
+    let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).block.header.weight);
+    assert!(long > brief, "its outcome weighs nothing");
+}

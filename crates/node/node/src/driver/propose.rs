@@ -50,7 +50,8 @@ impl Leader {
         let params = *parent.params();
         let until_slot = || self.clock.read(parent_ms).for_blocks_of(params.block_time_ms).until_slot();
         let building_time = |enacts| {
-            let calls = self.pool.waiting().min(self.jobs.most_calls()) as u64;
+            let pool = self.pool.gauges();
+            let calls = (pool.common_calls + pool.unchecked).min(self.jobs.most_calls()) as u64;
             self.jobs.producer(|it| it.pace().building_time(calls, enacts))
         };
         let ordering_time = || self.pool.ordering.time(self.pool.waiting()).min(params.budget());

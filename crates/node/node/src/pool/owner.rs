@@ -43,6 +43,8 @@ pub struct Owner {
 pub struct Gauges {
     /// Checked transactions, from clients and peers.
     pub transactions: usize,
+    /// The common calls that those count as.
+    pub common_calls: usize,
     pub totals: PoolTotals,
     pub busiest: Arc<[MemberQueue]>,
     /// Clients' transactions that wait for something other than their turn.
@@ -63,6 +65,7 @@ impl Owner {
     pub(super) fn gauges(&self) -> Gauges {
         Gauges {
             transactions: self.queue.count(),
+            common_calls: self.queue.common_calls(),
             totals: self.queue.totals(),
             busiest: self.busiest.clone(),
             held_back: self.queue.held_back(),

@@ -20,7 +20,7 @@ pub struct Step {
 /// What one block cost this node, apart from its sweep's time.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Measured {
-    /// The transactions in it, and as many more as its scheduled calls weigh.
+    /// The common calls that its transactions count as, and as many more as its scheduled calls weigh.
     pub transactions: u64,
     /// The latter.
     pub due: u64,

@@ -8,7 +8,7 @@ use crate::{
     staging::{Aim, Staging},
 };
 use std::{mem, sync::Arc, time::Duration};
-use stepwise_engine::State;
+use stepwise_engine::{State, size};
 use stepwise_types::{Block, Hash, Header, Phase, Seal};
 
 /// The stager goes by the committed state, so a block on a later one may wait in vain. After so many block times it
@@ -111,7 +111,7 @@ impl Producer {
         let limits = self.peers.limits_to_lead();
         let lag = parent.height() - self.committed().map_or(0, State::height);
         let reserved = if ahead.has_overdue { limits.most_calls() / crate::pace::DUE_PARTS } else { 0 };
-        let waiting = offer.transactions.len() as u32 + reserved;
+        let waiting = size::in_calls(&offer.transactions) as u32 + reserved;
         // Calls that may yet come take room from the sweep, but never make the block count as full.
         let expected = offer.late.as_ref().map_or(0, |late| late.expected);
         let plan =
@@ -197,7 +197,7 @@ impl Producer {
             true => self.peers.limits().most_calls(),
             false => self.pace.capacity(&[]).transactions,
         };
-        let (steps, calls) = (block.header.sweep_steps, block.body.transactions.len() as u32);
+        let (steps, calls) = (block.header.sweep_steps, executed.applied.common_calls as u32);
         let goes_on = block.header.migration.phase == Phase::Migrating;
         self.peers.committed(height, goes_on.then_some(Swept { steps, calls, bound: executed.bound }));
         let calls_per_block = self.pace.assured(full, self.peers.carried());
