@@ -92,6 +92,14 @@ tests:
         exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseDiskFilling", alertstate="firing", instance="bad", severity="critical"}'}]
   - interval: 1m
     input_series:
+      - {series: 'stepwise_archive_gap_blocks{instance="bad"}', values: 0x15 1x15}
+      - {series: 'stepwise_archive_gap_blocks{instance="good"}', values: 0x24 900x5}
+    promql_expr_test:
+      - expr: ALERTS{alertname="StepwiseArchiveGap", alertstate="firing"}
+        eval_time: 30m
+        exp_samples: [{value: 1, labels: 'ALERTS{alertname="StepwiseArchiveGap", alertstate="firing", instance="bad", severity="critical"}'}]
+  - interval: 1m
+    input_series:
       - {series: 'stepwise_http_requests_total{code="429", instance="bad"}', values: 0+10x30}
       - {series: 'stepwise_http_requests_total{code="202", instance="bad"}', values: 0+90x30}
       - {series: 'stepwise_http_requests_total{code="429", instance="good"}', values: 0+1x30}

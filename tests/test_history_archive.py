@@ -166,6 +166,28 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         assert "403" in tool(*check, AWS_SECRET_ACCESS_KEY="wrong").stderr
 
 
+@pytest.mark.parametrize("devnet", [{"block_time": "100ms", "accounts": 200}], indirect=True)
+def test_a_restore_first_fills_the_archive_that_only_a_flag_named(devnet, tmp_path):
+    chain, api = devnet.run("status")["chain_id"], f"http://{follower(devnet, tmp_path / 'follower')}"
+    devnet.run("snapshot", "restore", "genesis", "--home=follower")
+    blocks, height = tmp_path / "blocks", 0
+    blocks.mkdir()
+    for snapshot, options in [("sound", []), ("damaged", ["--discard-newer"])]:
+        node = [PROGRAM, "node", "--home=follower", "--history-archive=blocks"]
+        with running(node, tmp_path / "log", cwd=tmp_path):
+            eventually("blocks", lambda height=height: fetch(f"{api}/v1/blocks/{height + 20}"))
+        check = ["archive", "check", blocks, "--chain-id", chain, "--from", height + 1, "--until", height + 5]
+        height = devnet.run("snapshot", "save", "--out", snapshot)["height"]
+        for file in (tmp_path / "follower/state").iterdir() if options else []:
+            file.write_bytes(b"damaged")
+        restore = ["snapshot", "restore", snapshot, "--home=follower", *options]
+        away = blocks.rename(tmp_path / "away")
+        assert "nothing was restored" in attempt(*restore, cwd=tmp_path).stderr
+        away.rename(blocks)
+        devnet.run(*restore)
+        devnet.run(*check)
+
+
 def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
     nowhere = f"http://127.0.0.1:{own_ports(1)[0]}"
     env = BARE | {"AWS_ENDPOINT_URL": nowhere, "AWS_METADATA_ENDPOINT": nowhere, "AWS_ALLOW_HTTP": "true"}

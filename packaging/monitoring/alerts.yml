@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: The disk will be full within two hours
           runbook: docs/operate/alerts.md#stepwisediskfilling
+      - alert: StepwiseArchiveGap
+        expr: stepwise_archive_gap_blocks > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The history archive lacks blocks that this follower does not have
+          runbook: docs/operate/alerts.md#stepwisearchivegap
       - alert: StepwiseRefusingClients
         expr: >-
           sum without (route, code) (rate(stepwise_http_requests_total{code="429"}[5m]))

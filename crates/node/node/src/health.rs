@@ -200,6 +200,8 @@ pub struct Health {
     pub free_bytes: u64,
     /// The blocks that its archive of the history has yet to get, if it has one.
     pub unarchived_blocks: Option<u64>,
+    /// The older blocks that are missing from that archive.
+    pub archive_gap_blocks: Option<u64>,
     /// Blocks over the budget since the process started, apart from catching up.
     pub over_budget_blocks: u64,
 }

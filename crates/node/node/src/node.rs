@@ -110,6 +110,7 @@ impl Node {
             disk_bytes: chain.data().map_or(0, Data::disk_bytes),
             free_bytes: env.free_bytes(),
             unarchived_blocks: chain.data().and_then(Data::unarchived_blocks),
+            archive_gap_blocks: chain.data().and_then(Data::archive_gap_blocks),
             over_budget_blocks: work.over_budget_blocks(),
         }
     }

@@ -9,9 +9,9 @@ use object_store::{
     prefix::PrefixStore,
 };
 use std::{
-    io,
+    fs, io,
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, LazyLock, mpsc},
     time::Duration,
 };
@@ -30,6 +30,8 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
 struct Store {
     store: Arc<dyn ObjectStore>,
     location: String,
+    /// Its path, unless it is a bucket.
+    folder: Option<PathBuf>,
 }
 
 /// Opens `s3://BUCKET/PREFIX`, or a folder whose path may be relative to `base`. It sends no request.
@@ -54,7 +56,8 @@ fn open_with(
         _ => Err("name a folder, or s3://BUCKET/PREFIX".into()),
     };
     let store = store.map_err(|why| Error::Refused(format!("cannot use the archive {location:?}: {why}")))?;
-    Ok(Arc::new(Store { store, location: location.to_owned() }))
+    let folder = (!location.contains("://")).then(|| base.join(location));
+    Ok(Arc::new(Store { store, location: location.to_owned(), folder }))
 }
 
 type Opened = std::result::Result<Arc<dyn ObjectStore>, Box<dyn std::error::Error>>;
@@ -114,6 +117,12 @@ impl Store {
 
 impl Objects for Store {
     fn list(&self, after: &str) -> io::Result<Vec<String>> {
+        // The library takes a missing folder for an empty one, and fails on subfolders such as `lost+found`.
+        if let Some(folder) = &self.folder {
+            let names =
+                fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+            return names.filter(|name| !name.as_ref().is_ok_and(|it| it.as_str() <= after)).collect();
+        }
         self.run(|store| {
             // SeaweedFS lists nothing after a name that lies before the prefix.
             let files =
@@ -143,6 +152,8 @@ impl Objects for Store {
     }
 
     fn create(&self, name: &str, bytes: Vec<u8>) -> io::Result<()> {
+        // The library would make a missing folder, beneath the mount point of its disk.
+        self.folder.iter().try_for_each(|folder| fs::metadata(folder).map(drop))?;
         let name = Name::from(name);
         self.run(|store| {
             Box::pin(
@@ -181,6 +192,24 @@ mod tests {
         {
             assert!(!refusal(location, &[]).unwrap().contains("secret"));
         }
+    }
+
+    #[test]
+    fn a_folder_that_has_gone_is_neither_empty_nor_made_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let objects = open_with(".", dir.path(), std::iter::empty()).unwrap();
+        fs::remove_dir(&dir).unwrap();
+        assert!(objects.list("").is_err() && objects.create("a", Vec::new()).is_err());
+        assert!(!dir.path().exists());
+    }
+
+    #[test]
+    fn a_listing_enters_no_subfolder() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("lost+found")).unwrap();
+        fs::write(dir.path().join("lost+found/inner"), "").unwrap();
+        let objects = open_with(".", dir.path(), std::iter::empty()).unwrap();
+        assert_eq!(objects.list("").unwrap(), ["lost+found"]);
     }
 
     #[test]

@@ -109,6 +109,7 @@ fn register_node(registry: &mut Registry, node: &NodeStatus) {
         ("disk_bytes", "The size of its data", count(node.disk_bytes)),
         ("disk_free_bytes", "The room left on its disk", count(node.free_bytes)),
         ("unarchived_blocks", "Blocks that its archive lacks", node.unarchived_blocks.and_then(count)),
+        ("archive_gap_blocks", "Blocks in gaps of its archive", count(node.archive_gap_blocks.unwrap_or(0))),
     ];
     register_gauges(registry, &gauges);
     let notices = KINDS.iter().map(|kind| (kind, node.notices.iter().any(|notice| notice.kind == *kind)));

@@ -118,6 +118,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
         disk_bytes: health.disk_bytes,
         free_bytes: health.free_bytes,
         unarchived_blocks: health.unarchived_blocks,
+        archive_gap_blocks: health.archive_gap_blocks,
     };
     (node, absent)
 }

@@ -2,15 +2,19 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use std::time::Duration;
-use std::{fs, io, path::Path, sync::Arc};
-use stepwise_chain::{Data, Error, Peers, Snapshot, Source};
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+use stepwise_chain::{Data, Disks, Error, HistoryArchive, Peers, Snapshot, Source, Storage};
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
 use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_state::{Disk, OsDisk};
-use stepwise_types::Genesis;
+use stepwise_types::{Genesis, Height};
 
 /// The named nodes as peers that know every change of validators which any of them shows. It fails if they show
 /// different histories, since nothing in the genesis document says which is the chain's.
@@ -39,10 +43,11 @@ pub async fn home_on_history_of(
 }
 
 /// Replaces the data of a locked home with a checked snapshot. Unless `discard_newer`, it gives up no final block.
+/// It never removes one that the node's archive lacks.
 pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<Data> {
     snapshot.check_restores(home.genesis())?;
 
-    let storage = home.storage()?;
+    let storage = storage_as_last_run(home)?;
     let has_met_fork = stepwise_node::recorded_halt(&*storage.home).is_some_and(|halt| halt.is_fork());
     ensure!(
         discard_newer || !has_met_fork,
@@ -51,20 +56,39 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     );
     let open =
         || Data::open(storage.disks.clone(), home.genesis(), Runtimes::default(), storage.options.clone());
-    let data = match open() {
-        Err(Error::Damaged(_)) if discard_newer => Data::reset(&storage.disks).and_then(|()| open()),
+    let keep_unarchived = |reason: &str| {
+        let aside = set_aside(home, storage.disks.last_height().unwrap_or(0))?;
+        eprintln!("The node's blocks cannot be archived ({reason}). So they stay in {}.", aside.display());
+        anyhow::Ok(())
+    };
+    let archives = storage.options.history_archive.is_some();
+    let opened = match open() {
+        Err(Error::Damaged(_)) if discard_newer && archives => {
+            Data::mend(&storage.disks).and_then(|()| open())
+        }
+        opened => opened,
+    };
+    let data = match opened {
+        Err(Error::Damaged(reason)) if discard_newer => {
+            if archives {
+                keep_unarchived(&reason)?;
+            }
+            Data::reset(&storage.disks).and_then(|()| open())
+        }
         Err(Error::Damaged(reason)) => {
             bail!("the node's data is damaged ({reason}): --discard-newer replaces it")
         }
         opened => opened,
     }?;
     let hint = "nothing was restored (--discard-newer lets a node give up final blocks)";
-    while !discard_newer && data.archive_history(true).context(hint)? {}
-    if !discard_newer && !data.is_continued_by(snapshot).context(hint)? {
+    let may_lack_blocks = !discard_newer && !data.is_continued_by(snapshot).context(hint)?;
+    match data.archive_before_restoring(snapshot) {
+        Err(Error::Damaged(reason)) if discard_newer => keep_unarchived(&reason)?,
+        archived => archived.with_context(archive_first)?,
+    }
+    if may_lack_blocks {
         let held = data.history().last().unwrap_or(0);
-        let history = home.dir().join("history");
-        let aside = history.join(format!("until-{held}"));
-        link_files(&history, &aside).with_context(|| format!("cannot make {}", aside.display()))?;
+        let aside = set_aside(home, held)?;
         eprintln!(
             "The snapshot is too far ahead to show that its chain has the node's block {held}. So the node's \
                  blocks stay in {}. Remove that unless the chain has forked.",
@@ -77,6 +101,32 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     // Otherwise the next start would stay halted, or drop the state.
     stepwise_node::remove_record(&*home.storage()?.home)?;
     Ok(data)
+}
+
+/// The home's storage, with the archive that its node last ran with. A flag or a variable may have named that.
+fn storage_as_last_run(home: &Home) -> Result<Storage> {
+    let mut storage = home.storage()?;
+    if let Some((location, _)) = storage.disks.noted_archive().with_context(archive_first)? {
+        let objects = stepwise_objects::open(&location, home.dir()).with_context(archive_first)?;
+        storage.options.history_archive = Some(HistoryArchive::new(objects));
+    }
+    Ok(storage)
+}
+
+fn archive_first() -> String {
+    format!(
+        "nothing was restored, since the node's archive must get its blocks first (to give that archive up, remove \
+         the setting and the home's file history/{})",
+        Disks::ARCHIVE_NOTE
+    )
+}
+
+/// Keeps the history's files, which reach up to `held`, where a restore does not remove them.
+fn set_aside(home: &Home, held: Height) -> Result<PathBuf> {
+    let history = home.dir().join("history");
+    let aside = history.join(format!("until-{held}"));
+    link_files(&history, &aside).with_context(|| format!("cannot make {}", aside.display()))?;
+    Ok(aside)
 }
 
 /// Gives each file of a folder a second name in another, durably. It takes no room, and can be repeated.

@@ -249,6 +249,8 @@ pub struct NodeStatus {
     pub free_bytes: u64,
     /// The blocks that its archive of the history has yet to get, if it has one.
     pub unarchived_blocks: Option<u64>,
+    /// The older blocks that are missing from that archive, and that the node has not found elsewhere.
+    pub archive_gap_blocks: Option<u64>,
 }
 
 impl NodeStatus {

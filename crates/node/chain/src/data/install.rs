@@ -27,7 +27,7 @@ pub(super) const DOWNLOAD: &[u8] = b"2 download\n";
 const ERASING: &[u8] = b"1 leftovers\n";
 
 /// The files in the history's folder that stay when its blocks are cleared away.
-const SPARED: &[&str] = &[MARKER, reached::FILE, epochs::FILE];
+const SPARED: &[&str] = &[MARKER, reached::FILE, epochs::FILE, Disks::ARCHIVE_NOTE];
 
 /// Tidies the history of an interrupted install, and says whether the disks hold a state.
 pub(super) fn recover(disks: &Disks) -> Result<bool> {
@@ -138,7 +138,7 @@ impl Data {
     }
 
     /// The known terms, and those of the snapshot that have begun.
-    fn epochs_with(&self, snapshot: &Snapshot) -> Result<Epochs> {
+    pub(crate) fn epochs_with(&self, snapshot: &Snapshot) -> Result<Epochs> {
         let known = self.epochs();
         Ok(known.extended(known.settled(snapshot.handovers(), snapshot.finality())?)?)
     }

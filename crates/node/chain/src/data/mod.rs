@@ -139,6 +139,7 @@ impl Data {
             _lock: lock,
         }));
         data.pack_under(genesis.params.protocol.version);
+        data.recall_archive();
         data.forget_fenced();
         data.forget_given_up()?;
         data.review(&mut data.0.archive.lock())?;

@@ -247,6 +247,11 @@ impl History {
         self.heights().next_back().or_else(|| self.0.earlier.last())
     }
 
+    /// The height after the latest.
+    pub(crate) fn end(&self) -> Height {
+        self.last().unwrap_or(0) + 1
+    }
+
     /// The block from which a download of later ones goes on. If the history has been set aside, that is one before
     /// all that may have been the reason.
     pub(crate) fn resumption(&self) -> Result<Option<Header>> {

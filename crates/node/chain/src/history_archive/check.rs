@@ -44,6 +44,7 @@ impl HistoryArchive {
         let last = self.last_file()?;
         let epochs = self.epochs(&last, chain_id)?;
         let lowest = spans.first().map_or(1, |span| span.first.min(last.index.archive_first));
+        let wants_all = from.is_none();
         let from = from.unwrap_or(lowest.min(until.unwrap_or(lowest))).max(1);
         let until = until.unwrap_or(last.span.last).max(from);
         spans.retain(|span| span.last >= from && span.first <= until);
@@ -65,6 +66,9 @@ impl HistoryArchive {
             });
             for file in files.collect::<Vec<Result<_>>>() {
                 let file = file?;
+                if wants_all && (1..from).contains(&file.index.archive_first) {
+                    return Err(self.gap(file.index.archive_first));
+                }
                 if chain_files.insert(file.index.chain_file) {
                     self.chain(file.index.chain_file)?;
                 }

@@ -6,7 +6,9 @@
 use super::Objects;
 use crate::{Epochs, Error, Result, history::pack};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use std::{fmt::Display, io, ops::Range};
+use stepwise_trust::Term;
 use stepwise_types::{Hash, Header, Height, Seal, encode};
 
 /// Names the format and its version.
@@ -58,7 +60,7 @@ pub struct Index {
     pub chain_id: Hash,
     /// The hash of the file with the genesis document and the handovers up to the last block.
     pub chain_file: Hash,
-    /// The archive's lowest height when this file was written.
+    /// The lowest height that the archive had ever held when this file was written.
     pub archive_first: Height,
     /// The headers before the first block, if no other file has them. Checking a change of validators can need 99.
     pub before: Vec<Header>,
@@ -79,6 +81,8 @@ pub struct File {
     pub index: Index,
     /// Where each block starts, and where the last ends.
     offsets: Vec<u64>,
+    /// The latest term that was known when its last seal passed.
+    checked_in: Mutex<Option<Term>>,
 }
 
 /// The error for a file that fails a check.
@@ -117,7 +121,12 @@ impl File {
             *end += u64::from(entry.bytes);
             Some(*end)
         });
-        let file = Self { span, offsets: [start].into_iter().chain(ends).collect(), index };
+        let file = Self {
+            span,
+            offsets: [start].into_iter().chain(ends).collect(),
+            index,
+            checked_in: Mutex::default(),
+        };
         let (entries, headers) = (&file.index.entries, Vec::from_iter(file.headers()));
         if !entries.iter().map(|entry| entry.header.height).eq(span.first..=span.last)
             || entries.iter().any(|entry| !(1..=MAX_PART_BYTES).contains(&entry.bytes))
@@ -161,6 +170,16 @@ impl File {
                 format!("has a block {} that this chain's validators did not seal", entry.header.height);
             Err(refuse(objects, &self.span.name(), reason))
         })
+    }
+
+    /// The same for the last entry, which vouches for all others. That takes far longer than reading a block, so it is
+    /// done once in a term.
+    pub fn check_last_seal(&self, objects: &dyn Objects, epochs: &Epochs) -> Result<()> {
+        if *self.checked_in.lock() != Some(epochs.term()) {
+            self.check_seals(objects, epochs, self.span.last)?;
+            *self.checked_in.lock() = Some(epochs.term());
+        }
+        Ok(())
     }
 
     /// The packed block at a height in its span, checked against its header.

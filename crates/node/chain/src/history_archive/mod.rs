@@ -5,12 +5,15 @@
 
 mod check;
 mod file;
+mod gaps;
+mod note;
 mod objects;
 mod source;
 mod write;
 
 pub use check::CheckedArchive;
 pub use objects::Objects;
+pub(crate) use write::Run;
 
 use crate::{Epochs, Error, Handover, Result};
 use file::{File, Span};
@@ -18,12 +21,18 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, VecDeque},
     fmt,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 use stepwise_types::{Genesis, Hash, Header, Height, Seal};
 
 /// The files whose indexes stay in memory.
 const CACHED_FILES: usize = 8;
+
+/// Starts the name of a chain file.
+const CHAIN_FILE: &str = "chain-";
 
 /// An archive of a chain's blocks. Calls block. A file that is missing or fails a check is an [`Error::Damaged`] that
 /// names it, and a request that fails is an [`Error::Retry`].
@@ -37,6 +46,11 @@ struct Shared {
     opened: Mutex<VecDeque<Arc<File>>>,
     /// The block that was read last. A reader asks for its body and then for its receipts.
     latest: Mutex<Option<(Hash, Vec<u8>)>>,
+    /// The highest block that its node has ever seen in it, or 0.
+    reached: AtomicU64,
+    gap_blocks: AtomicU64,
+    /// Held while its node adds a file, or acts on a listing.
+    writing: Mutex<()>,
 }
 
 impl fmt::Debug for HistoryArchive {
@@ -47,14 +61,14 @@ impl fmt::Debug for HistoryArchive {
 
 /// The name of the file with a genesis document and handovers, by the hash of its bytes.
 fn chain_file_name(hash: Hash) -> String {
-    format!("chain-{hash}")
+    format!("{CHAIN_FILE}{hash}")
 }
 
 impl HistoryArchive {
     /// The archive in `objects`. Nothing is read yet.
     pub fn new(objects: Arc<dyn Objects>) -> Self {
-        let (spans, opened, latest) = Default::default();
-        Self(Arc::new(Shared { objects, spans, opened, latest }))
+        let (spans, opened, latest, reached, gap_blocks, writing) = Default::default();
+        Self(Arc::new(Shared { objects, spans, opened, latest, reached, gap_blocks, writing }))
     }
 
     fn objects(&self) -> &dyn Objects {
@@ -66,24 +80,45 @@ impl HistoryArchive {
         let names = self.objects().list(after).map_err(|error| file::unreachable(self.objects(), &error))?;
         let mut spans = Vec::from_iter(names.iter().filter_map(|name| Span::parse(name)));
         spans.sort_unstable();
+        let reached = self.0.reached.load(Relaxed);
+        if after.is_empty()
+            && reached > 0
+            && spans.first().is_none_or(|lowest| lowest.first > reached)
+            && !names.iter().any(|name| name.starts_with(CHAIN_FILE))
+        {
+            return Err(Error::Retry(format!(
+                "the archive {self:?} had blocks up to {reached}, and all its files are gone: is its disk mounted? To \
+                 begin it again, stop the node and remove history/{} from its home",
+                crate::Disks::ARCHIVE_NOTE
+            )));
+        }
         Ok(spans)
     }
 
-    /// Learns of the files after the last that it knows.
-    fn refresh(&self) -> Result<()> {
+    /// Learns of the files after the last that it knows. If that one has gone, it is the same as [`Self::survey`].
+    fn refresh(&self) -> Result<Option<Height>> {
         let known = self.0.spans.lock().as_ref().and_then(|spans| below(spans, Height::MAX));
-        self.list(&known.map(Span::name).unwrap_or_default()).map(|new| self.note(new))
+        let Some(known) = known else { return self.survey() };
+        let listed = self.list(&Span { last: known.last - 1, ..known }.name())?;
+        if !listed.contains(&known) {
+            return self.survey();
+        }
+        self.note(listed);
+        Ok(None)
+    }
+
+    /// Replaces all that it knows with a whole listing, and gives the start of the lowest file that has gone.
+    fn survey(&self) -> Result<Option<Height>> {
+        let (listed, mut spans) = (self.list("")?, BTreeMap::new());
+        merge(&mut spans, listed.iter().copied());
+        let known = self.0.spans.lock().replace(spans).unwrap_or_default();
+        self.0.opened.lock().clear();
+        let has_gone = |&(first, last): &_| listed.binary_search(&Span { first, last }).is_err();
+        Ok(known.into_iter().find(has_gone).map(|(first, _)| first))
     }
 
     fn note(&self, new: impl IntoIterator<Item = Span>) {
-        let mut spans = self.0.spans.lock();
-        let spans = spans.get_or_insert_default();
-        for Span { first, last } in new {
-            if below(spans, first).is_none_or(|known| known.last < last) {
-                spans.extract_if(first..=last, |_, inner| *inner <= last).for_each(drop);
-                spans.insert(first, last);
-            }
-        }
+        merge(self.0.spans.lock().get_or_insert_default(), new);
     }
 
     /// The last file that starts at or below `height`, and the first that starts above it.
@@ -92,7 +127,8 @@ impl HistoryArchive {
             let above = spans.range(height.saturating_add(1)..).next();
             return Ok([below(spans, height), above.map(|(&first, &last)| Span { first, last })]);
         }
-        self.refresh().and_then(|()| self.around(height))
+        self.note(self.list("")?);
+        self.around(height)
     }
 
     fn open(&self, span: Span) -> Result<Arc<File>> {
@@ -146,7 +182,7 @@ impl HistoryArchive {
     fn vouched(&self, height: Height, own: Option<&Header>, epochs: &Epochs) -> Result<Option<Arc<File>>> {
         let Some(file) = self.file_at(height)? else { return Ok(None) };
         match own {
-            None => file.check_seals(self.objects(), epochs, file.span.last)?,
+            None => file.check_last_seal(self.objects(), epochs)?,
             Some(own) if *own == file.entry(height).header => {}
             Some(_) => {
                 let reason =
@@ -180,6 +216,16 @@ impl HistoryArchive {
         }
         file.block(self.objects(), height)
             .inspect(|packed| *self.0.latest.lock() = Some((hash, packed.clone())))
+    }
+}
+
+/// Adds files to `spans`, and leaves out those that lie inside another.
+fn merge(spans: &mut BTreeMap<Height, Height>, new: impl IntoIterator<Item = Span>) {
+    for Span { first, last } in new {
+        if below(spans, first).is_none_or(|known| known.last < last) {
+            spans.extract_if(first..=last, |_, inner| *inner <= last).for_each(drop);
+            spans.insert(first, last);
+        }
     }
 }
 

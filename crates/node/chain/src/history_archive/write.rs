@@ -5,11 +5,11 @@ use super::{
     file::{self, Entry, Index, Span},
 };
 use crate::{
-    Data, Error, History, Result, Sealed,
-    history::{pack::pack, window_of},
+    Data, Epochs, Error, History, Result, Sealed, Snapshot,
+    history::{pack, window_of},
 };
-use std::io;
-use stepwise_types::{Hash, Height, encode};
+use std::{io, ops::Range};
+use stepwise_types::{Block, Hash, Height, Receipts, Seal, encode};
 
 /// A file ends with the first seal at or after a multiple of this. So two followers write the same files.
 const FILE_BLOCKS: Height = 100;
@@ -21,14 +21,39 @@ impl Data {
     /// Takes one step towards archiving the blocks that fill a file, or with `all` every sealed block. It says whether
     /// there may be more to do. A failure changes nothing, and is no reason to halt.
     pub fn archive_history(&self, all: bool) -> Result<bool> {
+        self.archive_below(self.history().end(), all, &self.epochs())
+    }
+
+    /// Archives every sealed block that restoring `snapshot` would erase, but none that its chain has given up.
+    pub fn archive_before_restoring(&self, snapshot: &Snapshot) -> Result<()> {
+        if self.history_archive().is_none() {
+            return Ok(());
+        }
+        let (history, epochs) = (self.history(), self.epochs_with(snapshot)?);
+        let mut end = history.end();
+        while let Some((header, seal)) = history.header_and_seal(end - 1)?.filter(|_| end > 1)
+            && !seal.is_some_and(|it| epochs.contradiction(&header).is_none() && epochs.verify(&header, &it))
+        {
+            end -= 1;
+        }
+        while self.archive_below(end, true, &epochs)? {}
+        Ok(())
+    }
+
+    fn archive_below(&self, end: Height, all: bool, epochs: &Epochs) -> Result<bool> {
         let (Some(archive), history) = (self.history_archive(), self.history()) else { return Ok(false) };
-        let (next, end) = (history.kept_from(), history.heights().end);
+        let _writing = archive.0.writing.lock();
+        let next = history.kept_from();
         // The first listing shows at once whether the archive can be used.
         archive.around(next)?;
-        if end <= if all { next } else { next.next_multiple_of(FILE_BLOCKS) } {
+        // Peers keep what the node lacks only for a while, so a gap must show at once.
+        let is_urgent = all || history.first().is_some_and(|first| first > next);
+        if end <= if is_urgent { next } else { next.next_multiple_of(FILE_BLOCKS) } {
             return Ok(false);
         }
-        archive.refresh()?;
+        if self.keep_lost(archive.refresh()?) {
+            return Ok(true);
+        }
         let mut missing = next;
         while let Some(span) =
             archive.around(missing)?[0].filter(|span| span.last >= missing && missing < end)
@@ -36,12 +61,47 @@ impl Data {
             missing = end.min(span.last + 1);
         }
         if missing > next {
-            archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), &self.epochs())?;
+            archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), epochs)?;
         } else {
-            missing = archive.add(self, next, all)?;
+            let run = Run::gather(&history, self.genesis().chain_id(), next..end)?;
+            let lacked = next + run.entries.len() as u64;
+            let has_ended = !run.is_full && lacked < end;
+            let is_due = run.is_full || has_ended || all;
+            match if is_due { archive.add(self, run, epochs)? } else { None } {
+                Some(span) => missing = span.last + 1,
+                None if has_ended => {
+                    // That leaves one of `archive_gaps`, for peers to fill.
+                    history.keep_from(history.next_whole(lacked));
+                    return Ok(true);
+                }
+                None => return Ok(false),
+            }
         }
         history.keep_from(missing);
-        Ok(missing > next)
+        self.note_archived(missing - 1);
+        Ok(true)
+    }
+
+    /// Archives blocks that peers gave, up to the last that has a seal, and gives its height.
+    pub(crate) fn archive_run(&self, run: Run) -> Result<Option<Height>> {
+        let Some(archive) = self.history_archive() else { return Ok(None) };
+        run.entries.last().iter().try_for_each(|last| self.check_agrees(&last.header))?;
+        let _writing = archive.0.writing.lock();
+        Ok(archive.add(self, run, &self.epochs())?.map(|span| span.last))
+    }
+
+    /// Forgets what is known of the archive, and lists all of it.
+    pub fn survey_archive(&self) -> Result<()> {
+        let Some(archive) = self.history_archive() else { return Ok(()) };
+        let _writing = archive.0.writing.lock();
+        self.keep_lost(archive.survey()?);
+        Ok(())
+    }
+
+    /// Goes back to a height that the archive has lost, and says whether it had passed that.
+    fn keep_lost(&self, lost: Option<Height>) -> bool {
+        let history = self.history();
+        lost.filter(|lost| *lost < history.kept_from()).inspect(|lost| history.keep_from(*lost)).is_some()
     }
 
     /// The blocks that the node's archive has yet to get, if it has one.
@@ -53,72 +113,104 @@ impl Data {
 
 /// Blocks in a row.
 #[derive(Default)]
-struct Run {
+pub(crate) struct Run {
     entries: Vec<Entry>,
     packed: Vec<Vec<u8>>,
-    is_full: bool,
+    bytes: usize,
+    /// Whether they fill a file.
+    pub is_full: bool,
 }
 
 impl Run {
-    /// The blocks from `first` on, until they fill a file or the history lacks the next.
-    fn gather(history: &History, chain_id: Hash, first: Height) -> Result<Self> {
-        let (mut run, mut bytes) = (Self::default(), 0);
-        for height in first.. {
-            let (Some(block), Some(receipts)) = (history.block(height)?, history.receipts(height)?) else {
-                break;
+    /// The blocks at `heights`, until they fill a file or the history lacks the next.
+    fn gather(history: &History, chain_id: Hash, heights: Range<Height>) -> Result<Self> {
+        let mut run = Self::default();
+        for height in heights {
+            let read = || {
+                let Some(block) = history.block(height)? else { return Ok(None) };
+                let seal = history.any_seal(&block.header)?;
+                Ok(history.receipts(height)?.map(|receipts| (block, receipts, seal)))
             };
-            let packed = pack(chain_id, &block.body, &receipts);
-            let is_linked = run.entries.last().is_none_or(|last| last.header.hash() == block.header.parent);
-            let packed = packed.filter(|it| is_linked && crate::history::pack::fits(it, &block.header));
-            let packed =
-                packed.ok_or_else(|| Error::Damaged(format!("the history's block {height} is damaged")))?;
-            let seal = history.any_seal(&block.header)?;
-            bytes += packed.len();
-            run.is_full =
-                seal.is_some() && (height >= first.next_multiple_of(FILE_BLOCKS) || bytes >= FILE_BYTES);
-            run.entries.push(Entry::new(block.header, seal, &packed));
-            run.packed.push(packed);
+            match read() {
+                Ok(Some((block, receipts, seal))) => run.push(chain_id, block, &receipts, seal)?,
+                Ok(None) => break,
+                Err(Error::Damaged(reason)) => {
+                    tracing::error!("{reason}, so the archive must get that block from a peer");
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
             if run.is_full {
                 break;
             }
         }
         Ok(run)
     }
+
+    /// Adds the next block.
+    pub fn push(
+        &mut self,
+        chain_id: Hash,
+        block: Block,
+        receipts: &Receipts,
+        seal: Option<Seal>,
+    ) -> Result<()> {
+        let Block { header, body } = block;
+        let (height, first) = (header.height, header.height - self.entries.len() as u64);
+        let is_linked = self.entries.last().is_none_or(|last| last.header.hash() == header.parent);
+        let packed = pack::pack(chain_id, &body, receipts).filter(|it| is_linked && pack::fits(it, &header));
+        let packed =
+            packed.ok_or_else(|| Error::Damaged(format!("the history's block {height} is damaged")))?;
+        self.bytes += packed.len();
+        self.is_full =
+            seal.is_some() && (height >= first.next_multiple_of(FILE_BLOCKS) || self.bytes >= FILE_BYTES);
+        self.entries.push(Entry::new(header, seal, &packed));
+        self.packed.push(packed);
+        Ok(())
+    }
 }
 
 impl HistoryArchive {
-    /// Writes the file that starts at `first`, if it is due. Gives the next height that the archive can get from `data`.
-    fn add(&self, data: &Data, first: Height, all: bool) -> Result<Height> {
+    /// Writes a file with the blocks of `run` up to the last that has a seal, if one has.
+    fn add(&self, data: &Data, run: Run, epochs: &Epochs) -> Result<Option<Span>> {
         let (history, chain_id) = (data.history(), data.genesis().chain_id());
-        let end = history.heights().end;
-        let Run { mut entries, packed, is_full } = Run::gather(&history, chain_id, first)?;
-        let lacked = first + entries.len() as u64;
-        let has_ended = !is_full && lacked < end;
+        let Run { mut entries, packed, .. } = run;
         while entries.pop_if(|entry| entry.seal.is_none()).is_some() {}
-        let last = match entries.last() {
-            Some(Entry { header, seal: Some(seal), .. }) if is_full || has_ended || all => {
-                Sealed { header: header.clone(), seal: seal.clone() }
-            }
-            _ => return Ok(if has_ended { history.next_whole(lacked) } else { first }),
-        };
+        let Some(Entry { header, seal: Some(seal), .. }) = entries.last() else { return Ok(None) };
+        let last = Sealed { header: header.clone(), seal: seal.clone() };
+        let (first, parent) = (entries[0].header.height, entries[0].header.parent);
         let span = Span { first, last: last.header.height };
 
+        // Its disk may have gone while the blocks were gathered.
+        if data.keep_lost(self.refresh()?) {
+            return Err(Error::Retry(format!("the archive {self:?} has just lost files")));
+        }
         let [below, above] = self.around(first)?;
-        if let Some(other) = below.or(above).map(|span| self.open(span)).transpose()?
-            && other.index.chain_id != chain_id
-        {
-            return Err(file::refuse(self.objects(), &other.span.name(), "is of another chain"));
+        let mut archive_first = self.around(0)?[1].map_or(first, |lowest| lowest.first.min(first));
+        if let Some(other) = below.or(above).map(|span| self.open(span)).transpose()? {
+            let refuse = |reason| Err(file::refuse(self.objects(), &other.span.name(), reason));
+            if other.index.chain_id != chain_id {
+                return refuse("is of another chain");
+            }
+            if other.span.last + 1 == first && other.hash_at(first - 1) != parent {
+                return refuse("is of another branch than the blocks that follow it");
+            }
+            archive_first = archive_first.min(other.index.archive_first);
         }
         let mut before = Vec::new();
         if below.is_none_or(|below| below.last + 1 < first) {
-            let earlier =
-                window_of(first).rev().skip(1).map_while(|height| history.header(height).transpose());
-            before = earlier.collect::<Result<_>>()?;
-            before.reverse();
+            let mut wanted = parent;
+            for height in window_of(first).rev().skip(1) {
+                let Some(header) = history.header(height).ok().flatten().filter(|it| it.hash() == wanted)
+                else {
+                    break;
+                };
+                wanted = header.parent;
+                before.insert(0, header);
+            }
         }
-        let epochs = data.epochs().reached_at(span.last).without_proposals(Some(&last));
+        let epochs = epochs.reached_at(span.last).without_proposals(Some(&last));
         let chain = encode(&(Vec::from_iter(epochs.handovers()), data.genesis()));
-        let archive_first = self.around(0)?[1].map_or(first, |lowest| lowest.first.min(first));
         let index = Index { chain_id, chain_file: Hash::of(&chain), archive_first, before, entries };
         self.create(&chain_file_name(index.chain_file), chain)?;
         self.create(&span.name(), index.file(&packed[..index.entries.len()].concat()))?;
@@ -127,11 +219,8 @@ impl HistoryArchive {
         self.chain(index.chain_file)?;
         self.note([span]);
         self.vouched(span.last, Some(&last.header), &epochs)?;
-        if below.is_some_and(|below| below.last + 1 < first) {
-            tracing::error!("{}, and so does this node", self.gap(first - 1));
-        }
         tracing::info!(first, last = span.last, "archived blocks");
-        Ok(span.last + 1)
+        Ok(Some(span))
     }
 
     fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {

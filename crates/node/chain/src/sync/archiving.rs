@@ -15,26 +15,7 @@ const RENEWAL: Duration = Duration::from_secs(2);
 /// How often the download is tried. Each attempt goes on from the one before.
 const ATTEMPTS: u32 = 10;
 
-/// How long an archive of the history is left alone after a failure.
-const REST: Duration = Duration::from_secs(10);
-
 impl Peers {
-    /// Keeps copying the node's blocks to its archive of the history, if it has one.
-    pub async fn archive_history(&self, data: &Data) -> Infallible {
-        while let Some(blocks) = data.unarchived_blocks() {
-            let data = data.clone();
-            match self.blocking(move |_| data.archive_history(false)).await {
-                Ok(true) => {}
-                Ok(false) => self.host().sleep(RENEWAL).await,
-                Err(error) => {
-                    tracing::error!(blocks, "blocks cannot be archived, and so are not pruned: {error}");
-                    self.host().sleep(REST).await;
-                }
-            }
-        }
-        std::future::pending().await
-    }
-
     /// Keeps asking the peers to lease the state that the node is to archive next. They do so once they reach it.
     pub async fn reserve_archives(&self, data: &Data) -> Infallible {
         loop {

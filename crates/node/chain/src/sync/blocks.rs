@@ -13,7 +13,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use std::time::Duration;
-use stepwise_types::{Block, Header, Height, Receipts, Seal};
+use stepwise_types::{Block, Hash, Header, Height, Receipts, Seal};
 
 /// The blocks that are fetched ahead of the one being used.
 const PREFETCHED_BLOCKS: usize = 4;
@@ -98,7 +98,16 @@ impl Peers {
     /// The next finalized headers after `after`. The last has a seal, and every seal is checked. There are
     /// none if more than a third of the peers have nothing later, unless a later height is known to be final.
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
-        let from = after.height + 1;
+        self.headers_after(after.height, after.hash()).await
+    }
+
+    /// The same after the block that has this height and hash.
+    pub(super) async fn headers_after(
+        &self,
+        height: Height,
+        ours: Hash,
+    ) -> Result<Vec<(Header, Option<Seal>)>> {
+        let from = height + 1;
         let end = &self.end_of_epoch(from);
         if let Some((last, _)) = end {
             self.trace_back(last, from).await?;
@@ -111,7 +120,6 @@ impl Peers {
                 other => return Err(Miss::of(other, from)),
             };
             let _turn = checking.lock().await;
-            let (height, ours) = (after.height, after.hash());
             let (sealed, headers) = self.blocking(move |_| (seals_of_run(from, &headers), headers)).await;
             let sealed = sealed?;
             let last = sealed.last().cloned();

@@ -6,6 +6,7 @@
 //! each chunk below it. Nothing is stored or returned before its link to a seal is checked.
 
 mod agreement;
+mod archiver;
 mod archiving;
 mod blocks;
 mod branches;

@@ -1,5 +1,6 @@
 //! Packed blocks, and the archive of the history.
 
+use std::time::Duration;
 use stepwise_chain::{Data, Error, History, HistoryArchive, Options, Retention};
 use stepwise_fixtures::{
     chain::{CHAIN, LAST, Machine, advance, assert_state, honest, peers, saved, simulate},
@@ -203,6 +204,114 @@ fn blocks_that_a_state_sync_set_aside_are_archived_before_they_are_pruned() {
     assert_eq!(data.history().block(2), Ok(None));
     assert_whole(&data.whole_history(), 4);
     assert_names(check(&disk), "lacks blocks 5 to 100");
+}
+
+fn fill_from(data: &Data, upstream: &Data) -> Result<(), Error> {
+    simulate(0, async |host| peers(host, [honest(host, upstream)]).fill_archive(data).await)
+}
+
+#[test]
+fn peers_fill_as_much_of_a_gap_as_they_have_and_the_rest_is_counted() {
+    let (data, disk) = archived(&[4]);
+    data.restore(&saved(110).1, false).unwrap();
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    let late = Machine::at(0).open().unwrap();
+    late.restore(&saved(100).1, false).and_then(|_| advance(&late, LAST)).unwrap();
+    assert!(fill_from(&data, &late).unwrap_err().to_string().contains("blocks 5 to 100"));
+    assert_eq!(data.archive_gap_blocks(), Some(96));
+
+    fill_from(&data, &Machine::at(LAST).open().unwrap()).unwrap();
+    assert_eq!((data.archive_gap_blocks(), check(&disk)), (Some(0), Ok((1, LAST))));
+    assert_whole(&data.whole_history(), LAST);
+}
+
+/// Runs the follower's own task for a simulated minute.
+fn run_archiver(data: &Data, upstream: Option<&Data>) {
+    simulate(0, async |host| {
+        let peers = peers(host, upstream.map(|it| honest(host, it)));
+        host.timeout(Duration::from_secs(60), peers.archive_history(data)).await;
+    });
+}
+
+#[test]
+fn a_block_that_was_damaged_while_it_waited_is_archived_from_a_peer() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    advance(&follower(&machine, &disk), LAST).unwrap();
+    let name = format!("bodies-{:020}.log", 7);
+    let mut bytes = machine.history.read(&name).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    machine.history.replace(&name, &bytes).unwrap();
+    let data = follower(&machine, &disk);
+    assert_eq!(data.history().block(7), Ok(None));
+    run_archiver(&data, Some(&Machine::at(LAST).open().unwrap()));
+    assert_eq!(check(&disk), Ok((1, 100)));
+}
+
+#[test]
+fn a_gap_that_another_writer_fills_is_served() {
+    let (data, disk) = archived(&[4]);
+    data.restore(&saved(100).1, false).unwrap();
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    archive_and_prune(&follower(&Machine::at(LAST), &disk), true).unwrap();
+    run_archiver(&data, None);
+    assert_whole(&data.whole_history(), LAST);
+}
+
+#[test]
+fn nothing_is_written_or_pruned_while_the_archives_disk_is_away() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    let data = follower(&machine, &disk);
+    advance(&data, 100).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    let away = disk.copy();
+    away.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+    advance(&data, LAST).unwrap();
+    let assert_waits = |data: &Data| {
+        assert!(archive_and_prune(data, true).unwrap_err().to_string().contains("is its disk mounted?"));
+        assert!(disk.list().unwrap().is_empty() && data.history().block(101).unwrap().is_some());
+    };
+    assert_waits(&data);
+    drop(data);
+    let data = follower(&machine, &disk);
+    assert_waits(&data);
+    assert!(matches!(data.whole_history().block(5), Err(Error::Retry(_))));
+
+    away.list().unwrap().iter().for_each(|name| disk.replace(name, &away.read(name).unwrap()).unwrap());
+    archive_and_prune(&data, true).unwrap();
+    assert_eq!(check(&disk), Ok((1, LAST)));
+}
+
+#[test]
+fn archiving_goes_on_once_a_file_of_another_branch_is_moved_away() {
+    let (_, disk) = archived(&[100]);
+    forge(&disk, FIRST_FILE, 100);
+    let data = follower(&Machine::at(LAST), &disk);
+    assert_names(archive_and_prune(&data, true), FIRST_FILE);
+    disk.remove(FIRST_FILE).unwrap();
+    archive_and_prune(&data, true).unwrap();
+    assert_eq!(check(&disk), Ok((1, LAST)));
+}
+
+#[test]
+fn the_loss_of_the_oldest_file_outlasts_restarts_and_later_files() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    let archive_until = |end| {
+        let data = follower(&machine, &disk);
+        advance(&data, end).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    };
+    [100, 110].into_iter().for_each(archive_until);
+    disk.remove(FIRST_FILE).unwrap();
+    archive_until(LAST);
+    assert_names(check(&disk), "lacks blocks 1 to 100");
+}
+
+#[test]
+fn a_restore_archives_a_history_that_was_set_aside() {
+    let (machine, disk) = (Machine::at(100), MemDisk::new());
+    machine.history.replace("installing", b"damaged").unwrap();
+    let data = follower(&machine, &disk);
+    assert_eq!((data.history().first(), data.history().last()), (None, Some(100)));
+    data.archive_before_restoring(&saved(110).1).unwrap();
+    assert_eq!(check(&disk), Ok((1, 100)));
 }
 
 #[test]
