@@ -86,6 +86,25 @@ def test_a_bank_outlives_its_keys(tmp_path, hsm):
     assert genesis["member_keys"] == [{"member": net.bank, "keys": [rescue]}]
 
 
+def test_an_import_revives_no_revoked_key_and_no_removed_member(devnet, tmp_path):
+    robbed, removed = (devnet.run("keys", "show", f"net/keys/{it}.key")["public"][0] for it in [0, 1])
+    [new] = devnet.run("keys", "new", "--out=next")["public"]
+    devnet.run("tx", "send", calls.open_account("left"), "--key=net/keys/1.key")
+    devnet.run("keys", "add", new, "--key=net/keys/0.key")
+    devnet.run("keys", "revoke", robbed, "--key=next/0.key", "--member", robbed)
+    devnet.run("upgrade", "members", "--remove", removed, "--key=net/operators")
+    height = devnet.run("status")["height"]
+    devnet.status_when("later blocks", lambda status: status["height"] > height + 3)
+    devnet.run("snapshot", "save", "--out=last")
+    rows = stepwise("export", "--snapshot=last", cwd=tmp_path)
+    assert {row["member"]: row["keys"] for row in rows if "member" in row} == {robbed: [new], removed: []}
+    for form in ["jsonl", "csv"]:
+        file = tmp_path / f"rows.{form}"
+        file.write_text(attempt("export", "--snapshot=last", "--format", form, cwd=tmp_path).stdout)
+        refused = attempt("genesis", "import", file, "--out=again", cwd=tmp_path)
+        assert (refused.returncode, "has changed its keys" in refused.stderr) == (1, True), refused.stderr
+
+
 def test_a_card_is_signed_in_an_hsm_and_mistakes_are_named(tmp_path, hsm, monkeypatch):
     card = ["ceremony", "card", "--name=first", "--address=127.0.0.1:7701", "--out=keys"]
     stepwise(*card, "--operator-key=hsm.key", cwd=tmp_path)

@@ -1,6 +1,7 @@
 //! Prints a state's rows.
 
 pub(crate) mod balances;
+pub(crate) mod members;
 pub(crate) mod sheet;
 mod unfinished;
 
@@ -64,7 +65,7 @@ pub fn export_snapshot(
     exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }
 
-/// Writes every account, every hold and then the money in pots to `out`, and returns the number of rows. Only its last write ends
+/// Writes every account, every hold, the money in pots and then [`members`] to `out`, and returns the number of rows. Only its last write ends
 /// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
@@ -81,9 +82,11 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let mut total = 0;
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
+    let members = members::Members::of(state);
     let render = |rows: Vec<String>| {
         let (mut text, mut ends) = (Vec::new(), Vec::new());
         for row in rows {
+            members.note(&row);
             match format {
                 Format::JsonLines => append_line(&mut text, &row),
                 Format::JsonArray => text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes())),
@@ -141,6 +144,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
             })
         }
     });
+    let scanned = scanned.and_then(|()| write(render(members.rows())?));
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
     let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
     scanned.and(finished.map_err(failed()))?;

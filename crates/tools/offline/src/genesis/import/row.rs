@@ -1,5 +1,6 @@
 //! The fields of a row, and the checks that do not depend on the file's format.
 
+use crate::export::members::{MEMBER, NOT_IMPORTED};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 use std::{borrow::Cow, fmt};
@@ -68,7 +69,10 @@ impl<'a> Values<'a> {
         let mut values = Self::default();
         let mut seen = [false; 6];
         for (name, raw) in pairs {
-            let field = Field::named(&name).ok_or_else(|| unknown("field", &name))?;
+            let field = Field::named(&name).ok_or_else(|| match &*name {
+                MEMBER => NOT_IMPORTED.to_owned(),
+                name => unknown("field", name),
+            })?;
             if std::mem::replace(&mut seen[field as usize], true) {
                 return Err(format!("`{}` appears twice", field.name()));
             }

@@ -10,7 +10,10 @@ use super::{
 };
 use crate::{
     Error,
-    export::sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
+    export::{
+        members::{MEMBER, NOT_IMPORTED},
+        sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
+    },
 };
 use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
@@ -243,6 +246,9 @@ impl Table {
                 }
                 Column::Guarded => guarded = cell.text,
                 Column::Blank if cell.text.trim().is_empty() => {}
+                Column::Blank if cell.text.contains(&format!("\"{MEMBER}\":")) => {
+                    return Err(NOT_IMPORTED.to_owned());
+                }
                 Column::Blank => {
                     return Err(format!(
                         "cell {} holds {}, which belongs to no field; quote a value that contains {:?}",
