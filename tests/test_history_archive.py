@@ -154,6 +154,9 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
     archive.write(name, original[:-1])
     all_fail_with(name)
 
+    # A restore that stops short leaves what an interrupted one does.
+    archive.remove(name)
+    assert passes(*restore)["archive"]["last_height"] < int(name[21:41])
     archive.write(name, original)
     last = passes(*check)["last_height"]
     assert len(passes(*verify)["migrations"]) == 1

@@ -92,7 +92,7 @@ def test_an_import_revives_no_revoked_key_and_no_removed_member(devnet, tmp_path
     devnet.run("tx", "send", calls.open_account("left"), "--key=net/keys/1.key")
     devnet.run("keys", "add", new, "--key=net/keys/0.key")
     devnet.run("keys", "revoke", robbed, "--key=next/0.key", "--member", robbed)
-    devnet.run("upgrade", "members", "--remove", removed, "--key=net/operators")
+    devnet.run("upgrade", "remove-members", removed, "--key=net/operators")
     height = devnet.run("status")["height"]
     devnet.status_when("later blocks", lambda status: status["height"] > height + 3)
     devnet.run("snapshot", "save", "--out=last")

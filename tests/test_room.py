@@ -86,6 +86,8 @@ def test_a_conversion_of_every_byte_and_a_second_backup_take_little_room(folder)
     home = Path(nodes[0]["home"])
     assert size(home, own=True) == size(home), "validators that are seeded together share no file"
     stepwise("snapshot", "restore", "second", "--home", home, "--discard-newer", cwd=folder)
+    assert size(home, own=True) == size(home), "a node shares no file with its backup"
+    stepwise("snapshot", "restore", "second", "--home", home, "--link", cwd=folder)
     assert size(home, own=True) < state / 1000
 
 

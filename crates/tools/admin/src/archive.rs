@@ -1,9 +1,13 @@
 //! Checks an archive of the history, and brings a restored node up to its end.
 
-use crate::{Exit, snapshot::persevere};
+use crate::{
+    Exit,
+    snapshot::{persevere, storage_as_last_run},
+};
 use anyhow::Result;
 use std::path::Path;
 use stepwise_chain::{CheckedArchive, Data, Error, HistoryArchive, Peers};
+use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_types::{Hash, Header, Height};
@@ -45,6 +49,22 @@ fn as_failed_check(error: Error) -> anyhow::Error {
         Error::Damaged(reason) => Exit::CheckFailed(reason).into(),
         error => error.into(),
     }
+}
+
+/// The data of a locked home, if it is sound and stands at one of the `checked` blocks, as after an interrupted
+/// [`replay`].
+pub fn begun_replay(archive: &HistoryArchive, checked: &CheckedArchive, home: &Home) -> Result<Option<Data>> {
+    let storage = storage_as_last_run(home)?;
+    if stepwise_node::recorded_halt(&*storage.home).is_some() {
+        return Ok(None);
+    }
+    let Ok(data) = Data::open(storage.disks, home.genesis(), storage.runtimes, storage.options) else {
+        return Ok(None);
+    };
+    let heights = checked.first_height..=checked.last_height;
+    let Some(state) = data.state().filter(|it| heights.contains(&it.height())) else { return Ok(None) };
+    let archived = check(archive, checked.chain_id, (Some(state.height()), Some(state.height())))?;
+    Ok((archived.last_hash == state.header().hash()).then_some(data))
 }
 
 /// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Gives the last header.

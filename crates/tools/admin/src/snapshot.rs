@@ -104,7 +104,7 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
 }
 
 /// The home's storage, with the archive that its node last ran with. A flag or a variable may have named that.
-fn storage_as_last_run(home: &Home) -> Result<Storage> {
+pub(crate) fn storage_as_last_run(home: &Home) -> Result<Storage> {
     let mut storage = home.storage()?;
     if let Some((location, _)) = storage.disks.noted_archive().with_context(archive_first)? {
         let objects = stepwise_objects::open(&location, home.dir()).with_context(archive_first)?;

@@ -42,7 +42,7 @@ pub use genesis::{
 pub use ledger::lookup::look_up;
 pub use meter::Meter;
 pub use migrate::{
-    Migrated, migrate,
+    MigrateOptions, Migrated, migrate,
     one_shot::{Converted, Heavy},
     overruled::{Overruled, overruled},
     totals::{AssetChange, Money, Total, Totals},

@@ -25,19 +25,36 @@ impl Store {
     pub(crate) fn make_room(&self) -> Result<()> {
         while self.is_short_of_room()? {
             let (leaving, before) = (self.emptiest(self.free_bytes()? / 4 * 3), self.free_bytes()?);
-            self.write(|segments| {
-                segments.heads.retain(|_, number| !leaving.contains(number));
-                Ok(())
-            })?;
-            while leaving.iter().any(|it| self.shared.latest.read().manifest.segments.contains_key(it)) {
-                let ((tree, note), segments) = (self.latest(), leaving.clone());
-                let all = Cleaning { segments, share_per_million: 1_000_000, moved_bytes: MOVED_BYTES };
-                *tree.origin.write() = [all, Cleaning::default()];
-                self.commit(&tree.tidy()?, &note)?;
-            }
+            self.empty_segments(&leaving)?;
             if self.free_bytes()? <= before {
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// The same, until its files are at most a fifth larger than what is live in them.
+    pub fn compact(&self) -> Result<()> {
+        while self.disk_bytes() > self.live_bytes() / 5 * 6 {
+            let before = self.disk_bytes();
+            self.empty_segments(&self.emptiest(self.free_bytes()? / 4 * 3))?;
+            if self.disk_bytes() >= before {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn empty_segments(&self, leaving: &[u32]) -> Result<()> {
+        self.write(|segments| {
+            segments.heads.retain(|_, number| !leaving.contains(number));
+            Ok(())
+        })?;
+        while leaving.iter().any(|it| self.shared.latest.read().manifest.segments.contains_key(it)) {
+            let ((tree, note), segments) = (self.latest(), leaving.to_vec());
+            let all = Cleaning { segments, share_per_million: 1_000_000, moved_bytes: MOVED_BYTES };
+            *tree.origin.write() = [all, Cleaning::default()];
+            self.commit(&tree.tidy()?, &note)?;
         }
         Ok(())
     }

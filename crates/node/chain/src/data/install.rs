@@ -164,7 +164,7 @@ impl Data {
         };
         if needed > room {
             return Err(Error::Refused(format!(
-                "the state needs {} MB, and the node's disk has room for {} MB. A large snapshot on the same file system needs none",
+                "the state needs {} MB, and the node's disk has room for {} MB. `snapshot restore --link` needs none for a large snapshot on the same file system",
                 needed.div_ceil(1_000_000),
                 room / 1_000_000
             )));

@@ -15,8 +15,8 @@ mod terms;
 pub use shown::Dispute;
 
 use crate::{
-    Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, disks::committed_state,
-    history::window_of, snapshot::is_finished,
+    Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, Storage,
+    disks::committed_state, history::window_of, snapshot::is_finished,
 };
 use archive::Archive;
 use leases::Leases;
@@ -113,6 +113,38 @@ impl Data {
     /// Opens a node's data and replays what a crash left unapplied. Empty disks, and those of an
     /// unfinished sync or restore, open without a state.
     pub fn open(disks: Disks, genesis: &Genesis, runtimes: Runtimes, options: Options) -> Result<Self> {
+        let (data, has_state) = Self::open_history(disks, genesis, runtimes, options)?;
+        if has_state {
+            let current = data.load(Store::open(data.0.disks.state.clone())?)?;
+            *data.0.current.write() = Some(current);
+            data.replay(&mut data.0.archive.lock())?;
+        }
+        Ok(data)
+    }
+
+    /// Archives and prunes the history of a node whose disk is too full to run a block. Nothing else may free that room.
+    pub fn make_room(Storage { disks, runtimes, options, .. }: Storage, genesis: &Genesis) -> Result<()> {
+        let (data, has_state) = Self::open_history(disks, genesis, runtimes, options)?;
+        let mut durable = Height::MAX;
+        if has_state {
+            durable = committed_state(&Store::open_read_only(data.0.disks.state.clone())?)?.1.height;
+        }
+        loop {
+            let (has_more, before) = (data.archive_history(true)?, data.0.history.disk_bytes());
+            data.0.history.prune_after(durable, Height::MAX)?;
+            if !has_more && data.0.history.disk_bytes() == before {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Opens all but the state, and says whether there is one.
+    fn open_history(
+        disks: Disks,
+        genesis: &Genesis,
+        runtimes: Runtimes,
+        options: Options,
+    ) -> Result<(Self, bool)> {
         let lock = disks.lock()?;
         let has_state = install::recover(&disks)?;
         let history = History::open(disks.history.clone(), options.retention)?;
@@ -143,12 +175,7 @@ impl Data {
         data.forget_fenced();
         data.forget_given_up()?;
         data.review(&mut data.0.archive.lock())?;
-        if has_state {
-            let current = data.load(Store::open(data.0.disks.state.clone())?)?;
-            *data.0.current.write() = Some(current);
-            data.replay(&mut data.0.archive.lock())?;
-        }
-        Ok(data)
+        Ok((data, has_state))
     }
 
     /// Reads the store's latest commit, and checks it against the history and the chain.

@@ -7,7 +7,7 @@ use super::Objects;
 use crate::{Epochs, Error, Result, history::pack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use std::{fmt::Display, io, ops::Range};
+use std::{collections::BTreeMap, fmt::Display, io, ops::Range};
 use stepwise_trust::Term;
 use stepwise_types::{Hash, Header, Height, Seal, encode};
 
@@ -18,6 +18,9 @@ const PREFIX_BYTES: u64 = 8 + 4 + 32;
 
 /// The most that an index or a packed block may take.
 pub const MAX_PART_BYTES: u32 = 64 << 20;
+
+/// A request also fetches the next blocks that fit in this. A quiet stretch would otherwise take a round trip for each.
+const AHEAD_BYTES: u64 = 1 << 20;
 
 /// The heights that a file holds, which are its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,6 +86,8 @@ pub struct File {
     offsets: Vec<u64>,
     /// The latest term that was known when its last seal passed.
     checked_in: Mutex<Option<Term>>,
+    /// Blocks that came with an earlier one, and have yet to be asked for and checked.
+    ahead: Mutex<BTreeMap<usize, Vec<u8>>>,
 }
 
 /// The error for a file that fails a check.
@@ -126,6 +131,7 @@ impl File {
             offsets: [start].into_iter().chain(ends).collect(),
             index,
             checked_in: Mutex::default(),
+            ahead: Mutex::default(),
         };
         let (entries, headers) = (&file.index.entries, Vec::from_iter(file.headers()));
         if !entries.iter().map(|entry| entry.header.height).eq(span.first..=span.last)
@@ -186,10 +192,22 @@ impl File {
     pub fn block(&self, objects: &dyn Objects, height: Height) -> Result<Vec<u8>> {
         let (name, entry, place) =
             (self.span.name(), self.entry(height), (height - self.span.first) as usize);
-        let (packed, _) = read(objects, &name, self.offsets[place]..self.offsets[place + 1])?;
+        let ahead = self.ahead.lock().remove(&place);
+        let packed = ahead.map_or_else(|| self.read_from(objects, place), Ok)?;
         if Hash::of(&packed) != entry.hash || !pack::fits(&packed, &entry.header) {
             return Err(refuse(objects, &name, format!("has been damaged or changed in block {height}")));
         }
         Ok(packed)
+    }
+
+    /// The bytes of the block at `place`. Those of the next few are kept.
+    fn read_from(&self, objects: &dyn Objects, place: usize) -> Result<Vec<u8>> {
+        let start = self.offsets[place];
+        let end = (self.offsets.partition_point(|end| *end <= start + AHEAD_BYTES) - 1).max(place + 1);
+        let (mut bytes, _) = read(objects, &self.span.name(), start..self.offsets[end])?;
+        let cut =
+            |next: usize| (next, bytes.split_off(bytes.len().min((self.offsets[next] - start) as usize)));
+        *self.ahead.lock() = (place + 1..end).rev().map(cut).collect();
+        Ok(bytes)
     }
 }

@@ -78,7 +78,7 @@ pub struct Snapshot {
     handovers: Vec<Handover>,
     /// Whether the folder is of height 0, which needs no seal.
     is_founding: bool,
-    /// Whether a home may share its files.
+    /// Whether a home may share its files. One bad sector would take a backup along with its node.
     pub(crate) shares: bool,
 }
 
@@ -110,7 +110,7 @@ impl Snapshot {
         }
         Ok(Self {
             is_founding: state.height() == 0,
-            shares: true,
+            shares: state.height() == 0,
             dir,
             runtimes,
             store,
@@ -129,6 +129,11 @@ impl Snapshot {
     /// The same, for homes that must each get a copy of their own.
     pub fn for_copies(self) -> Self {
         Self { shares: false, ..self }
+    }
+
+    /// The same, for a home that may share its files by hard links.
+    pub fn for_links(self) -> Self {
+        Self { shares: true, ..self }
     }
 
     /// Its folder.

@@ -106,6 +106,8 @@ impl Peers {
         self.download(lease, &store, &folder.history, Depth::Window, runtimes.clone(), progress).await?;
         let finish = move |peers: &Self| {
             crate::epochs::save(&peers.epochs(), &*folder.disks.history)?;
+            // It would otherwise keep all that has died since the first of its bases.
+            store.compact()?;
             let (tree, header) = committed_state(&store)?;
             let state = folder.history.open_state(runtimes, tree, header)?;
             folder.finish(&state)

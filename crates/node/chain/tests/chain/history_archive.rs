@@ -1,9 +1,9 @@
 //! Packed blocks, and the archive of the history.
 
-use std::time::Duration;
-use stepwise_chain::{Data, Error, History, HistoryArchive, Options, Retention};
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::{Data, Error, History, HistoryArchive, Options, Retention, Storage};
 use stepwise_fixtures::{
-    chain::{CHAIN, LAST, Machine, advance, assert_state, honest, peers, saved, simulate},
+    chain::{CHAIN, LAST, Machine, RUNTIMES, advance, assert_state, honest, peers, saved, simulate},
     objects::MemObjects,
 };
 use stepwise_state::{Disk, MemDisk};
@@ -312,6 +312,37 @@ fn a_restore_archives_a_history_that_was_set_aside() {
     assert_eq!((data.history().first(), data.history().last()), (None, Some(100)));
     data.archive_before_restoring(&saved(110).1).unwrap();
     assert_eq!(check(&disk), Ok((1, 100)));
+}
+
+#[test]
+fn a_full_disk_is_freed_once_the_archive_works() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    advance(&follower(&machine, &disk), 110).unwrap();
+    follower(&machine, &disk).store().unwrap().checkpoint().unwrap();
+    let make_room = || {
+        let retention = Retention { max_bytes: 0, min_blocks: 2 };
+        let options = Options { retention, history_archive: Some(MemObjects::archive(&disk)), archive: None };
+        let (home, disks) = (Arc::new(MemDisk::new()), machine.disks());
+        Data::make_room(Storage { home, disks, options, runtimes: RUNTIMES.clone() }, &CHAIN.genesis)
+    };
+    let first = || History::open_read_only(machine.disks().history).unwrap().first();
+    for full in [&machine.state, &machine.history] {
+        let used = full.list().unwrap().iter().map(|name| full.read(name).unwrap().len() as u64).sum();
+        full.set_capacity(Some(used));
+    }
+    disk.set_capacity(Some(0));
+    assert_eq!((make_room().is_ok(), first()), (false, Some(1)));
+    disk.set_capacity(None);
+    assert_eq!((make_room(), first(), check(&disk)), (Ok(()), Some(109), Ok((1, 110))));
+}
+
+#[test]
+fn small_blocks_in_a_row_are_fetched_by_one_request() {
+    let (data, disk) = archived(&[100, LAST]);
+    let history = data.whole_history();
+    history.block(1).unwrap();
+    disk.remove(FIRST_FILE).unwrap();
+    (2..=20).for_each(|height| assert_eq!(history.block(height).unwrap().unwrap(), CHAIN.block(height).0));
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use std::{fs, path::Path};
 use stepwise_chain::{Disks, Error, Snapshot};
-use stepwise_fixtures::chain::{CHAIN, MIGRATING, RUNTIMES, assert_state, genesis_folder, saved, unadopted};
+use stepwise_fixtures::chain::{
+    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, assert_state, genesis_folder, honest, peers, saved, simulate,
+    unadopted,
+};
 use tempfile::TempDir;
 
 fn check(dir: &Path) -> Result<(), Error> {
@@ -80,4 +83,19 @@ fn the_next_block_runs_on_a_snapshot_and_leaves_its_folder_alone() {
     assert_eq!(stepwise_types::receipts_hash(&snapshot.run(block).unwrap()), block.header.receipts_hash);
     assert_state(snapshot.state(), MIGRATING + 1);
     assert_state(Snapshot::open(dir.path(), RUNTIMES.clone()).unwrap().state(), MIGRATING);
+}
+
+#[test]
+fn a_snapshot_does_not_keep_the_dead_bytes_of_its_bases() {
+    let (mut _folder, mut last) = saved(4);
+    for height in [100, MIGRATING, LAST] {
+        let (dir, source) = (TempDir::new().unwrap(), Machine::at(height).open().unwrap());
+        last.lend_to(dir.path()).unwrap();
+        let next = simulate(0, async |host| {
+            peers(host, [honest(host, &source)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await
+        });
+        (_folder, last) = (dir, next.unwrap());
+        assert_state(last.state(), height);
+        assert!(last.store().disk_bytes() <= saved(height).1.store().disk_bytes() / 4 * 5);
+    }
 }

@@ -24,6 +24,9 @@ const LISTED_DIFFERENCES: usize = 1000;
 /// How often peers are asked for the disputed state, half a block time apart. They may not have it yet.
 const COMPARISONS: u32 = 6;
 
+/// How long a node with a full disk leaves its archive alone after a failure.
+const ARCHIVE_REST: Duration = Duration::from_secs(10);
+
 /// Wraps a role's work in a start and a halt.
 pub struct Runner {
     pub env: Arc<Env>,
@@ -147,6 +150,15 @@ impl Runner {
         let height = recorded_halt(&*self.env.storage.home).map_or(0, |halt| halt.height());
         self.life.tell(Event::Obstructed(Halt::Fault { height, reason, damaged: false }));
         while self.env.free_bytes() < MIN_FREE_BYTES {
+            if self.env.storage.options.history_archive.is_some() {
+                let genesis = self.env.genesis.clone();
+                if let Err(error) =
+                    self.env.on_disk(move |storage| Data::make_room(storage.clone(), &genesis)).await
+                {
+                    tracing::error!("blocks cannot be archived, and so are not pruned: {error}");
+                    self.env.host.sleep(ARCHIVE_REST).await;
+                }
+            }
             self.env.host.sleep(Duration::from_secs(1)).await;
         }
         self.life.tell(Event::Cleared);

@@ -7,7 +7,7 @@ use crate::{
 };
 use serde::Serialize;
 use std::{fmt::Display, path::PathBuf};
-use stepwise_offline::{CalibrateOptions, RehearseOptions, Uncorrected, VerifyOptions};
+use stepwise_offline::{CalibrateOptions, RehearseOptions, VerifyOptions};
 
 #[derive(clap::Args)]
 pub struct Migrate {
@@ -21,7 +21,7 @@ pub struct Migrate {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     #[command(flatten)]
-    uncorrected: Uncorrected,
+    options: stepwise_offline::MigrateOptions,
 }
 
 #[derive(clap::Args)]
@@ -52,8 +52,8 @@ pub struct Verify {
     options: VerifyOptions,
 }
 
-pub fn migrate(Migrate { snapshot, code, out, uncorrected }: Migrate, output: Output) -> anyhow::Result<()> {
-    let report = stepwise_offline::migrate(&snapshot, &read_code(&code)?, uncorrected, &out)?;
+pub fn migrate(Migrate { snapshot, code, out, options }: Migrate, output: Output) -> anyhow::Result<()> {
+    let report = stepwise_offline::migrate(&snapshot, &read_code(&code)?, options, &out)?;
     conclude(output, &report, report.passed, &report.problems)
 }
 

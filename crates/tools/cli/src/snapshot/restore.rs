@@ -16,6 +16,9 @@ pub struct Restore {
     /// Replace the node's data even if it has final blocks that the snapshot lacks, or is too damaged to tell
     #[arg(long)]
     discard_newer: bool,
+    /// Share a large state's files by hard links, which takes no room. One bad sector then damages the snapshot too
+    #[arg(long)]
+    link: bool,
     /// Then run every later block of the archive in this folder or at s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
@@ -35,11 +38,17 @@ impl Restore {
         let _lock = home.lock_as_owner()?;
         // Before the node's own data is given up.
         let snapshot = self.folder.open_checked()?;
+        let snapshot = if self.link { snapshot.for_links() } else { snapshot.for_copies() };
         let archive = self.archive.as_deref().map(archive::open).transpose()?;
         let (chain_id, next) = (home.genesis().chain_id(), snapshot.state().height() + 1);
         let checked =
             archive.as_ref().map(|it| archive::check(it, chain_id, (Some(next), None))).transpose()?;
-        let data = stepwise_admin::snapshot::restore(&home, &snapshot, self.discard_newer)?;
+        let begun = match archive.as_ref().zip(checked.as_ref()).filter(|_| !self.discard_newer) {
+            Some((archive, checked)) => archive::begun_replay(archive, checked, &home)?,
+            None => None,
+        };
+        let restore = || stepwise_admin::snapshot::restore(&home, &snapshot, self.discard_newer);
+        let data = begun.map_or_else(restore, Ok)?;
         let summary = Summary::of(&snapshot);
         let mut text = format!("{summary}\nRestored into {}.", self.home.display());
         if let Some((archive, checked)) = archive.as_ref().zip(checked.as_ref()) {

@@ -3,6 +3,7 @@
 use crate::Error;
 use clap::ValueEnum;
 use stepwise_engine::{Pause, State};
+use stepwise_types::Hash;
 
 /// A kind of thing that a successor chain starts without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -19,9 +20,11 @@ pub enum Dropped {
     Weight,
     /// A block time that a motion has set. The new chain has the one that it is founded with
     BlockTime,
+    /// The way back of a provisional upgrade, which becomes final
+    WayBack,
 }
 
-fn found_in(state: &State) -> Vec<(Dropped, String)> {
+fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     let (system, mut found) = (state.system(), Vec::new());
     let holds = &system.v2.holds;
     if holds.all {
@@ -34,8 +37,9 @@ fn found_in(state: &State) -> Vec<(Dropped, String)> {
             "the pause of the migration, whose conversion runs to its end".to_owned(),
         ));
     }
+    let pending = system.pending.as_ref().filter(|it| Some(it.upgrade.code_hash) != enacted);
     let changes = [
-        system.pending.as_ref().map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
+        pending.map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
         system.protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
         system.timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
         system.pending_roster().map(|it| format!("the change of roster at height {}", it.height)),
@@ -53,12 +57,16 @@ fn found_in(state: &State) -> Vec<(Dropped, String)> {
     if system.block_weight != state.last_params().block_weight {
         found.push((Dropped::Weight, format!("the block weight of {}", system.block_weight)));
     }
+    if let Some(way) = system.provisional() {
+        found.push((Dropped::WayBack, format!("the way back to {}", way.old_code)));
+    }
     found
 }
 
-/// Names each thing that a successor of `state` lacks. It refuses unless all their kinds are `allowed`.
-pub(super) fn check(state: &State, allowed: &[Dropped]) -> Result<Vec<String>, Error> {
-    let (mut kinds, names): (Vec<_>, Vec<_>) = found_in(state).into_iter().unzip();
+/// Names each thing that a successor of `state` lacks, which may start with other code `enacted`. It refuses unless
+/// all their kinds are `allowed`.
+pub(crate) fn check(state: &State, enacted: Option<Hash>, allowed: &[Dropped]) -> Result<Vec<String>, Error> {
+    let (mut kinds, names): (Vec<_>, Vec<_>) = found_in(state, enacted).into_iter().unzip();
     if kinds.iter().all(|kind| allowed.contains(kind)) {
         return Ok(names);
     }

@@ -43,7 +43,7 @@ impl SuccessorOptions {
         if self.correction.is_none() {
             self.uncorrected.check(state)?;
         }
-        dropped::check(state, &self.drop)
+        dropped::check(state, None, &self.drop)
     }
 }
 

@@ -44,18 +44,24 @@ pub struct Migrated {
     pub conversion: Converted,
 }
 
+/// What [`migrate`] does with what a genesis folder cannot hold.
+#[derive(Clone, Default, clap::Args)]
+pub struct MigrateOptions {
+    /// Go on although the new folder lacks these, which the operators have decided
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    pub drop: Vec<genesis::dropped::Dropped>,
+    /// What to do about an unfinished correction.
+    #[command(flatten)]
+    pub uncorrected: Uncorrected,
+}
+
 /// Converts every item of a snapshot with `code`, and writes the result as a genesis folder.
 ///
 /// If the snapshot is in mid-migration, `code` gets the items that the enacted converters fail on.
-pub fn migrate(
-    snapshot: &Path,
-    code: &[u8],
-    uncorrected: Uncorrected,
-    out: &Path,
-) -> Result<Migrated, Error> {
+pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path) -> Result<Migrated, Error> {
     let source = Snapshot::open(snapshot, crate::runtimes())?;
     let state = source.state();
-    uncorrected.check(state)?;
+    options.uncorrected.check(state)?;
     let logic = Logic::of(state)?.upgraded(crate::compile(code)?)?;
     if logic.migration.is_none() {
         let layout = state.system().layout;
@@ -66,6 +72,7 @@ pub fn migrate(
     if let Some(cause) = state.refuses_registers(logic.current.manifest())? {
         return Err(Error::Refused(cause));
     }
+    genesis::dropped::check(state, Some(logic.current.hash()), &options.drop)?;
     let folder = Folder::output(out)?;
     folder.require_space(ledger_bytes(state.tree()))?;
     let writer = Snapshot::create(folder.path())?;

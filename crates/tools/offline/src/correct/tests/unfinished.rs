@@ -94,7 +94,7 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
 
     let refusals = [
         from_snapshot(&snapshot, None, &SuccessorOptions::default(), &out).unwrap_err(),
-        migrate(&path, &module("marrow-v3"), Uncorrected::default(), &out).unwrap_err(),
+        migrate(&path, &module("marrow-v3"), Default::default(), &out).unwrap_err(),
     ];
     assert!(refusals.iter().all(|it| it.to_string().contains("is unfinished: 1 of")) && !out.exists());
     Uncorrected { skip_correction: true }.check(snapshot.state()).unwrap();

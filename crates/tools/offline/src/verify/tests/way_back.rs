@@ -50,3 +50,21 @@ async fn a_faulty_upgrade_passes_once_the_chain_has_returned_from_it() {
         assert!(audit.passed && audit.migrations[1].counts_close, "{name}: {audit}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_genesis_folder_drops_a_way_back_unasked() {
+    let mut chain = Chain::new();
+    chain.authorize_as(MARROW_V2, Mode::Provisional);
+    chain.sweep();
+    let (path, out) = (chain.save().await, chain.ledger.root.path().join("next"));
+    let snapshot = stepwise_chain::Snapshot::open(&path, crate::runtimes()).unwrap();
+    let migrate = |drop| {
+        let options = crate::MigrateOptions { drop, ..Default::default() };
+        crate::migrate(&path, &crate::fixture::module("marrow-v3"), options, &out)
+    };
+    let successor = crate::from_snapshot(&snapshot, None, &Default::default(), &out);
+    for refusal in [successor.unwrap_err(), migrate(Vec::new()).unwrap_err()] {
+        assert!(refusal.to_string().contains("--drop way-back"), "{refusal}");
+    }
+    assert!(migrate(vec![crate::Dropped::WayBack]).unwrap().passed);
+}
