@@ -5,6 +5,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Decision |
 |---|---|
+| [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
 | [lazy-or-scheduled.md](decisions/lazy-or-scheduled.md) | Convert items both on access and by a sweep |
 | [fold.md](decisions/fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
 | [correction.md](decisions/correction.md) | Correct a wrong conversion by operators' calls that are computed from the ledger of H-1 |
@@ -194,6 +195,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [archive-check-misses-first-files.md](bugs/checks/archive-check-misses-first-files.md) | `archive check` passed without the oldest files |
 | [build-hash-follows-cargo-config.md](bugs/checks/build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
 | [chaos-passes-missed-aim.md](bugs/checks/chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
 | [diff-passes-damaged-state.md](bugs/checks/diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
@@ -391,8 +393,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [genesis-drops-decisions.md](bugs/import/genesis-drops-decisions.md) | Genesis folders dropped operators' decisions in silence |
 | [import-guesses-amounts.md](bugs/import/import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
 | [import-padded-split-number.md](bugs/import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
+| [import-revives-revoked-key.md](bugs/import/import-revives-revoked-key.md) | Export and import revived a revoked key |
 | [known23-killed-export-imports.md](bugs/import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
 | [import-keeps-escapes-and-guards.md](bugs/import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
 | [import-split-number-in-a-short-row.md](bugs/import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
@@ -575,16 +579,29 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [archive-copies-damage.md](bugs/storage/archive-copies-damage.md) | A follower archived a damaged state in silence |
 | [archive-damage-halts-follower.md](bugs/storage/archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
+| [archive-disk-unmounted.md](bugs/storage/archive-disk-unmounted.md) | A follower archived beneath a mount point |
 | [archive-serves-lost-branch.md](bugs/storage/archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
+| [archive-stops-at-lost-found.md](bugs/storage/archive-stops-at-lost-found.md) | `lost+found` stopped an archive |
+| [archive-stuck-after-loss.md](bugs/storage/archive-stuck-after-loss.md) | Moving abandoned files away did not restart the archive |
 | [archive-unusable-after-next-upgrade.md](bugs/storage/archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
+| [archived-feed-times-out.md](bugs/storage/archived-feed-times-out.md) | A quiet stretch of the archived feed could not be read |
 | [bad-sector-halts-for-good.md](bugs/storage/bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
 | [cut-in-short-cut-erases-history.md](bugs/storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
+| [damaged-block-gaps-archive.md](bugs/storage/damaged-block-gaps-archive.md) | A flipped bit left a gap in the archive |
 | [failed-writes-end-the-process.md](bugs/storage/failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
+| [filled-gap-stays-pruned.md](bugs/storage/filled-gap-stays-pruned.md) | A follower denied blocks that its archive had |
 | [founding-on-damaged-genesis.md](bugs/storage/founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
+| [full-archiver-never-resumes.md](bugs/storage/full-archiver-never-resumes.md) | A follower waited for room that only it could make |
 | [gap-fills-disk.md](bugs/storage/gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
+| [killed-archive-restore-is-refused.md](bugs/storage/killed-archive-restore-is-refused.md) | A killed `restore --archive` could not be run again |
 | [known13-kill-in-short-cut.md](bugs/storage/known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
 | [known29-damaged-blocks-on-all.md](bugs/storage/known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
+| [nightly-backup-outgrows-disk.md](bugs/storage/nightly-backup-outgrows-disk.md) | Incremental backups grew until they could not be restored |
 | [old-history-damage-wipes-node.md](bugs/storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [replaced-disk-gaps-archive.md](bugs/storage/replaced-disk-gaps-archive.md) | A new disk left a gap in the archive |
+| [restore-erases-unarchived-blocks.md](bugs/storage/restore-erases-unarchived-blocks.md) | A restore erased blocks that the archive lacked |
+| [restore-leaves-archive-gap.md](bugs/storage/restore-leaves-archive-gap.md) | A restore left a gap that upstream could fill |
+| [restore-links-backup.md](bugs/storage/restore-links-backup.md) | A restored node shared its files with its backup |
 | [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |

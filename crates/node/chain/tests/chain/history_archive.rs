@@ -206,6 +206,13 @@ fn blocks_that_a_state_sync_set_aside_are_archived_before_they_are_pruned() {
     assert_names(check(&disk), "lacks blocks 5 to 100");
 }
 
+/// It leaves out the seals, since the headers that came with a snapshot have none.
+fn assert_serves_every_block(data: &Data) {
+    for height in 1..=LAST {
+        assert_eq!(data.whole_history().block(height).unwrap().as_ref(), Some(&CHAIN.block(height).0));
+    }
+}
+
 fn fill_from(data: &Data, upstream: &Data) -> Result<(), Error> {
     simulate(0, async |host| peers(host, [honest(host, upstream)]).fill_archive(data).await)
 }
@@ -222,7 +229,7 @@ fn peers_fill_as_much_of_a_gap_as_they_have_and_the_rest_is_counted() {
 
     fill_from(&data, &Machine::at(LAST).open().unwrap()).unwrap();
     assert_eq!((data.archive_gap_blocks(), check(&disk)), (Some(0), Ok((1, LAST))));
-    assert_whole(&data.whole_history(), LAST);
+    assert_serves_every_block(&data);
 }
 
 /// Runs the follower's own task for a simulated minute.
@@ -254,7 +261,7 @@ fn a_gap_that_another_writer_fills_is_served() {
     advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
     archive_and_prune(&follower(&Machine::at(LAST), &disk), true).unwrap();
     run_archiver(&data, None);
-    assert_whole(&data.whole_history(), LAST);
+    assert_serves_every_block(&data);
 }
 
 #[test]
