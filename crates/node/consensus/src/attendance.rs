@@ -25,6 +25,8 @@ struct Signs {
     voted_at: Option<Duration>,
     word: Option<Word>,
     has_remote_witness: bool,
+    /// When it last said that its witness does not answer.
+    unwitnessed_at: Option<Duration>,
 }
 
 pub struct Attendance {
@@ -64,6 +66,15 @@ impl Attendance {
         self.signs.lock()[validator].has_remote_witness = is_remote;
     }
 
+    pub fn lacks_witness(&self, validator: usize) {
+        self.signs.lock()[validator].unwitnessed_at = Some(self.host.elapsed());
+    }
+
+    /// The connected validators that keep saying so.
+    pub fn unwitnessed(&self) -> BTreeSet<PublicKey> {
+        self.of_connected(|signs| signs.unwitnessed_at.filter(|at| self.is_recent(*at))).into_keys().collect()
+    }
+
     /// How many others last said that their witness is on another machine.
     pub fn remotely_witnessed(&self) -> usize {
         self.signs.lock().iter().filter(|signs| signs.has_remote_witness).count()
@@ -71,9 +82,12 @@ impl Attendance {
 
     /// A validator calls the roll for as long as it is not informed.
     fn still_holds(&self, word: &Word) -> bool {
+        word.standing == Standing::Informed || self.is_recent(word.at)
+    }
+
+    fn is_recent(&self, called_at: Duration) -> bool {
         let timeouts = self.pacer.timeouts();
-        word.standing == Standing::Informed
-            || self.host.elapsed() <= word.at + timeouts.silence + timeouts.last_roll_call
+        self.host.elapsed() <= called_at + timeouts.silence + timeouts.last_roll_call
     }
 
     /// How many more validators are connected than a quorum needs.

@@ -21,6 +21,8 @@ pub enum Wait {
     Needed(BTreeSet<PublicKey>),
     /// Its witness does not answer, for this reason.
     Witness(String),
+    /// The quorum needs these validators, whose witnesses do not answer.
+    Unwitnessed(BTreeSet<PublicKey>),
     /// Another process has used its mark, so this run must end.
     Superseded,
     /// It is not a validator of the present epoch.
@@ -112,6 +114,12 @@ impl Wait {
                 names(silent)
             ),
             Self::Witness(reason) => write!(f, "it does not vote until its witness can be used: {reason}"),
+            Self::Unwitnessed(others) => write!(
+                f,
+                "it waits for validators that cannot reach their witnesses{}. Start those witnesses, or mend the links \
+                 to them",
+                names(others)
+            ),
             Self::Superseded => write!(
                 f,
                 "another process has used this validator's mark: this one was resumed from a snapshot, or the \

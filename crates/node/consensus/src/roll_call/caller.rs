@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use stepwise_signer::{Answer, Sight, Signer, Standing};
+use stepwise_signer::{Answer, Sight, Signer, Standing, Trouble};
 use stepwise_types::{Height, PublicKey, encode};
 use tokio::sync::watch;
 
@@ -190,7 +190,9 @@ impl Caller {
         });
         let Some(call) = call else { return };
         let old = (!self.requires_marks).then_some(Message::OldCall { nonce: call.nonce });
-        for message in [Message::Call(call)].into_iter().chain(old) {
+        let is_down = gate.read(|signer| matches!(signer.trouble(), Some(Trouble::Unreachable(_))));
+        let excuse = is_down.then_some(Message::WitnessIsDown);
+        for message in excuse.into_iter().chain([Message::Call(call)]).chain(old) {
             link.broadcast(encode(&message).into());
         }
         // On a stalled chain nothing else would bring simplex to the latest view.
@@ -276,6 +278,7 @@ impl Caller {
             Ok(Message::Restarted(reply)) => self.take_old(peer, index, reply, None),
             Ok(Message::Doubtful(reply)) => self.take_old(peer, index, reply, Some(Standing::Unmarked)),
             Ok(Message::LostRecord) => attendance.said(index, Standing::Unmarked),
+            Ok(Message::WitnessIsDown) => attendance.lacks_witness(index),
             Ok(Message::Stopped) => attendance.abstains(index),
             Ok(_) => {}
             Err(_) => tracing::debug!(%peer, "ignored a malformed roll call"),

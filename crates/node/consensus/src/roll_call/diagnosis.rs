@@ -35,8 +35,12 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
     let is_new = committee.term().number() == 0
         && progress.certificates().highest().next().is_none()
         && gate.read(Signer::complete_from).is_none();
+    let unwitnessed = &attendance.unwitnessed() & &unmarked;
+    let unmarked = &unmarked - &unwitnessed;
     if unmarked.len() > committee.faults() {
         Some(if is_new { Wait::Unfounded(unmarked) } else { Wait::Unmarked(unmarked) })
+    } else if uninformed.len() > committee.faults() && !unwitnessed.is_empty() {
+        Some(Wait::Unwitnessed(unwitnessed))
     } else if uninformed.len() > committee.faults() {
         Some(if silent.is_empty() { Wait::LostRecords(uninformed) } else { Wait::Silent(silent) })
     } else if unmarked.contains(&identity) && !silent.is_empty() && !is_new {

@@ -38,6 +38,8 @@ pub enum Message {
     },
     Call(Call),
     Reply(Reply),
+    /// Goes with the call of a validator that shows no mark only because its witness does not answer.
+    WitnessIsDown,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -237,15 +237,12 @@ fn known_issue_a_validator_counts_the_remote_witness_of_a_peer_that_connects_lat
 }
 
 #[test]
-#[should_panic(expected = "known issue: unreachable witnesses are called lost marks")]
-fn known_issue_peers_whose_witnesses_are_down_are_not_said_to_have_lost_their_marks() {
+fn peers_whose_witnesses_are_down_are_not_said_to_have_lost_their_marks() {
     run_started(7, 4, async |cluster| {
         cluster.nodes[..2].iter().for_each(|node| node.behaviour.lock().is_witness_down = true);
         cluster.sleep(2 * MINUTE).await;
-        let wait = cluster.nodes[3].status().unwrap().wait.map(|it| it.to_string()).unwrap_or_default();
-        assert!(
-            !wait.contains("lost their marks"),
-            "known issue: unreachable witnesses are called lost marks"
-        );
+        cluster.assert_waits(2..4, Wait::Unwitnessed, 0..2);
+        cluster.nodes[0].behaviour.lock().is_witness_down = false;
+        cluster.advance(2).await;
     });
 }
