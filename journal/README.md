@@ -122,6 +122,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [review-findings.md](decisions/review-findings.md) | A model's reading of code that it had not written |
 | [review-of-0.5.md](decisions/review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
 | [review-of-changed-tests.md](decisions/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
+| [changed-tests-forks.md](decisions/changed-tests-forks.md) | Tests that changed with the rules for words and marks |
 | [contradictions.md](decisions/contradictions.md) | A model's list of places where the manual contradicted itself |
 | [dependencies-runtime.md](decisions/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
@@ -509,6 +510,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [half-led-home-never-halts.md](bugs/recovery/half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
 | [kept-block-not-spread.md](bugs/recovery/kept-block-not-spread.md) | A recovery spread without its kept block |
 | [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
+| [kept-block-runs-expired-payment.md](bugs/recovery/kept-block-runs-expired-payment.md) | A kept block ran a payment that had expired (K29) |
+| [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
+| [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
 | [known25-protocol-3-unpinned.md](bugs/recovery/known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
 | [known26-testimony-memory.md](bugs/recovery/known26-testimony-memory.md) | A testimony took many times its blocks in memory |
 | [loss-across-a-term.md](bugs/recovery/loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
@@ -572,6 +576,16 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
 | [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
 | [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | A truthful word dropped a joined validator's floor |
+| [unreachable-witnesses-called-lost-marks.md](bugs/restarts/unreachable-witnesses-called-lost-marks.md) | Unreachable witnesses were reported as lost marks (K41) |
+| [silent-upstream-hides-follower-from-vouch.md](bugs/restarts/silent-upstream-hides-follower-from-vouch.md) | One silent upstream node kept a follower from stopping a false word |
+| [follower-cannot-stop-vouch-after-recovery.md](bugs/restarts/follower-cannot-stop-vouch-after-recovery.md) | A follower could not stop a word for a backup from before a recovery |
+| [client-cannot-stop-vouch.md](bugs/restarts/client-cannot-stop-vouch.md) | No client could stop a false word |
+| [vouch-overrules-a-joiners-mark.md](bugs/restarts/vouch-overrules-a-joiners-mark.md) | A word made a rejoined backup's record intact (K21) |
+| [release-succeeds-without-erasing.md](bugs/restarts/release-succeeds-without-erasing.md) | `node release` succeeded in the wrong memory folder |
+| [move-back-needs-no-release.md](bugs/restarts/move-back-needs-no-release.md) | After a move back, `node vouch` asked for no release |
+| [power-cut-after-first-vote-denies-loss.md](bugs/restarts/power-cut-after-first-vote-denies-loss.md) | A power cut after a joiner's first vote hid the gap in its record (K22) |
+| [interrupted-vouch-leaves-its-word.md](bugs/restarts/interrupted-vouch-leaves-its-word.md) | An interrupted `node vouch` left its word for the next home (K20) |
+| [word-passes-to-restored-backup.md](bugs/restarts/word-passes-to-restored-backup.md) | A true word passed to a backup that was restored later |
 
 ### Storage
 
