@@ -8,6 +8,6 @@ pub trait ClockMemory: Send + Sync {
     /// Remembers that.
     fn keep_offset_ms(&self, offset_ms: i64);
 
-    /// Whether the operator has accepted the wall clock since this was last asked.
-    fn take_acceptance(&self) -> bool;
+    /// The offset of the time that the operator has accepted since this was last asked.
+    fn take_acceptance(&self) -> Option<i64>;
 }

@@ -1,9 +1,9 @@
 //! Keeps a validator's steady clock in its own machine's memory, wherever its mark is.
 
 use crate::Memory;
-use std::io;
+use std::{io, time::SystemTime};
 use stepwise_home::Home;
-use stepwise_host::ClockMemory;
+use stepwise_host::{ClockMemory, runtime::since_boot};
 
 /// The files of one validator's clock.
 pub struct ClockFiles {
@@ -20,24 +20,32 @@ impl ClockFiles {
         Ok(Self { memory: Memory::of(home.dir())?, offset, acceptance })
     }
 
-    /// Has the validator take its wall clock, at once if it runs, and otherwise when it starts.
-    pub fn accept(&self) -> io::Result<()> {
-        self.memory.with(|folder| folder.write(&self.acceptance, &[]))
+    /// Has the validator go on from `now`, at once if it runs, and otherwise when it starts.
+    pub fn accept(&self, now: SystemTime) -> io::Result<()> {
+        let wall = now.duration_since(SystemTime::UNIX_EPOCH).map_err(io::Error::other)?;
+        let offset_ms = wall.as_millis() as i64 - since_boot().as_millis() as i64;
+        self.memory.with(|folder| folder.write(&self.acceptance, &offset_ms.to_le_bytes()))
+    }
+
+    fn offset_in(&self, file: &str) -> Option<i64> {
+        let bytes = self.memory.with(|folder| folder.read(file)).ok()??;
+        bytes.try_into().ok().map(i64::from_le_bytes)
     }
 }
 
 /// A validator whose memory is unusable says so and does not vote. So here an error only means that nothing is kept.
 impl ClockMemory for ClockFiles {
     fn offset_ms(&self) -> Option<i64> {
-        let bytes = self.memory.with(|folder| folder.read(&self.offset)).ok()??;
-        bytes.try_into().ok().map(i64::from_le_bytes)
+        self.offset_in(&self.offset)
     }
 
     fn keep_offset_ms(&self, offset_ms: i64) {
         let _ = self.memory.with(|folder| folder.write(&self.offset, &offset_ms.to_le_bytes()));
     }
 
-    fn take_acceptance(&self) -> bool {
-        std::fs::remove_file(self.memory.path().join(&self.acceptance)).is_ok()
+    fn take_acceptance(&self) -> Option<i64> {
+        let path = Some(self.memory.path().join(&self.acceptance)).filter(|path| path.exists())?;
+        let offset_ms = self.offset_in(&self.acceptance);
+        std::fs::remove_file(path).ok().and(offset_ms)
     }
 }

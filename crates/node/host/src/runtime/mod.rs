@@ -78,7 +78,8 @@ pub(crate) fn steady_clock() -> SystemTime {
     START.0 + START.1.elapsed()
 }
 
-pub(crate) fn since_boot() -> Duration {
+/// The time since this machine's boot.
+pub fn since_boot() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is not negative")
 }
 

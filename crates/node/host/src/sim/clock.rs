@@ -2,13 +2,12 @@
 
 use crate::ClockMemory;
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 /// See [`super::Machine::clock_memory`].
 #[derive(Default)]
 pub struct KeptClock {
     offset_ms: Mutex<Option<i64>>,
-    is_accepted: AtomicBool,
+    accepted_offset_ms: Mutex<Option<i64>>,
 }
 
 impl KeptClock {
@@ -18,8 +17,8 @@ impl KeptClock {
     }
 
     /// Does what `stepwise node accept-clock` does.
-    pub fn accept(&self) {
-        self.is_accepted.store(true, Ordering::Relaxed);
+    pub fn accept(&self, offset_ms: i64) {
+        *self.accepted_offset_ms.lock() = Some(offset_ms);
     }
 }
 
@@ -32,7 +31,7 @@ impl ClockMemory for KeptClock {
         *self.offset_ms.lock() = Some(offset_ms);
     }
 
-    fn take_acceptance(&self) -> bool {
-        self.is_accepted.swap(false, Ordering::Relaxed)
+    fn take_acceptance(&self) -> Option<i64> {
+        self.accepted_offset_ms.lock().take()
     }
 }

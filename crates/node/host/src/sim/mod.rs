@@ -279,7 +279,7 @@ impl Machine {
     /// The same, and its operator accepts that time, so that a validator's steady clock follows.
     pub fn move_clocks_ms(&self, milliseconds: i64) {
         self.set_clock_offset_ms(milliseconds);
-        self.clock_memory().accept();
+        self.clock_memory().accept(milliseconds);
     }
 
     /// A backup of its consensus storage.

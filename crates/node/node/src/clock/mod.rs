@@ -78,15 +78,18 @@ impl Clock {
     }
 
     /// Brings the steady clock up to date, and gives the offset that the machine should remember.
-    fn adjust(&self, is_accepted: bool) -> Option<i64> {
-        let agreed = self.read(self.final_ms()).agreed();
+    fn adjust(&self, accepted_offset_ms: Option<i64>) -> Option<i64> {
+        let reading = self.read(self.final_ms());
         let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
         let mut steady = self.steady.lock();
         let steady = steady.as_mut()?;
         steady.slew(dials);
-        if is_accepted {
-            steady.accept(dials);
-        } else if let Some(agreed) = agreed {
+        if let Some(offset_ms) = accepted_offset_ms {
+            steady.accept(offset_ms);
+        } else if steady.settled_offset_ms().is_none() && !reading.is_confirmed(slack_ms) {
+            // A wall clock is often wrong just after a boot, so its corrections count until a block confirms a time.
+            *steady = Steady::start(None, dials);
+        } else if let Some(agreed) = reading.agreed() {
             steady.compare(dials, &agreed, slack_ms);
         }
         steady.settled_offset_ms()

@@ -40,6 +40,9 @@ pub struct Reading {
     /// passed. Each leaves out f of those heard, so with up to f wrong clocks both are right, whoever is silent.
     /// Nothing is agreed while fewer than a quorum are heard.
     agreed: Option<(u64, u64)>,
+    /// How far a stamp may jump. A jump sets off calls that cannot be undone, so a silent clock does not count as having
+    /// reached it. Only a clock that is behind the parent's stamp is passed over.
+    uncontested: Option<u64>,
     /// The parent's stamp.
     parent: u64,
     /// That stamp plus the time since this node accepted it, which no wall clock affects.
@@ -95,6 +98,11 @@ impl Clocks {
         Reading {
             own: own.time_ms,
             agreed: wrong.map(|wrong| (clocks[wrong], clocks[clocks.len() - 1 - wrong])),
+            uncontested: wrong.map(|wrong| {
+                let mut needed =
+                    clocks.iter().copied().take(wrong).skip(clocks.len() - quorum(self.validators));
+                needed.find(|clock| *clock >= parent).unwrap_or(clocks[wrong])
+            }),
             parent,
             carried: self.accept(Anchor { time_ms: parent, seen: now }).at(now),
             block_ms: self.block_time.as_millis() as u64,
@@ -144,6 +152,12 @@ impl Reading {
         self.agreed.map(|(reached, unpassed)| reached..=unpassed)
     }
 
+    /// Whether the parent's stamp bears out the agreed time.
+    pub fn is_confirmed(&self, slack_ms: u64) -> bool {
+        let is_near = |time: u64| time.abs_diff(self.parent) <= slack_ms + self.block_ms;
+        self.agreed.is_some_and(|(reached, unpassed)| is_near(reached) && is_near(unpassed))
+    }
+
     /// What is wrong with this machine's `wall` clock, with the steady clocks or with the parent's stamp.
     pub fn trouble(&self, wall: u64) -> Option<Trouble> {
         let (reached, unpassed) = self.agreed?;
@@ -163,13 +177,13 @@ impl Reading {
 
     /// This machine's clock, moved to a time that a quorum would vote for.
     pub fn shared(&self) -> u64 {
-        self.agreed
-            .map_or(self.own, |(reached, _)| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
+        self.uncontested
+            .map_or(self.own, |reached| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
     }
 
     /// The later of this machine's clock and a quorum's.
     fn latest(&self) -> u64 {
-        self.agreed.map_or(self.own, |(reached, _)| self.own.max(reached))
+        self.uncontested.map_or(self.own, |reached| self.own.max(reached))
     }
 }
 
@@ -210,7 +224,9 @@ mod tests {
 
     #[test]
     fn no_stamp_follows_clocks_that_are_fewer_than_a_quorum() {
-        let few: [&[i64]; 6] = [
+        let few: [&[i64]; 8] = [
+            &[HOUR, HOUR, 0],
+            &[0, HOUR, HOUR],
             &[HOUR, 0, 0, 0],
             &[HOUR, HOUR, 0, 0],
             &[HOUR, 0, 0],

@@ -21,7 +21,7 @@ pub struct Steady {
     offset_ms: i64,
     /// The time since the boot up to which it has drifted.
     slewed_until: u64,
-    /// Whether it comes from the wall clock alone, and has not yet been compared with a quorum's.
+    /// Whether no quorum has confirmed it yet.
     is_new: bool,
 }
 
@@ -42,9 +42,9 @@ impl Steady {
         dials.since_boot.saturating_add_signed(self.offset_ms)
     }
 
-    /// Sets it to the wall clock, on the operator's word.
-    pub fn accept(&mut self, dials: Dials) {
-        (self.offset_ms, self.is_new) = (offset_for(dials.wall, dials), false);
+    /// Sets it to the time that the operator has accepted.
+    pub fn accept(&mut self, offset_ms: i64) {
+        (self.offset_ms, self.is_new) = (offset_ms, false);
     }
 
     /// Drifts towards the wall clock for the time that has passed.

@@ -53,8 +53,7 @@ impl Cluster {
     /// Sets wall clocks, and has the operators accept them. Setting alone does not move a running validator's time.
     pub fn accept_clocks(&self, nodes: &[usize], offset_ms: i64) {
         for &index in nodes {
-            self.sites[index].machine.set_clock_offset_ms(offset_ms);
-            self.sites[index].machine.clock_memory().accept();
+            self.sites[index].machine.move_clocks_ms(offset_ms);
         }
     }
 

@@ -208,6 +208,80 @@ fn stamps_follow_a_quorum_that_boots_with_wrong_clocks_until_the_operators_accep
     }
 }
 
+async fn lose_all_clocks(cluster: &mut Cluster) -> u64 {
+    let last = height(cluster);
+    for &index in ALL {
+        cluster.kill(index).await;
+        cluster.sites[index].machine.clock_memory().forget();
+    }
+    last
+}
+
+fn is_never_early(cluster: &Cluster, first: u64) -> bool {
+    (first..=height(cluster))
+        .all(|height| stamp(cluster, height) <= cluster.host().now_ms() as i64 + BLOCK_MS)
+}
+
+#[test]
+fn clocks_that_are_corrected_after_a_boot_move_no_stamp() {
+    for offset_ms in [HOUR, -HOUR] {
+        simulate(29, async |cluster| {
+            let first = lose_all_clocks(cluster).await;
+            set_clocks(cluster, &[0, 1], offset_ms);
+            cluster.start_all(&[0, 1]).await;
+            cluster.pass(2 * BLOCK_TIME).await;
+            set_clocks(cluster, &[0, 1], 0);
+            cluster.start(2).await;
+            cluster.reach(first + 6, &[0, 1, 2]).await;
+            assert!(
+                is_never_early(cluster, first) && error_ms(cluster) > -4 * BLOCK_MS,
+                "{}",
+                error_ms(cluster)
+            );
+        });
+    }
+}
+
+#[test]
+fn no_stamp_jumps_to_two_clocks_of_the_three_that_are_heard() {
+    simulate(30, async |cluster| {
+        let first = lose_all_clocks(cluster).await;
+        set_clocks(cluster, &[0, 1], HOUR);
+        cluster.start_all(&[0, 1, 2]).await;
+        cluster.reach(first + 8, &[0, 1, 2]).await;
+        set_clocks(cluster, &[0, 1], 0);
+        cluster.start(3).await;
+        cluster.reach(first + 16, ALL).await;
+        assert!(is_never_early(cluster, first));
+        assert_eq!(cluster.node(0).clock_trouble(), None);
+    });
+}
+
+#[test]
+fn a_stopped_validator_takes_the_time_that_was_accepted_and_not_its_later_clock() {
+    simulate(31, async |cluster| {
+        let first = lose_all_clocks(cluster).await;
+        cluster.accept_clocks(ALL, 0);
+        set_clocks(cluster, ALL, DECADE);
+        cluster.start_all(ALL).await;
+        cluster.reach(first + 5, ALL).await;
+        assert!(is_never_early(cluster, first));
+    });
+}
+
+/// Scheduled calls go by the stamp, and nothing holds them back after a jump.
+#[test]
+#[should_panic(expected = "known issue: quorum-boots-with-wrong-clocks")]
+fn known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off() {
+    simulate(32, async |cluster| {
+        let first = lose_all_clocks(cluster).await;
+        set_clocks(cluster, &[1, 2, 3], DECADE);
+        cluster.start_all(ALL).await;
+        cluster.reach(first + 5, ALL).await;
+        assert!(is_never_early(cluster, first), "known issue: quorum-boots-with-wrong-clocks");
+    });
+}
+
 /// It stamps its blocks an hour ahead, and counts them. It votes to notarize every block, and to finalize none.
 struct Forger(Arc<dyn App>, Arc<AtomicU32>);
 

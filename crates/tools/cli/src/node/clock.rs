@@ -15,8 +15,9 @@ pub struct AcceptClock {
 
 impl AcceptClock {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
-        ClockFiles::of(&Home::open(&self.home)?)?.accept()?;
-        let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        let now = SystemTime::now();
+        ClockFiles::of(&Home::open(&self.home)?)?.accept(now)?;
+        let time = humantime::format_rfc3339_seconds(now).to_string();
         let text =
             format_args!("this validator takes {time} as the time; timestamps follow once a quorum has");
         output.print(&json!({ "time": time }), text)
