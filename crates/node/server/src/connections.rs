@@ -1,6 +1,6 @@
 //! Accepts connections, and bounds their number and how long a silent one may stay.
 
-use crate::access::{Door, Viewer};
+use crate::access::{Door, Peer, Viewer};
 use axum::{
     Router,
     extract::Request,
@@ -89,11 +89,12 @@ async fn greet(stream: TcpStream, door: Door, router: Router, origin: Origin) {
     stream.set_write_timeout(Some(WRITE_STALL));
     let stream = Box::pin(stream);
     match door {
-        Door::Open => converse(stream, router, origin, &|_| Viewer::Operator).await,
-        Door::Token(token) => converse(stream, router, origin, &|headers| token.viewer(headers)).await,
+        Door::Open => converse(stream, router, origin, None, &|_| Viewer::Operator).await,
+        Door::Token(token) => converse(stream, router, origin, None, &|headers| token.viewer(headers)).await,
         Door::Tls(tls) => {
             if let Some((stream, peer)) = tls.accept(stream).await {
-                converse(stream, router, origin, &|_| peer.viewer()).await;
+                let peer = Arc::new(peer);
+                converse(stream, router, origin, Some(&peer), &|_| peer.viewer()).await;
             }
         }
     }
@@ -103,12 +104,16 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
     origin: Origin,
+    peer: Option<&Arc<Peer>>,
     viewer_of: &(dyn Fn(&HeaderMap) -> Viewer + Sync),
 ) {
     let service = service_fn(|mut request: Request<Incoming>| {
         let viewer = viewer_of(request.headers());
         request.extensions_mut().insert(viewer);
         request.extensions_mut().insert(origin);
+        if let Some(peer) = peer {
+            request.extensions_mut().insert(peer.clone());
+        }
         let response = router.clone().oneshot(request);
         async move {
             let mut response = response.await?;

@@ -4,7 +4,7 @@
 
 use crate::{
     App,
-    access::{Viewer, audience, public_problem},
+    access::{Peer, Viewer, audience, public_problem},
     checkpoints,
     connections::Origin,
     hosts::Hosts,
@@ -20,7 +20,7 @@ use axum::{
 };
 use futures::FutureExt;
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_types::api::{CHAIN_HEADER, Problem};
+use stepwise_types::api::{CHAIN_HEADER, Cause, Problem};
 use utoipa::openapi::Paths;
 
 /// The lane of each route that has one, for reading and for posting.
@@ -71,21 +71,33 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
         .hosts
         .check(request.headers())
         .and_then(|()| viewer.belongs_to(audience(request.method(), route)));
-    let mut response = match allowed.map(|()| gate.lanes.of(request.method(), route)) {
-        Ok(None) => next.run(request).await,
-        // The check of a checkpoint may wait, and would take the places that operators need.
-        Ok(Some(lane)) if lane.limits.reserved => {
-            lanes::pass(lane, origin, request, |request| next.run(request)).await.into_response()
+    let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
+    let answer = async {
+        match allowed.map(|()| gate.lanes.of(request.method(), route)) {
+            Ok(None) => next.run(request).await,
+            // The check of a checkpoint may wait, and would take the places that operators need.
+            Ok(Some(lane)) if lane.limits.reserved => {
+                lanes::pass(lane, origin, request, |request| next.run(request)).await.into_response()
+            }
+            Ok(Some(lane)) => {
+                let handler = |request| {
+                    checkpoints::exchange(&gate.app, request, next).map(IntoResponse::into_response)
+                };
+                lanes::pass(lane, origin, request, handler).await.into_response()
+            }
+            Err(problem) => {
+                lanes::discard(request.into_body().into_data_stream());
+                Refusal(problem).into_response()
+            }
         }
-        Ok(Some(lane)) => {
-            let handler =
-                |request| checkpoints::exchange(&gate.app, request, next).map(IntoResponse::into_response);
-            lanes::pass(lane, origin, request, handler).await.into_response()
+    };
+    // A request may wait for its body or for a block. It takes no step after its certificate is withdrawn.
+    let mut response = tokio::select! {
+        biased;
+        Some(reason) = async { Some(peer?.barred().await) } => {
+            Refusal(Problem::new(Cause::Forbidden, reason)).into_response()
         }
-        Err(problem) => {
-            lanes::discard(request.into_body().into_data_stream());
-            Refusal(problem).into_response()
-        }
+        response = answer => response,
     };
     if let Some(problem) =
         response.extensions_mut().remove::<Problem>().filter(|_| viewer != Viewer::Operator)

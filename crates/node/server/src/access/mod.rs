@@ -11,7 +11,7 @@ mod token;
 
 pub use own::Sent;
 pub use public::{public_problem, public_status};
-pub use tls::Tls;
+pub use tls::{Peer, Tls};
 pub use token::Token;
 
 use axum::http::Method;
@@ -39,6 +39,8 @@ pub enum Viewer {
     Stranger,
     /// Somebody whose certificate does not count, for this reason.
     Barred(&'static str),
+    /// Somebody whose certificate holds, but gives no single role.
+    Unnamed,
     /// Sees the metrics, and no account.
     Monitor,
     /// Sees its own accounts, payments and postings.
@@ -51,6 +53,8 @@ pub enum Viewer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Audience {
     Anybody,
+    /// Whoever reaches the plain listener.
+    Strangers,
     MembersAndMonitors,
     Members,
     Monitors,
@@ -59,8 +63,9 @@ pub enum Audience {
 
 pub fn audience(method: &Method, route: &str) -> Audience {
     match (if method == Method::HEAD { "GET" } else { method.as_str() }, route) {
+        ("GET", "/livez" | "/readyz" | "/openapi.json") => Audience::Anybody,
         // A witness checks the validator's signature itself.
-        ("GET", "/livez" | "/readyz" | "/openapi.json") | ("POST", "/v1/witness") => Audience::Anybody,
+        ("POST", "/v1/witness") => Audience::Strangers,
         ("GET", "/v1/status") => Audience::MembersAndMonitors,
         // The dashboard's files hold no data. It shows what the other routes give its reader.
         ("GET", page) if page == "/" || page.starts_with("/dashboard/") => Audience::MembersAndMonitors,
@@ -86,7 +91,7 @@ impl Viewer {
         match self {
             Self::Operator => None,
             Self::Member(member) => Some(member),
-            Self::Stranger | Self::Barred(_) | Self::Monitor => Some(PublicKey::default()),
+            Self::Stranger | Self::Barred(_) | Self::Unnamed | Self::Monitor => Some(PublicKey::default()),
         }
     }
 
@@ -103,15 +108,20 @@ impl Viewer {
     /// Refuses a route that is for others.
     pub fn belongs_to(self, audience: Audience) -> Result<(), Problem> {
         match (self, audience) {
+            (Self::Barred(reason), _) => Err(Problem::new(Cause::Forbidden, reason)),
             (Self::Operator, _)
+            | (Self::Stranger, Audience::Strangers)
             | (_, Audience::Anybody)
             | (Self::Member(_), Audience::Members | Audience::MembersAndMonitors)
             | (Self::Monitor, Audience::Monitors | Audience::MembersAndMonitors) => Ok(()),
             (Self::Stranger, _) => Err(Problem::new(
                 Cause::Unauthorized,
-                "send the file api.token of its home as a bearer token or a password; for commands, set STEPWISE_TOKEN_FILE",
+                "send the file api.token of its home as a bearer token or a password; for commands, set STEPWISE_TOKEN_FILE; \
+                 for a follower, write the upstream URL as http://:TOKEN@HOST:PORT",
             )),
-            (Self::Barred(reason), _) => Err(Problem::new(Cause::Forbidden, reason)),
+            (Self::Unnamed, _) => {
+                Err(Problem::new(Cause::Forbidden, "it must name exactly one member or role"))
+            }
             _ => Err(Problem::new(Cause::Forbidden, "this route needs another role")),
         }
     }

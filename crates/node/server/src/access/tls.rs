@@ -1,10 +1,10 @@
 //! The TLS listener's certificates, and whom a client's certificate names.
 //!
 //! The files are read again every second, and a connection's certificate is then checked again. So a withdrawal, an
-//! expiry or a new authority needs no restart, and reaches connections that are open.
+//! expiry or a new authority needs no restart, and reaches requests that are open.
 
 use super::Viewer;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use rustls::{
     RootCertStore, ServerConfig,
     crypto::aws_lc_rs,
@@ -19,7 +19,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    sync::watch,
+};
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use webpki::EndEntityCert;
 
@@ -31,6 +34,9 @@ const WITHDRAWN: &str = "withdrawn.crt";
 /// Starts the URI, among a certificate's alternative names, that names a member or a role.
 const NAME_PREFIX: &str = "urn:stepwise:";
 
+/// The length of a full line of an entry.
+const PEM_LINE: usize = 64;
+
 const RELOAD: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(5);
 
@@ -40,7 +46,7 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 /// The certificates in one folder, kept up to date.
 pub struct Tls {
     folder: PathBuf,
-    current: RwLock<Arc<Files>>,
+    current: watch::Sender<Arc<Files>>,
 }
 
 struct Files {
@@ -66,8 +72,11 @@ pub struct Peer {
 impl Tls {
     /// Reads the folder.
     pub fn open(folder: PathBuf) -> io::Result<Arc<Self>> {
-        let files = Files { keys: read_keys(&folder)?, withdrawn: Some(read_withdrawn(&folder)?) };
-        Ok(Arc::new(Self { folder, current: RwLock::new(files.into()) }))
+        let files = Files {
+            keys: read_keys(&folder)?,
+            withdrawn: Some(read_withdrawn(&folder)?.unwrap_or_default()),
+        };
+        Ok(Arc::new(Self { folder, current: watch::Sender::new(files.into()) }))
     }
 
     /// Follows the folder for ever. Keys that are half replaced leave the old ones in use, but while the withdrawn
@@ -87,9 +96,16 @@ impl Tls {
 
     fn reload(&self) -> Option<String> {
         let (keys, withdrawn) = (read_keys(&self.folder), read_withdrawn(&self.folder));
+        let last = self.current.borrow().clone();
+        // A list may vanish in a renewal of the folder, which readmits nobody.
+        let withdrawn = withdrawn.and_then(|list| {
+            let gone =
+                || io::Error::other(format!("{WITHDRAWN} is gone: write it again, even if it is empty"));
+            list.or_else(|| last.withdrawn.clone()).ok_or_else(gone)
+        });
         let trouble = withdrawn.as_ref().err().or(keys.as_ref().err()).map(io::Error::to_string);
-        let keys = keys.unwrap_or_else(|_| self.current.read().keys.clone());
-        *self.current.write() = Files { keys, withdrawn: withdrawn.ok() }.into();
+        let keys = keys.unwrap_or_else(|_| last.keys.clone());
+        self.current.send_replace(Files { keys, withdrawn: withdrawn.ok() }.into());
         trouble
     }
 
@@ -98,7 +114,7 @@ impl Tls {
         self: Arc<Self>,
         stream: S,
     ) -> Option<(TlsStream<S>, Peer)> {
-        let acceptor = self.current.read().keys.acceptor.clone();
+        let acceptor = self.current.borrow().keys.acceptor.clone();
         let stream = tokio::time::timeout(HANDSHAKE_TIME, acceptor.accept(stream)).await.ok()?.ok()?;
         let chain = stream.get_ref().1.peer_certificates()?.to_vec();
         Some((stream, Peer { tls: self, chain, judged: Mutex::default() }))
@@ -106,8 +122,19 @@ impl Tls {
 }
 
 impl Peer {
+    /// Waits until its certificate no longer counts, and gives the reason.
+    pub async fn barred(&self) -> &'static str {
+        let mut reloads = self.tls.current.subscribe();
+        loop {
+            if let Viewer::Barred(reason) = self.viewer() {
+                return reason;
+            }
+            reloads.changed().await.expect("this peer keeps the sender");
+        }
+    }
+
     pub fn viewer(&self) -> Viewer {
-        let (files, mut judged) = (self.tls.current.read().clone(), self.judged.lock());
+        let (files, mut judged) = (self.tls.current.borrow().clone(), self.judged.lock());
         judged.take_if(|(by, _)| !Arc::ptr_eq(by, &files));
         judged
             .get_or_insert_with(|| (files.clone(), files.judge(&self.chain).unwrap_or_else(Viewer::Barred)))
@@ -126,7 +153,7 @@ impl Files {
             return Err("it has been withdrawn");
         }
         let own = EndEntityCert::try_from(own).map_err(|_| INVALID)?;
-        named(own.valid_uri_names()).ok_or("it must name exactly one member or role")
+        Ok(named(own.valid_uri_names()).unwrap_or(Viewer::Unnamed))
     }
 }
 
@@ -154,19 +181,40 @@ fn read_keys(folder: &Path) -> io::Result<Keys> {
     Ok(Keys { acceptor: Arc::new(server).into(), verifier })
 }
 
-fn read_withdrawn(folder: &Path) -> io::Result<HashSet<Vec<u8>>> {
+/// The list, unless the folder has none. A link to nothing is a list that cannot be read.
+fn read_withdrawn(folder: &Path) -> io::Result<Option<HashSet<Vec<u8>>>> {
     let path = folder.join(WITHDRAWN);
-    if !path.try_exists()? {
-        return Ok(HashSet::new());
+    if !path.try_exists()? && !path.is_symlink() {
+        return Ok(None);
     }
     read(&path, |text| {
-        // A PEM reader skips what it does not know, and so would take a key or a CRL for an empty list.
+        // A PEM reader skips what it does not know, and so would pass over a key, a CRL or a damaged entry.
         let listed = certificates(text)?;
-        if listed.len() != text.matches("-----BEGIN").count() || listed.is_empty() != text.trim().is_empty() {
+        if whole_entries(text) != Some(listed.len()) || listed.is_empty() != text.trim().is_empty() {
             return Err("it may hold only certificates in PEM form".into());
         }
-        Ok(listed.iter().map(public_key).collect::<Result<_, _>>()?)
+        Ok(Some(listed.iter().map(public_key).collect::<Result<_, _>>()?))
     })
+}
+
+/// How many certificates a text holds, unless something between them may be the remains of one. The descriptions that
+/// OpenSSL writes there are not.
+fn whole_entries(text: &str) -> Option<usize> {
+    let (mut count, mut is_inside) = (0, false);
+    for line in text.lines().map(str::trim) {
+        let is_encoded = line.chars().all(|it| it.is_ascii_alphanumeric() || "+/=".contains(it));
+        match (is_inside, line) {
+            (false, "-----BEGIN CERTIFICATE-----") => is_inside = true,
+            (true, "-----END CERTIFICATE-----") => (count, is_inside) = (count + 1, false),
+            (true, _) if is_encoded => {}
+            (false, _)
+                if !(is_encoded && line.len() >= PEM_LINE
+                    || line.contains("----")
+                    || line.contains('\0')) => {}
+            _ => return None,
+        }
+    }
+    (!is_inside).then_some(count)
 }
 
 fn public_key(certificate: &CertificateDer<'_>) -> Result<Vec<u8>, webpki::Error> {
