@@ -1,7 +1,9 @@
 """Who may see what, on the TLS listener and on the plain one."""
 
+import http.client
 import json
 import os
+import subprocess
 
 import pytest
 import urllib3
@@ -203,6 +205,64 @@ def test_a_withdrawal_reaches_an_open_connection_and_a_broken_list_lets_nobody_i
     assert "withdrawn" in net.attempt_as("spare", "status", "--node", net.urls[0]).stderr
 
 
+@pytest.fixture
+def withdrawn(net):
+    """The second node's list, which starts and ends empty."""
+
+    def empty():
+        path.unlink(missing_ok=True)
+        path.touch()
+        eventually("an empty list", lambda: admitted(net) == ["bank", "spare"])
+
+    path = net.homes[1] / "tls/withdrawn.crt"
+    empty()
+    yield path
+    empty()
+
+
+def admitted(net):
+    return [who for who in ["bank", "spare"] if net.ask(who, "/v1/genesis", url=net.urls[1]).status == 200]
+
+
+def test_a_withdrawal_ends_open_requests_and_leaves_no_route(net, withdrawn):
+    body, address = json.dumps(query("ours")).encode(), net.urls[1].removeprefix("https://")
+    link = http.client.HTTPSConnection(address, context=net.tls("spare").context())
+    link.request("POST", "/v1/query", headers={"Content-Length": len(body), "Expect": "100-continue"})
+    assert link.sock.recv(100).startswith(b"HTTP/1.1 100")
+    withdrawn.write_text((net.folder / "spare.crt").read_text())
+    assert link.getresponse().status == 403
+    eventually("the withdrawal", lambda: admitted(net) == ["bank"])
+    assert net.ask("spare", "/readyz", url=net.urls[1]).status == 403
+    assert [net.ask(who, "/v1/witness", {}, net.urls[1]).status for who in ["spare", "bank"]] == [403, 403]
+
+
+@pytest.mark.parametrize("damage", ["dash", "first line", "both lines", "utf-16", "link"])
+def test_a_list_that_cannot_be_read_whole_lets_nobody_in(net, withdrawn, damage):
+    sound, entry = ((net.folder / f"{who}.crt").read_bytes() for who in ["rival", "spare"])
+    lines = entry.splitlines(keepends=True)
+    remains = {"dash": entry[1:], "first line": b"".join(lines[1:]), "both lines": b"".join(lines[1:-1])}
+    remains["utf-16"] = entry.decode().encode("utf-16-le")
+    if damage == "link":
+        withdrawn.unlink()
+        withdrawn.symlink_to("away")
+    else:
+        withdrawn.write_bytes(sound + remains[damage])
+    eventually("the refusal of all", lambda: not admitted(net))
+
+
+def test_a_described_entry_counts_and_stays_withdrawn_while_its_folder_is_away(net, withdrawn):
+    log, aside = net.homes[1] / "node.log", net.homes[1] / "tls.old"
+    withdrawn.write_bytes(
+        subprocess.check_output(["openssl", "x509", "-text", "-in", net.folder / "spare.crt"])
+    )
+    eventually("the withdrawal", lambda: admitted(net) == ["bank"])
+    withdrawn.parent.rename(aside)
+    eventually("a reading", lambda: "No such file" in log.read_text())
+    meanwhile = admitted(net)
+    aside.rename(withdrawn.parent)
+    assert meanwhile == ["bank"]
+
+
 def test_a_follower_keeps_its_certificate_and_asks_for_its_token(net):
     home, api = net.folder / "follower", f"127.0.0.1:{own_ports(1)[0]}"
     net.run_as(
@@ -242,6 +302,7 @@ def test_a_follower_keeps_its_certificate_and_asks_for_its_token(net):
             return fetch(f"http://{api}/v1/node") is not None
 
     assert is_open(STEPWISE_API_OPEN="true")
-    # As 0.6.0 wrote it.
     (home / "config.toml").write_text((home / "config.toml").read_text().replace("api_open = false\n", ""))
+    assert not is_open()
+    (home / "config.toml").write_text("api_open = true\n" + (home / "config.toml").read_text())
     assert is_open() and not is_open(STEPWISE_API_OPEN="false")

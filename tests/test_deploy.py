@@ -1,13 +1,15 @@
 """Commands that start and stop nodes touch only the right homes and processes."""
 
 import fcntl
+import ipaddress
+import os
 import shutil
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, attempt, stepwise
+from harness import PROGRAM, attempt, eventually, fetch, stepwise
 
 HOMES = ["node0", "node1", "node2", "node3"]
 
@@ -78,6 +80,37 @@ def test_copies_beside_the_homes_are_never_started(host, tmp_path):
     ended = attempt(*up)
     assert (ended.returncode, "one validator's key" in ended.stderr) == (1, True), ended.stderr
     assert running_homes(host) == []
+
+
+def test_deployed_homes_ask_for_the_tokens_that_only_their_owner_can_read(host, tmp_path):
+    address = ipaddress.ip_address(127 << 24 | os.getpid() << 2)
+    (tmp_path / "hosts.txt").write_text(f"{address} 4\n")
+    terms = [
+        "--hosts=hosts.txt",
+        "--genesis=genesis",
+        "--operators=operators/public.txt",
+        "--block-time=500ms",
+    ]
+    ports = ["--api=127.0.0.1:6300", "--peer-port=6400"]
+    urls = stepwise("deploy", "init", *terms, *ports, "--out=own", cwd=tmp_path)["urls"]
+    listed = tmp_path / "own/urls.txt"
+    assert listed.stat().st_mode & 0o077 == 0
+    try:
+        stepwise("deploy", "up", f"--dir=own/{address}", "--genesis=genesis", cwd=tmp_path)
+        for bare, url in zip(urls, listed.read_text().split(), strict=True):
+            eventually("its status", lambda url=url: attempt("status", "--node", url).returncode == 0)
+            assert fetch(f"{bare}/livez") and not fetch(f"{bare}/v1/genesis")
+        stepwise("deploy", "found", "--dir=own", cwd=tmp_path)
+    finally:
+        stepwise("deploy", "down", f"--dir=own/{address}", cwd=tmp_path)
+
+
+def test_a_devnet_from_before_the_setting_comes_up_open_and_says_so(devnet):
+    devnet.run("devnet", "down", "--dir=net")
+    config = devnet.homes[0] / "config.toml"
+    config.write_text(config.read_text().replace("api_open = true\n", ""))
+    devnet.run("devnet", "up", "--dir=net")
+    assert "api_open = true" in config.read_text() and fetch(f"{devnet.apis[0]}/v1/genesis")
 
 
 def test_down_and_up_finish_a_replacement_that_was_interrupted(devnet):

@@ -65,9 +65,11 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
                 assert lacking["lacking_newest_protocol"] == [last]
                 refused = attempt(*change, "--timeout=3s", **options)
                 assert refused.returncode == 4, refused.stderr
-                assert "have not said that they have protocol 4" in refused.stderr
+                assert "have not said that they have protocol 5" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
+            # The changelog's step for a home that is to stay open.
+            (home / "config.toml").write_text("api_open = true\n" + (home / "config.toml").read_text())
             stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / f"new{index}.log"))
             eventually("it to be ready", lambda node=node: fetch(f"{node['api']}/readyz"))
             rolled = status_when("its status", lambda it: it["protocol"] == first, index)["height"]
@@ -76,7 +78,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         height = stepwise(*change, **options)["decision"]["motion"]["action"]["protocol"]["height"]
 
         def has_changed(status):
-            assert status["protocol"] == first + (status["height"] >= height)
+            assert status["protocol"] == (5 if status["height"] >= height else first)
             return status["protocol"] > first
 
         assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
@@ -97,13 +99,17 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
 def test_a_validator_goes_back_to_the_release_before_only_without_its_mark(devnet, tmp_path):
     home, command = devnet.homes[3], [released(), "node", "--home", devnet.homes[3]]
     stop(home)
+    # That release does not know the setting.
+    (home / "config.toml").write_text((home / "config.toml").read_text().replace("api_open = true\n", ""))
     refused = subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
     assert refused.returncode == 1
     assert "Not a directory" in refused.stderr
 
     devnet.run("node", "release", "--home", home)
     for program in [released(), PROGRAM]:
-        with running([program, *command[1:]], tmp_path / "node.log"):
+        with running(
+            [program, *command[1:]], tmp_path / "node.log", env=os.environ | {"STEPWISE_API_OPEN": "true"}
+        ):
             eventually(
                 "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
             )

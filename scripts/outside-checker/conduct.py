@@ -86,7 +86,8 @@ def prepare() -> None:
     call("keys new --count 4 --out operators")
     witnesses = " ".join(f"--witness {url}" for url in Path("witnesses.txt").read_text().split())
     line = "deploy init --hosts hosts.txt --genesis genesis --operators operators/public.txt --out hosts"
-    founded = call(f"{line} --api 0.0.0.0:7700 --cores 2 --notice-blocks {NOTICE_BLOCKS} {witnesses}")
+    line += " --api 0.0.0.0:7700 --api-open"
+    founded = call(f"{line} --cores 2 --notice-blocks {NOTICE_BLOCKS} {witnesses}")
     Path("hosts/chain.txt").write_text(founded["chain_id"])
     seat = urlsplit(urls()[OPTIONS.replaced])
     call(f"ceremony card --name newcomer --address {seat.hostname}:8699 --out newcomer")

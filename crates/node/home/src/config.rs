@@ -15,8 +15,7 @@ use stepwise_types::PublicKey;
 pub struct Config {
     /// Where the HTTP API listens.
     pub api: SocketAddr,
-    /// Whether that listener answers without the home's token. An open home lacks the line, as one of 0.6.0 does.
-    #[serde(default = "before_tokens", skip_serializing_if = "bool::clone")]
+    /// Whether that listener answers without the home's token.
     pub api_open: bool,
     /// Where the API listens for clients with certificates.
     pub tls_api: Option<SocketAddr>,
@@ -51,10 +50,6 @@ pub struct Config {
     pub log_json: Option<bool>,
     /// Each validator's `host:port`, by its identity.
     pub peers: BTreeMap<PublicKey, String>,
-}
-
-fn before_tokens() -> bool {
-    true
 }
 
 impl Config {

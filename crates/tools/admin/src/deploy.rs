@@ -2,19 +2,25 @@
 
 use crate::founding::Founding;
 use anyhow::{Context, Result, bail, ensure};
-use std::{fs, net::Ipv6Addr, path::Path};
+use std::{fs::File, io::Write, net::Ipv6Addr, os::unix::fs::OpenOptionsExt, path::Path};
 use stepwise_client::files::{MAX_FILE_BYTES, read_text};
 use stepwise_home::Config;
 use stepwise_types::Hash;
 
-/// The list of the validators' APIs.
+/// The list of the validators' APIs, each with its token.
 pub const URLS: &str = "urls.txt";
 
 /// Several times the largest network that has been run.
 const MAX_VALIDATORS: usize = 4096;
 
-/// Writes a folder for each machine in the file `hosts`. It gives the chain id and each validator's URL.
-pub fn init(hosts: &Path, peer_port: u16, out: &Path, founding: &Founding) -> Result<(Hash, Vec<String>)> {
+/// Writes a folder for each machine in the file `hosts`. It gives the chain id and each validator's URL, without its token.
+pub fn init(
+    hosts: &Path,
+    peer_port: u16,
+    api_open: bool,
+    out: &Path,
+    founding: &Founding,
+) -> Result<(Hash, Vec<String>)> {
     let text = read_text(hosts, MAX_FILE_BYTES)?;
     let machines = parse_hosts(&text).with_context(|| hosts.display().to_string())?;
     let addresses: Vec<String> = machines
@@ -26,15 +32,18 @@ pub fn init(hosts: &Path, peer_port: u16, out: &Path, founding: &Founding) -> Re
     let sites = founding.sites(&addresses, |index, host| out.join(host).join(format!("node{index}")))?;
     let shared = machines.iter().any(|(_, count)| *count > 1);
     let threads = if shared { founding.terms.cores as usize } else { 0 };
-    let chain_id = founding.found(&sites, &Config { threads, api_open: true, ..Config::default() })?[0]
-        .genesis()
-        .chain_id();
+    let homes = founding.found(&sites, &Config { threads, api_open, ..Config::default() })?;
 
     let hosts = machines.iter().flat_map(|(host, count)| std::iter::repeat_n(host, *count));
-    let urls: Vec<_> =
-        hosts.zip(&sites).map(|(host, it)| format!("http://{host}:{}", it.api.port())).collect();
-    fs::write(out.join(URLS), urls.join("\n") + "\n")?;
-    Ok((chain_id, urls))
+    let mut list = File::options().write(true).create_new(true).mode(0o600).open(out.join(URLS))?;
+    let mut urls = Vec::new();
+    for (host, home) in hosts.zip(&homes) {
+        let address = format!("{host}:{}", home.config().api.port());
+        let password = home.required_token()?.map(|token| format!(":{token}@")).unwrap_or_default();
+        writeln!(list, "http://{password}{address}")?;
+        urls.push(format!("http://{address}"));
+    }
+    Ok((homes[0].genesis().chain_id(), urls))
 }
 
 /// Each host, as it is written in a URL, with its number of validators.

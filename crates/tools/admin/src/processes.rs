@@ -62,8 +62,11 @@ impl Processes {
         let deadline = Instant::now() + START_PATIENCE + extra;
         let meter = stepwise_offline::Meter::new("starting", nodes.len() as u64, "nodes");
         for (index, node) in nodes.iter().enumerate() {
-            let (client, log) = (Client::new(&node.api)?, node.log());
-            while let Err(error) = check(index, &client).await {
+            // A witness's home has no genesis, and no token.
+            let home = Home::open(&node.home).ok().filter(|home| !home.config().api_open);
+            let client = || home.as_ref().map_or_else(|| Ok(Client::new(&node.api)?), local_client);
+            let log = node.log();
+            while let Err(error) = check(index, &client()?).await {
                 self.check_alive(nodes)?;
                 ensure!(
                     Instant::now() < deadline,

@@ -18,6 +18,7 @@ impl Devnet {
         self.back_up_keys()?;
         ports::renew(&self.dir)?;
         self.start_witnesses(program, lifetime).await?;
+        self.nodes.iter().try_for_each(|node| open_unless_set(&node.home))?;
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         if self.rival.is_some() {
@@ -101,4 +102,15 @@ impl Devnet {
         let validators = self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node));
         Ok(stop(&Vec::from_iter(validators.cloned()))? + stop(&self.witnesses)?)
     }
+}
+
+/// A devnet's nodes ask for no token on loopback. Homes from before 0.8.0 lack the line that says so.
+fn open_unless_set(home: &Path) -> Result<()> {
+    // The node itself says what is wrong with its home.
+    let Ok(mut home) = stepwise_home::Home::open(home) else { return Ok(()) };
+    let is_set = std::fs::read_to_string(home.dir().join("config.toml"))?.contains("api_open");
+    if !is_set && home.config().api.ip().is_loopback() {
+        home.configure(stepwise_home::Config { api_open: true, ..home.config().clone() })?;
+    }
+    Ok(())
 }

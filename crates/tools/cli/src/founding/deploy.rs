@@ -25,6 +25,9 @@ pub enum Command {
         /// Where a host's first validator listens for peers. Its second takes the next port, and so on
         #[arg(long, default_value_t = 8700)]
         peer_port: u16,
+        /// Let whoever reaches a validator's API read the whole ledger, with no token
+        #[arg(long)]
+        api_open: bool,
         /// The folder to write
         #[arg(long, value_name = "DIR")]
         out: PathBuf,
@@ -76,10 +79,10 @@ pub struct Up {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Init { hosts, peer_port, out, founding } => {
-            let (chain_id, urls) = deploy::init(&hosts, peer_port, &out, &founding)?;
+        Command::Init { hosts, peer_port, api_open, out, founding } => {
+            let (chain_id, urls) = deploy::init(&hosts, peer_port, api_open, &out, &founding)?;
             let text = format!(
-                "chain {chain_id}\n{} validators. {} lists their APIs.\n\
+                "chain {chain_id}\n{} validators. {} lists their APIs, with the tokens that they ask for.\n\
                  Move each host's folder to that host, since it holds private keys, and run `stepwise deploy up` there.\n\
                  Then run `stepwise deploy found --dir {}` here, before this machine reboots.",
                 urls.len(),
