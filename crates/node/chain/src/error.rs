@@ -33,6 +33,9 @@ pub enum Error {
     /// Stored data is missing or fails its check. A node must stop, and fetch it again.
     #[error("{0}")]
     Damaged(String),
+    /// Data that passed its checks is not what the code expects. Every node has the same, so a new copy would not help.
+    #[error("{0}")]
+    Inconsistent(String),
     /// The disk or the machine failed. A node must stop, but its data may be intact.
     #[error("{0}")]
     Fault(String),
@@ -42,7 +45,7 @@ impl Error {
     /// For a refusal of something that was read from the caller's own files.
     pub(crate) fn into_damage(self) -> Self {
         match self {
-            Self::Refused(reason) => Self::Damaged(reason),
+            Self::Refused(reason) | Self::Inconsistent(reason) => Self::Damaged(reason),
             other => other,
         }
     }
@@ -88,7 +91,7 @@ impl From<stepwise_engine::Fault> for Error {
             stepwise_engine::Fault::Vm(_) | stepwise_engine::Fault::Unsupported(_) => {
                 Self::Fault(fault.to_string())
             }
-            stepwise_engine::Fault::Inconsistent(_) => Self::Damaged(fault.to_string()),
+            stepwise_engine::Fault::Inconsistent(_) => Self::Inconsistent(fault.to_string()),
         }
     }
 }

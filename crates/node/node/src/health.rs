@@ -27,43 +27,43 @@ pub enum Unavailable {
     /// It has pruned a block, and its archive cannot give that now.
     #[error("{0}")]
     Archive(String),
+    /// It met a bug in this request. Its storage is sound, and it goes on.
+    #[error("{0}")]
+    Inconsistent(String),
     /// It stopped voting and serving.
     #[error("the node has halted: {0}")]
     Halted(Halt),
 }
 
-/// A fault of this machine.
+/// A failure to use the node's own state or history.
 #[derive(Debug)]
-pub struct Failure {
-    reason: String,
-    damaged: bool,
-    is_passing: bool,
-}
+pub struct Failure(stepwise_chain::Error);
 
 impl Failure {
-    /// The answer for a read that failed in an archive. No state needs that, so it is no reason to halt.
-    pub(crate) fn of_archive(&self) -> Option<Unavailable> {
-        self.is_passing.then(|| Unavailable::Archive(self.reason.clone()))
+    /// The answer to a reader, unless the failure shows that this machine or its storage is unsound.
+    pub(crate) fn refusal(&self) -> Option<Unavailable> {
+        match &self.0 {
+            stepwise_chain::Error::Retry(reason) => Some(Unavailable::Archive(reason.clone())),
+            stepwise_chain::Error::Inconsistent(reason) => Some(Unavailable::Inconsistent(reason.clone())),
+            _ => None,
+        }
     }
 
     pub(crate) fn at(self, height: Height) -> Halt {
-        Halt::Fault { height, reason: self.reason, damaged: self.damaged }
+        let damaged = matches!(self.0, stepwise_chain::Error::Damaged(_));
+        Halt::Fault { height, reason: self.0.to_string(), damaged }
     }
 }
 
 impl From<stepwise_engine::Fault> for Failure {
     fn from(fault: stepwise_engine::Fault) -> Self {
-        stepwise_chain::Error::from(fault).into()
+        Self(fault.into())
     }
 }
 
 impl From<stepwise_chain::Error> for Failure {
     fn from(error: stepwise_chain::Error) -> Self {
-        Self {
-            damaged: matches!(error, stepwise_chain::Error::Damaged(_)),
-            is_passing: matches!(error, stepwise_chain::Error::Retry(_)),
-            reason: error.to_string(),
-        }
+        Self(error)
     }
 }
 

@@ -186,6 +186,17 @@ impl Life {
         Unavailable::Halted(self.status().halt().cloned().expect("the node has halted"))
     }
 
+    /// Gives the refusal for work that no block depends on: a read, a message or a trial. Every node can be asked for
+    /// the same work, so only a failure of this machine or its storage halts it.
+    pub fn refuse(&self, failure: impl Into<Failure>) -> Unavailable {
+        let failure = failure.into();
+        let refusal = failure.refusal().unwrap_or_else(|| self.fault(failure));
+        if let Unavailable::Inconsistent(reason) = &refusal {
+            tracing::error!(%reason, "refused work that met a bug");
+        }
+        refusal
+    }
+
     /// Halts the node for a fault met while reading its state or history, and gives the refusal.
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
         // Damage to what was only staged goes away with a restart.

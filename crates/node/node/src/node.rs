@@ -123,10 +123,9 @@ impl Node {
         }
     }
 
-    /// Halts the node for a fault met while reading its state or history, and gives the refusal.
+    /// Gives the refusal for a read that failed. The node halts only if its machine or its storage is at fault.
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
-        let failure = failure.into();
-        failure.of_archive().unwrap_or_else(|| self.0.life.fault(failure))
+        self.0.life.refuse(failure)
     }
 
     /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.

@@ -87,6 +87,7 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
             Some(
                 Unavailable::Syncing
                 | Unavailable::Archive(_)
+                | Unavailable::Inconsistent(_)
                 | Unavailable::Waiting(..)
                 | Unavailable::Disputed,
             ) => Condition::Syncing,

@@ -51,6 +51,9 @@ impl From<Unavailable> for Refusal {
             }
             Unavailable::Waiting(..) | Unavailable::Disputed => Problem::new(Cause::Syncing, unavailable),
             Unavailable::Archive(reason) => Problem::new(Cause::Archive, reason),
+            Unavailable::Inconsistent(reason) => {
+                Problem { retry_after: Some(5), ..Problem::new(Cause::Inconsistent, reason) }
+            }
             Unavailable::Halted(halt) => {
                 Problem { retry_after: Some(5), ..Problem::new(Cause::Halted, halt) }
             }

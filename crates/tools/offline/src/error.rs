@@ -79,9 +79,9 @@ impl From<stepwise_chain::Error> for Error {
             stepwise_chain::Error::Conflict { .. } => Self::Refused(error.to_string()),
             stepwise_chain::Error::Retry(reason) => Self::Retry(reason),
             stepwise_chain::Error::Pruned(height) => Self::Pruned(height),
-            stepwise_chain::Error::Damaged(reason) | stepwise_chain::Error::Fault(reason) => {
-                Self::Fault(reason)
-            }
+            stepwise_chain::Error::Damaged(reason)
+            | stepwise_chain::Error::Inconsistent(reason)
+            | stepwise_chain::Error::Fault(reason) => Self::Fault(reason),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Joins a finalized block's body, receipts and postings into the list of its calls.
 
 use crate::{Fault, State};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, mem::discriminant};
 use stepwise_types::{
     Block, Hash, Height, Outcome, Receipts,
     api::{CallOrigin, RanCall},
@@ -57,7 +57,10 @@ impl State {
                     ..self.unsigned(CallOrigin::Schedule, height, &encode(&calls.len()), call)
                 }),
                 Some((call, outcome)) => {
-                    match motions.iter().position(|it| it.call == call && it.outcome == outcome) {
+                    // A decision gives its reason in words, and the postings give the reason's code.
+                    let is_it =
+                        |it: &RanCall| it.call == call && discriminant(&it.outcome) == discriminant(&outcome);
+                    match motions.iter().position(is_it) {
                         Some(position) => motions.remove(position),
                         None => corrections.pop_front().map(|correction| RanCall { outcome, ..correction }),
                     }

@@ -58,6 +58,7 @@ causes! {
     Queued, "queued", 503, "The transaction waits for its member's turn, and may run";
     AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";
     Archive, "archive", 503, "The node cannot read that block from its archive";
+    Inconsistent, "inconsistent", 503, "The node met a bug in this request, and has logged it";
     Syncing, "syncing", 503, "The node is catching up";
     Stale, "stale", 503, "The node has not seen a recent block";
     Halted, "halted", 503, "The node has stopped for safety";

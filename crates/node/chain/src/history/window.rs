@@ -29,7 +29,7 @@ impl History {
             checked.map_err(|error| failure = Some(error)).ok()
         });
         let state = State::open(runtimes, tree, header, window);
-        failure.map_or(Ok(state), Err)?.map_err(Error::from)
+        failure.map_or(Ok(state), Err)?.map_err(|fault| Error::from(fault).into_damage())
     }
 
     /// Fills an empty history with the window of `source` at `height`.

@@ -69,7 +69,7 @@ impl Preparation {
                             Ok((if obstacle.is_none() { state.growth()? } else { 0 }, obstacle))
                         })
                     };
-                    in_background(trial).map_err(|fault| life.fault(fault))
+                    in_background(trial).map_err(|fault| life.refuse(fault))
                 });
                 let Ok((bytes, obstacle)) = trial.await else { continue };
                 growth = bytes;
@@ -85,7 +85,7 @@ impl Preparation {
             }
             if let (Some(identity), Some((_, obstacle)), Ok(_)) = (identity, &tried, self.life.serving()) {
                 // The trial has compiled the code.
-                let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.life.fault(fault)) else {
+                let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.life.refuse(fault)) else {
                     continue;
                 };
                 let log = self.trials.log(&pending).unwrap_or_else(|| Log::new(&pending));

@@ -49,7 +49,7 @@ impl Owner {
         let screened = Vec::from_iter(transactions.into_iter().map(screen));
         let checked = aside(unknown.len(), || state.admit(unknown));
         let placed = checked.and_then(|checked| self.place(&state, checked));
-        let mut placed = placed.map_err(|fault| self.life.fault(fault))?.into_iter();
+        let mut placed = placed.map_err(|fault| self.life.refuse(fault))?.into_iter();
         Ok(screened.into_iter().filter_map(|known| known.or_else(|| placed.next())).collect())
     }
 

@@ -144,14 +144,14 @@ impl Messages {
             let reason = "it may have been signed for blocks that the operators gave up; draft it again with this release";
             return Err(Refused::Stale(reason.to_owned()));
         }
-        state.check_message(&message).map_err(|fault| self.life.fault(fault))?.map_err(
+        state.check_message(&message).map_err(|fault| self.life.refuse(fault))?.map_err(
             |error| match error {
                 MessageError::Invalid(reason) => Refused::Rejected(reason),
                 MessageError::Early(reason) => Refused::Early(reason),
                 MessageError::Stale(reason) => Refused::Stale(reason),
             },
         )?;
-        if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.life.fault(fault))? {
+        if let Some(harm) = state.harm_to_correction(&message).map_err(|fault| self.life.refuse(fault))? {
             return Err(Refused::Rejected(harm));
         }
         self.check_protocol(state, &message)?;

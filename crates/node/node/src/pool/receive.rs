@@ -40,7 +40,7 @@ impl Owner {
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
         let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
         let Ok(waits) =
-            waits.judge(finalized, checked.iter().flatten()).map_err(|fault| self.life.fault(fault))
+            waits.judge(finalized, checked.iter().flatten()).map_err(|fault| self.life.refuse(fault))
         else {
             return;
         };

@@ -69,7 +69,7 @@ impl Answerer {
             let history = self.salvaged.lock().clone()?;
             return Server::answer_from(&history, request).ok();
         };
-        server.answer(request, self.env.host.now()).map_err(|error| self.life.fault(error)).ok()
+        server.answer(request, self.env.host.now()).map_err(|error| self.life.refuse(error)).ok()
     }
 
     /// Gives peers the blocks of unopened data during `wait`. They may need those to reach this node's height.

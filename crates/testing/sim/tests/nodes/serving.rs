@@ -366,3 +366,16 @@ fn a_validator_that_wakes_far_behind_counts_only_once_it_has_caught_up() {
         assert!(lag <= 6, "it counts, {lag} blocks behind");
     });
 }
+
+#[test]
+fn a_read_that_meets_a_bug_is_refused_and_only_damage_halts() {
+    simulate(1, async |cluster| {
+        for &index in ALL {
+            let refusal = cluster.node(index).fault(stepwise_engine::Fault::Inconsistent("a bug".into()));
+            assert!(matches!(refusal, stepwise_node::Unavailable::Inconsistent(_)), "{refusal}");
+        }
+        cluster.reach(cluster.height(0).unwrap() + 3, ALL).await;
+        let refusal = cluster.node(0).fault(stepwise_chain::Error::Damaged("a flipped bit".into()));
+        assert!(matches!(refusal, stepwise_node::Unavailable::Halted(_)), "{refusal}");
+    });
+}
