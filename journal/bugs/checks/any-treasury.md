@@ -1,9 +1,11 @@
-# Any member can own the treasury of `marrow-jobs` (open)
+# Any member could own the treasury of `marrow-jobs` (K86)
 
-**Found** by a model that followed the manual as a bank's developer. It enacted the example without the account `treasury`, opened that account as an ordinary member, and got every bank's fees.
+**Found** by a model, testing from outside. It opened the account `treasury` as an ordinary member, and got every bank's fees.
 
-**Cause.** The example names the account by its id, and not its owner. `rehearse` fails while the account is missing, but nothing checks whose it is.
+**Cause.** The fees went to the available balance of an id that anybody can open.
 
-**Not done.** Only the operators should be able to name the account that collects. That needs a new call, and the simulation's workload and books would have to make it in place of a member's `open`.
+**Fix.** They gather in that header's bucket `owed`, which only the operators' new call `pay_out` can spend. Letting the operators appoint the account instead would have let a member block all fees by taking the id. The layout and the cells are unchanged, so the module, now named `marrow-jobs-2`, follows the released one without a migration.
 
-**Test.** `known_issue_no_member_can_make_the_treasury_its_own`.
+**Test.** `no_member_can_make_the_treasury_its_own`.
+
+**Cost and limits.** Operators must pass a call to spend fees. What the old module has paid stays paid. The account's owner still sees its postings.

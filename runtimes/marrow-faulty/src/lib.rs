@@ -8,7 +8,7 @@
 //! | `loop-one` | converting a marked item never ends |
 //! | `lose-cent` | converting a marked item loses a cent |
 //! | `swap-buckets` | converting an account swaps its available and held cents |
-//! | `swap-owner` | converting an account reverses its owner's key, which holdings cannot show |
+//! | `swap-owner`, `mirrored` | converting an account reverses its owner's key, which holdings cannot show. In `mirrored` the inverse does too |
 //! | `lossy` | converting a marked item changes its owner or its memo. The inverse loses a cent of an item with 777 cents, panics on one with 888, and changes the owner or the memo of one with 999 |
 //! | `fail-all` | every conversion fails |
 //! | `trap-transfer` | every transfer panics |
@@ -57,7 +57,7 @@ impl Runtime for Variant {
     #[rustfmt::skip]
     const NAME: &str = name_of!(
         "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
-        "repair", "logic", "padded", "recoded", "slow", "mint", "mint-declared", "clock", "lossy"
+        "repair", "logic", "padded", "recoded", "slow", "mint", "mint-declared", "clock", "lossy", "mirrored"
     );
     type Layout = LayoutV2;
     type Call = Call;
@@ -111,7 +111,7 @@ impl Upgrade for Variant {
         if cfg!(feature = "swap-buckets") {
             (old.available, old.held) = (old.held, old.available);
         }
-        if cfg!(feature = "swap-owner") {
+        if cfg!(any(feature = "swap-owner", feature = "mirrored")) {
             old.owner.0.reverse();
         }
         if cfg!(feature = "lossy") && old.available == MARK {
@@ -148,7 +148,7 @@ impl Revert for Variant {
         if spoil_inverse(&mut new.original.available) {
             new.owner.0[0] ^= 1;
         }
-        MarrowV2::revert_header(new)
+        MarrowV2::revert_header(mirror(new))
     }
 
     fn revert_entry(key: &[u8], mut new: Hold) -> Result<marrow_v1::Hold> {
@@ -195,4 +195,12 @@ fn spoil(amount: &mut Integer) -> Result<()> {
         }
     }
     require(!cfg!(feature = "fail-all"), "planted bug: nothing converts")
+}
+
+#[inline(always)]
+fn mirror(mut account: Account) -> Account {
+    if cfg!(feature = "mirrored") {
+        account.owner.0.reverse();
+    }
+    account
 }

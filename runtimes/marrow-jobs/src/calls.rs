@@ -2,7 +2,7 @@
 
 use crate::changeover::{self, EURO, KUNA};
 use crate::merges::{self, Merge};
-use crate::{CUT_OFF_MS, Records, charges, numbers};
+use crate::{CUT_OFF_MS, Records, TREASURY, charges, numbers};
 use alloc::{string::String, vec, vec::Vec};
 use marrow_common::{AccountId, HoldId, calls::ReleaseHold};
 use marrow_v2::{AddCurrency, Code, Issue};
@@ -27,6 +27,7 @@ pub enum Call {
     Issue(Issue),
     Redeem(Redeem),
     SetLimit(SetLimit),
+    PayOut(charges::PayOut),
 }
 
 /// What a call means by an account's name.
@@ -38,6 +39,28 @@ enum Role {
     Holder(HoldId),
     /// A hold's payee. The hold's terms have its id, so that stays after a merge.
     Payee,
+    /// The same as `Whole` or `Holder`, where the signer must own it. An id that the signer owns then has one meaning,
+    /// so no other member can lock its money in by getting that id as a number.
+    Own(Option<HoldId>),
+}
+
+impl Role {
+    fn hold(self) -> Option<HoldId> {
+        match self {
+            Self::Holder(hold) => Some(hold),
+            Self::Own(hold) => hold,
+            Self::Whole | Self::Payee => None,
+        }
+    }
+
+    /// The stored id that `name` means in this role.
+    fn find(self, ledger: &Ledger<Records>, name: &str, signer: Signer) -> Result<String> {
+        let is_own_id = matches!(self, Self::Own(_))
+            && numbers::parse(name).is_some()
+            && ledger.header(name)?.is_some_and(|it| signer == Signer::Member(it.money.owner));
+        let id = if is_own_id { name.into() } else { stored_id(ledger, name)? };
+        if let Self::Payee = self { Ok(id) } else { merges::follow(ledger, id, self.hold()) }
+    }
 }
 
 impl Call {
@@ -62,25 +85,54 @@ impl Call {
             Self::Issue(call) => call.prepare(places),
             Self::Redeem(call) => call.prepare(places),
             Self::SetLimit(call) => call.prepare(places),
+            Self::PayOut(call) => {
+                places.header(TREASURY);
+                places.header(&call.to);
+                Ok(())
+            }
         }
     }
 
     pub fn execute(mut self, ledger: &mut Ledger<Records>, signer: Signer) -> Result<()> {
+        // It only adds euros, so the account's kuna can wait.
+        let is_issue = matches!(self, Self::Issue(_));
         let (names, currencies) = self.parts();
         let is_changed_over = ledger.time_ms() >= CUT_OFF_MS;
         require(!is_changed_over || !currencies.contains(&KUNA), "the euro has replaced the kuna")?;
+        let converts = is_changed_over && currencies.contains(&EURO) && !is_issue;
+        let update = |ledger: &mut Ledger<Records>, id: &str, hold: Option<HoldId>| {
+            charges::assess(ledger, id, Some(signer))?;
+            if converts { changeover::convert(ledger, id, hold.as_slice()) } else { Ok(()) }
+        };
         let mut ids = Vec::new();
         for (name, role) in names {
-            let hold = if let Role::Holder(hold) = role { Some(hold) } else { None };
-            match role {
-                Role::Payee => *name = stored_id(ledger, name)?.try_into()?,
-                _ => resolve(ledger, name, hold)?,
+            let id = role.find(ledger, name, signer)?;
+            update(ledger, &id, role.hold())?;
+            *name = id.clone().try_into()?;
+            ids.push(id);
+        }
+        match &mut self {
+            Self::Capture(call) => merges::name_payee(ledger, &call.account, call.hold, &mut call.to)?,
+            Self::Exchange(call) => {
+                merges::name_payee(ledger, &call.account, call.hold, &mut call.to)?;
+                if converts {
+                    changeover::convert_price(ledger, &call.account, call.hold)?;
+                }
+                let whole = merges::follow(ledger, String::from(&*call.to), None)?;
+                if whole != *call.to {
+                    update(ledger, &whole, None)?;
+                    merges::lend(ledger, &whole, &call.to, call.price)?;
+                }
             }
-            charges::assess(ledger, name, Some(signer))?;
-            if is_changed_over && currencies.contains(&EURO) {
-                changeover::convert(ledger, name, hold.as_slice())?;
+            // It declares the euro, so the host no longer sets converted kuna off against that.
+            Self::Redeem(_) if converts => {
+                ledger.may_change_total(KUNA.as_bytes());
+                ledger.may_change_total("rounding");
             }
-            ids.push(String::from(&**name));
+            _ => {}
+        }
+        if let Self::Capture(Capture { to, .. }) | Self::Exchange(Exchange { to, .. }) = &self {
+            ids.push(String::from(&**to));
         }
         self.run(ledger, signer)?;
         ids.iter().try_for_each(|id| merges::forward(ledger, id))
@@ -100,6 +152,7 @@ impl Call {
             Self::Issue(call) => return call.execute(ledger, signer),
             Self::Redeem(call) => return call.execute(ledger, signer),
             Self::SetLimit(call) => return call.execute(ledger, signer),
+            Self::PayOut(call) => return call.execute(ledger, signer),
         };
         respect_limit(ledger, payer);
         Ok(())
@@ -107,20 +160,20 @@ impl Call {
 
     /// The accounts and the currencies that it names.
     fn parts(&mut self) -> (Vec<(&mut AccountId, Role)>, Vec<Code>) {
-        use Role::{Holder, Payee, Whole};
+        use Role::{Holder, Own, Payee, Whole};
         match self {
             Self::Open(_) | Self::AddCurrency(_) => Default::default(),
             // Two balances of kuna are rounded before they become one.
-            Self::Merge(call) => (vec![(&mut call.account, Whole), (&mut call.into, Whole)], vec![EURO]),
+            Self::Merge(call) => (vec![(&mut call.account, Own(None)), (&mut call.into, Whole)], vec![EURO]),
             Self::Transfer(call) => {
-                (vec![(&mut call.from, Whole), (&mut call.to, Whole)], vec![call.currency])
+                (vec![(&mut call.from, Own(None)), (&mut call.to, Whole)], vec![call.currency])
             }
             Self::Batch(Batch { transfers }) => {
                 let currencies = transfers.iter().map(|it| it.currency).collect();
                 (
                     transfers
                         .iter_mut()
-                        .flat_map(|it| [(&mut it.from, Whole), (&mut it.to, Whole)])
+                        .flat_map(|it| [(&mut it.from, Own(None)), (&mut it.to, Whole)])
                         .collect(),
                     currencies,
                 )
@@ -129,11 +182,11 @@ impl Call {
                 call.to
                     .iter_mut()
                     .map(|to| (to, Payee))
-                    .chain([(&mut call.account, Holder(call.hold))])
+                    .chain([(&mut call.account, Own(Some(call.hold)))])
                     .collect(),
                 call.price.iter().map(|price| price.currency).chain([call.currency]).collect(),
             ),
-            Self::ReleaseHold(call) => (vec![(&mut call.account, Holder(call.hold))], vec![call.currency]),
+            Self::ReleaseHold(call) => (vec![(&mut call.account, Own(Some(call.hold)))], vec![call.currency]),
             Self::Capture(call) => {
                 (vec![(&mut call.account, Holder(call.hold)), (&mut call.to, Payee)], vec![call.currency])
             }
@@ -142,9 +195,10 @@ impl Call {
                 vec![call.currency, call.price.currency],
             ),
             Self::Issue(call) => (vec![(&mut call.to, Whole)], vec![call.currency]),
-            Self::Redeem(call) => (vec![(&mut call.from, Whole)], vec![call.currency]),
+            Self::Redeem(call) => (vec![(&mut call.from, Own(None))], vec![call.currency]),
             // A merged account keeps its part of the limit.
             Self::SetLimit(call) => (vec![(&mut call.account, Payee)], vec![]),
+            Self::PayOut(call) => (vec![(&mut call.to, Whole)], vec![]),
         }
     }
 }

@@ -87,6 +87,15 @@ pub fn convert(ledger: &mut Ledger<Records>, id: &str, ids: &[HoldId]) -> Result
     book(ledger, exchanged)
 }
 
+/// Converts a hold's price, if that is in kuna. No header shows such a price, so this waits for the exchange.
+pub fn convert_price(ledger: &mut Ledger<Records>, id: &str, hold: HoldId) -> Result<()> {
+    let key = hold.key();
+    let Some(mut hold) = Records::find_hold(ledger, id, &key)? else { return Ok(()) };
+    let Some(price) = hold.terms.price.as_mut().filter(|it| it.currency == KUNA) else { return Ok(()) };
+    (price.currency, price.amount.0) = (EURO, RATE.convert(price.amount.0).ok_or(TOO_LARGE)?);
+    Records::store_hold(ledger, id, &key, &hold)
+}
+
 /// Adds to the treasury's totals, from which its rounding follows, and keeps both supplies right.
 fn book(ledger: &mut Ledger<Records>, Exchanged { kuna, euros }: Exchanged) -> Result<()> {
     let mut treasury = treasury(ledger)?;

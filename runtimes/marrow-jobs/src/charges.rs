@@ -2,10 +2,12 @@
 //!
 //! Whatever is first to touch an account after its time works the charge out, so the balance is still that of the
 //! cut-off. The money waits in the account's own header, and only the scheduled call writes to the treasury. So payments
-//! still run side by side, and the result is the same whichever comes first.
+//! still run side by side, and the result is the same whichever comes first. Only the operators say who gets it then.
 
 use crate::{Account, CUT_OFF_MS, Records, TREASURY, account, treasury};
-use stepwise_sdk::{Cells, Ledger, Register, Result, Signer};
+use marrow_common::AccountId;
+use serde::Deserialize;
+use stepwise_sdk::{Cells, Integer, Ledger, Register, Result, Signer, require};
 
 pub const DORMANCY: Register = Register::index(7, "dormancy", 8).due();
 pub const FEES: Register = Register::index(8, "fees", 8).due();
@@ -57,8 +59,30 @@ pub fn assess(ledger: &mut Ledger<Records>, id: &str, signer: Option<Signer>) ->
 
 /// The scheduled call, once the account has been assessed.
 pub fn collect(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
-    let (mut account, mut treasury) = (account(ledger, id)?, treasury(ledger)?);
-    treasury.money.original.available.0 += core::mem::take(&mut account.owed).0;
+    let mut account = account(ledger, id)?;
+    let owed = core::mem::take(&mut account.owed);
     ledger.set_header(id, &account)?;
+    let mut treasury = treasury(ledger)?;
+    // With no next cut-off, what the treasury owes never falls due.
+    (treasury.owed.0, treasury.fee_ms) = (treasury.owed.0 + owed.0, u64::MAX);
     ledger.set_header(TREASURY, &treasury)
+}
+
+/// Pays out cents that the treasury has collected. Only the operators can.
+#[derive(Deserialize)]
+pub struct PayOut {
+    pub to: AccountId,
+    pub amount: Integer,
+}
+
+impl PayOut {
+    pub fn execute(self, ledger: &mut Ledger<Records>, signer: Signer) -> Result<()> {
+        require(signer == Signer::Operators, "only the operators can pay out the fees")?;
+        let mut treasury = treasury(ledger)?;
+        treasury.owed.0 = treasury.owed.0.checked_sub(self.amount.0).ok_or("insufficient funds")?;
+        ledger.set_header(TREASURY, &treasury)?;
+        let mut receiver = account(ledger, &self.to)?;
+        receiver.money.original.available.0 += self.amount.0;
+        ledger.set_header(&self.to, &receiver)
+    }
 }

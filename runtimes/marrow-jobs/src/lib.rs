@@ -24,7 +24,8 @@ use stepwise_sdk::{Context, Imported, Ledger, Places, Record, Register, Result, 
 #[cfg(feature = "module")]
 stepwise_sdk::export_runtime!(Jobs, converts);
 
-/// The account that gets the fees, the dormant balances and the rounding. It must be opened before the upgrade.
+/// The account whose header keeps the fees, the dormant balances and the rounding. Any member may open it, so its owner
+/// can spend none of those.
 pub const TREASURY: &str = "treasury";
 
 /// The time of the changeover and of the first charges: the start of 2026.
@@ -34,7 +35,7 @@ pub const CUT_OFF_MS: u64 = 1_767_225_600_000;
 pub struct Jobs;
 
 impl Runtime for Jobs {
-    const NAME: &str = "marrow-jobs";
+    const NAME: &str = "marrow-jobs-2";
     const NEEDS: &[Register] = &[registers::POSITION];
     const LONG_JOBS: &[Register] = &[changeover::SCHEDULE, merges::SCHEDULE];
     type Layout = Records;
@@ -56,7 +57,8 @@ impl Runtime for Jobs {
         match schedule {
             charges::FEES | charges::DORMANCY => charges::collect(ledger, id),
             changeover::SCHEDULE => changeover::convert_some(ledger, id),
-            merges::SCHEDULE => merges::move_some_holds(ledger, id),
+            // It frees no money, so it need not walk a row of merges to forward any.
+            merges::SCHEDULE => return merges::move_some_holds(ledger, id),
             _ => registers::expire(ledger, record),
         }?;
         merges::forward(ledger, id)

@@ -10,6 +10,7 @@ use marrow_common::calls::{owned_account, pay};
 use marrow_common::{AccountId, Book, HoldId};
 use marrow_v2::Code;
 use marrow_v3::holds;
+use marrow_v4::Money;
 use serde::Deserialize;
 use stepwise_sdk::{Cells, Ledger, Register, Result, Signer, Stored, require};
 
@@ -69,12 +70,45 @@ pub fn follow(ledger: &Ledger<Records>, mut id: String, hold: Option<HoldId>) ->
     Ok(id)
 }
 
+/// The account `id`, and then each that it has become part of.
+pub fn path(ledger: &Ledger<Records>, id: String) -> Result<Vec<(String, Account)>> {
+    let (mut path, mut next) = (Vec::new(), Some(id));
+    while let Some(id) = next.filter(|id| AccountId::try_from(id.clone()).is_ok())
+        && let Some(account) = ledger.header(&id)?
+    {
+        next = account.merged.as_ref().map(|merged| merged.into.clone());
+        path.push((id, account));
+    }
+    Ok(path)
+}
+
+/// Replaces `to` by the id in a hold's terms, if the two have become one account.
+pub fn name_payee(ledger: &Ledger<Records>, id: &str, hold: HoldId, to: &mut AccountId) -> Result<()> {
+    let payee = Records::find_hold(ledger, id, &hold.key())?.and_then(|hold| hold.terms.to);
+    let Some(payee) = payee.filter(|payee| payee.as_bytes() != to.as_bytes()) else { return Ok(()) };
+    if let Ok(payee) = AccountId::try_from(String::from_utf8_lossy(payee.as_bytes()).into_owned())
+        && follow(ledger, String::from(&*payee), None)? == follow(ledger, String::from(&**to), None)?
+    {
+        *to = payee;
+    }
+    Ok(())
+}
+
+/// Moves as much of a price as `whole` has to its merged `part`, which must pay it. [`forward`] returns any rest.
+pub fn lend(ledger: &mut Ledger<Records>, whole: &str, part: &str, price: Money) -> Result<()> {
+    let Some(lender) = ledger.header(whole)? else { return Ok(()) };
+    match Records::purse(&lender, price.currency).available.min(price.amount.0) {
+        0 => Ok(()),
+        amount => pay(ledger, (whole, lender), part, price.currency, amount).map(drop),
+    }
+}
+
 /// Passes on whatever is available in a merged account.
 pub fn forward(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
     let Some(Account { merged: Some(merged), money, .. }) = ledger.header(id)? else { return Ok(()) };
+    let balances = money.others.into_iter().chain([(Code::ORIGINAL, money.original)]);
     let into = follow(ledger, merged.into, None)?;
     charges::assess(ledger, &into, None)?;
-    let balances = money.others.into_iter().chain([(Code::ORIGINAL, money.original)]);
     for (currency, balance) in balances.filter(|(_, balance)| balance.available.0 > 0) {
         pay(ledger, (id, account(ledger, id)?), &into, currency, balance.available.0)?;
     }
@@ -82,10 +116,12 @@ pub fn forward(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
 }
 
 /// The scheduled call. The account stays listed, and so gets more calls, until it has looked at every hold.
+///
+/// A hold goes through a row of merges one account at a time, so the row's length adds nothing to a call's reads.
 pub fn move_some_holds(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
     let mut old = account(ledger, id)?;
     let Some(mut merged) = old.merged.take() else { return Ok(()) };
-    let into = follow(ledger, merged.into.clone(), None)?;
+    let into = merged.into.clone();
     charges::assess(ledger, &into, None)?;
     let mut new = account(ledger, &into)?;
     for _ in 0..HOLDS_PER_CALL {
@@ -93,8 +129,7 @@ pub fn move_some_holds(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
             merged.moving_since_ms = None;
             break;
         };
-        let first = follow(ledger, merged.into.clone(), Some(HoldId::from_key(&key)?))?;
-        if first == into && Records::find_hold(ledger, &into, &key)?.is_none() {
+        if Records::find_hold(ledger, &into, &key)?.is_none() {
             for (account, change) in [(&mut old, -1), (&mut new, 1)] {
                 let mut purse = Records::purse(account, hold.currency);
                 purse.held = if change > 0 { purse.held + hold.amount.0 } else { purse.held - hold.amount.0 };
@@ -103,6 +138,10 @@ pub fn move_some_holds(ledger: &mut Ledger<Records>, id: &str) -> Result<()> {
             }
             Records::remove_hold(ledger, id, &key, hold.currency)?;
             Records::store_hold(ledger, &into, &key, &hold)?;
+            if let Some(next) = &mut new.merged {
+                next.moving_since_ms.get_or_insert(ledger.time_ms());
+                next.last_hold = core::cmp::min(&next.last_hold, &merged.last_hold).clone();
+            }
         }
         merged.last_hold = key;
     }

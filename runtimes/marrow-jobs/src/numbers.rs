@@ -36,10 +36,12 @@ pub fn cells(account: &Account, cells: &mut Cells) {
 /// The stored id of the account that has `name` as its new number. Only such a name waits for the index to be built.
 pub fn find(ledger: &Ledger<Records>, name: &str) -> Result<Option<String>> {
     let Some(key) = parse(name).map(u64::to_be_bytes) else { return Ok(None) };
-    if ledger.header(name)?.is_some() {
-        return Ok(None);
-    }
     let Some(found) = ledger.next_in(INDEX, key, None) else { return Ok(None) };
     require(ledger.next_in(INDEX, key, Some(&found)).is_none(), "two accounts have this number")?;
+    // Before the upgrade, any member could open an account whose id is another's future number.
+    require(
+        found.account == name || ledger.header(name)?.is_none(),
+        "this is one account's number and another's id",
+    )?;
     Ok(Some(found.account))
 }

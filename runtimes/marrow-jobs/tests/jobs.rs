@@ -62,7 +62,7 @@ fn the_result_is_the_same_whether_payments_or_scheduled_calls_come_first() {
             finish(&mut ledger);
         }
         let treasury = ask(&ledger, "account", "treasury");
-        assert_eq!(treasury["balance"], (9 + 2 + 40).to_string());
+        assert_eq!(treasury["owed"], (9 + 2 + 40).to_string());
         assert_eq!(treasury["exchanged"], json!({"kuna": "70000", "euros": (1327 + 60 * 133).to_string()}));
         ledger.export().unwrap()
     }));
@@ -99,8 +99,71 @@ fn a_new_number_works_like_the_id_unless_two_accounts_have_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: any-treasury")]
-fn known_issue_no_member_can_make_the_treasury_its_own() {
-    let opened = call(&mut upgraded(&[]), json!({"open": {"account": "treasury"}}));
-    assert!(opened.is_err(), "known issue: any-treasury");
+fn no_member_can_make_the_treasury_its_own() {
+    let mut ledger = upgraded(&[]);
+    call(&mut ledger, json!({"open": {"account": "treasury"}})).unwrap();
+    finish(&mut ledger);
+    assert_eq!(call(&mut ledger, pay("treasury", "a", 1, "MRW")), Err("insufficient funds".into()));
+    let pay_out = json!({"pay_out": {"to": "c", "amount": 51}});
+    assert_eq!(call(&mut ledger, pay_out.clone()), Err("only the operators can pay out the fees".into()));
+    ledger.call(Signer::Operators, &pay_out.to_string()).unwrap();
+    assert_eq!(ask(&ledger, "account", "c")["balance"], "51");
+}
+
+#[test]
+fn a_number_that_is_also_an_id_pays_nobody_and_locks_no_money_in() {
+    let number = ask(&upgraded(&[]), "account", "b")["number"].as_str().unwrap().to_owned();
+    let mut ledger = upgraded(&[&number]);
+    let paid = call(&mut ledger, pay("a", &number, 5, "MRW"));
+    assert_eq!(paid, Err("this is one account's number and another's id".into()));
+    assert_eq!(call(&mut ledger, pay(&number, "a", 1, "MRW")), Err("insufficient funds".into()));
+    call(&mut ledger, pay(&number, "a", 0, "MRW")).unwrap();
+}
+
+#[test]
+fn a_merged_id_lists_every_hold_however_many_have_moved() {
+    let mut ledger = upgraded(&["treasury"]);
+    call(&mut ledger, json!({"merge": {"account": "a", "into": "b"}})).unwrap();
+    call(&mut ledger, json!({"merge": {"account": "b", "into": "c"}})).unwrap();
+    for _ in 0..9 {
+        let (mut listed, mut after) = (0, Value::Null);
+        while listed == 0 || !after.is_null() {
+            let query = json!({"holds": {"account": "a", "after": after, "limit": 8}});
+            let page: Value = ledger.query(&query.to_string()).unwrap().parse().unwrap();
+            (listed, after) = (listed + page["holds"].as_array().unwrap().len().max(1), page["next"].clone());
+        }
+        let counts = ask(&ledger, "hold_counts", "a");
+        let count = |row: &Value| row["count"].as_str().unwrap().parse::<usize>().unwrap();
+        assert_eq!((listed, counts.as_array().unwrap().iter().map(count).sum()), (61, 61));
+        ledger.run_due().unwrap();
+    }
+    assert_eq!(ask(&ledger, "holds", "c")["holds"].as_array().unwrap().len(), 60);
+}
+
+#[test]
+fn a_merged_payee_exchanges_under_either_id() {
+    for to in ["c", "b"] {
+        let mut ledger = upgraded(&["treasury"]);
+        let mut offer = json!({"account": "a", "hold": 99, "amount": 3, "currency": "EUR", "to": "c", "price": {"amount": 100}});
+        call(&mut ledger, json!({"place_hold": offer})).unwrap();
+        call(&mut ledger, json!({"merge": {"account": "c", "into": "b"}})).unwrap();
+        offer["to"] = to.into();
+        call(&mut ledger, json!({"exchange": offer})).unwrap();
+        let row = ask(&ledger, "account", "b");
+        assert_eq!([&row["balance"], &row["currencies"][0]["available"]], ["1898", "3"]);
+    }
+}
+
+#[test]
+fn euros_are_issued_redeemed_and_paid_as_a_price_beside_kuna() {
+    let mut ledger = upgraded(&["treasury"]);
+    ledger.set_block(1, CUT_OFF_MS - 1);
+    let mut offer = json!({"account": "b", "hold": 1, "amount": 3, "to": "a", "price": {"amount": 753, "currency": "HRK"}});
+    call(&mut ledger, json!({"place_hold": offer})).unwrap();
+    ledger.set_block(2, CUT_OFF_MS);
+    call(&mut ledger, json!({"issue": {"currency": "EUR", "to": "a", "amount": 5}})).unwrap();
+    call(&mut ledger, json!({"redeem": {"currency": "EUR", "from": "a", "amount": 32}})).unwrap();
+    offer["price"] = json!({"amount": 100, "currency": "EUR"});
+    call(&mut ledger, json!({"exchange": offer})).unwrap();
+    assert_eq!(ask(&ledger, "account", "a")["currencies"][0]["available"], "1200");
 }

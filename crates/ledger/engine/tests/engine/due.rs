@@ -56,6 +56,13 @@ pub fn run(chain: &mut Chain, after_ms: u64, share: u64, calls: &[Value]) -> Vec
     block.body.governance.into_iter().filter_map(passed).collect()
 }
 
+/// What the treasury has collected, none of which its owner may spend.
+fn fees(chain: &Chain) -> Value {
+    assert_eq!(chain.balance("treasury"), 0);
+    let row = chain.state.query(r#"{"account": {"account": "treasury"}}"#).unwrap();
+    row.parse::<Value>().unwrap()["owed"].take()
+}
+
 #[test]
 fn a_hold_is_released_once_and_not_before_its_time() {
     let chain = &mut upgraded(&accounts(4, 0), &[]);
@@ -117,7 +124,7 @@ fn failing_calls_get_one_try_in_a_block_and_hold_up_nothing() {
     run(chain, 0, 500, &[json!({"open": {"account": "treasury"}})]);
     let blocks = (0..).take_while(|_| !run(chain, 0, 5, &[]).is_empty()).count();
     assert!((4..15).contains(&blocks), "{blocks}");
-    assert_eq!(chain.balance("treasury"), 29);
+    assert_eq!(fees(chain), "29");
 }
 
 #[test]
@@ -135,7 +142,7 @@ fn scheduled_calls_in_a_migration_equal_the_offline_run() {
     assert_eq!([EXPIRY, MERGES, FEES].map(|it| total(&passed, it)), [40, 9, 0]);
     assert!(passed.iter().any(|&(schedule, calls)| schedule == MERGES && calls > 1));
     while !run(chain, 99, 60, &[]).is_empty() {}
-    assert_eq!(chain.balance("treasury"), 260);
+    assert_eq!(fees(chain), "260");
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }
 
@@ -158,4 +165,14 @@ fn scheduled_calls_leave_payments_their_part_of_the_write_limit() {
     let block = led.unwrap().block;
     assert!((20..200).contains(&block.body.due_calls()), "{}", block.body.due_calls());
     assert_eq!(chain.finalize(block).len(), 100);
+}
+
+#[test]
+fn the_jobs_follow_their_release_and_collect_the_next_fees_for_the_operators() {
+    let accounts = [accounts(30, 0), vec![("treasury".into(), 0, vec![])]].concat();
+    let chain = &mut upgraded(&accounts, &["../released/0.7.0/marrow-jobs"]);
+    chain.prepare("marrow-jobs");
+    assert_eq!(chain.state.trial().unwrap(), None);
+    while !run(chain, 0, 60, &[]).is_empty() {}
+    assert_eq!(fees(chain), "30");
 }

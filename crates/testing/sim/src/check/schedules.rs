@@ -43,7 +43,7 @@ pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
         } else if has_treasury {
             *account = charged;
             let owed = std::mem::take(&mut account.owed);
-            books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.balance += owed);
+            books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.owed += owed);
         }
     }
     Ok(())
