@@ -150,6 +150,13 @@ def test_the_six_jobs_run_under_faults_and_equal_one_offline_run(devnet):
         [payer.result() for payer in payers]
         devnet.status_when("the jobs", lambda it: it["height"] > net.client.height and not it["overdue"])
 
+        treasury = net.ask("account", account="treasury")
+        assert treasury["balance"] == "0"
+        net.decide("pay_out", to="treasury", amount=treasury["owed"])
+        for kind in ["due", "expiry"]:
+            for command in ["hold", "lift"]:
+                net.run("upgrade", command, "--kind", kind, "--key=net/operators")
+
         number = net.ask("account", account=others[0])["number"]
         assert net.ask("account", account=number) == net.ask("account", account=others[0])
         payees = {number: others[0], giant: "merged", others[1]: others[1]}

@@ -415,6 +415,8 @@ def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say
     assert net.each("call", call) == [0, 0, 0, 1]
     number = net.chain()["sequence"] - 1
     assert f"--again-after {number}" in net.upgrade("call", call, ALL).stderr
+    respaced = json.dumps(json.loads(call), separators=",:", sort_keys=True)
+    assert f"--again-after {number}" in net.upgrade("call", respaced, ALL).stderr
     for other in (number - 1, number + 1, 2**64 - 1):
         ended = net.upgrade("call", call, f"--again-after={other}", ALL)
         assert ended.returncode == 1 and "has not run this call" in ended.stderr, ended.stderr

@@ -14,7 +14,7 @@ use stepwise_vm::Signer;
 use stepwise_vm::abi::{Listed, Register};
 
 /// The kind of every scheduled call, for a hold. Each also has its schedule's name as a kind.
-const KIND: &str = "due";
+pub const KIND: &str = "due";
 
 /// The times that a cursor may start again in one block. The rules may never finish with a record.
 const MAX_LAPS: u32 = 64;

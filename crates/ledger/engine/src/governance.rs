@@ -217,10 +217,20 @@ impl Governance<'_> {
             }
             Action::Resume => system.open_migration_mut().ok_or(Reason::NoMigration)?.pause = None,
             Action::Pace(ceiling) => {
-                system.open_migration_mut().ok_or(Reason::NoMigration)?.ceiling = moving(ceiling)?
+                system.open_migration_mut().ok_or(Reason::NoMigration)?.ceiling = moving(ceiling)?;
+                if system.rules().binds_latest_ceiling
+                    && let Some(pending) =
+                        system.pending.as_mut().filter(|it| it.upgrade.layout == system.layout)
+                {
+                    pending.upgrade.ceiling = *ceiling;
+                }
             }
             Action::BlockWeight(weight) => {
-                let least = self.params(system).step_weight.saturating_mul(4);
+                let mut step = self.params(system).step_weight;
+                if system.rules().fits_later_steps {
+                    step = step.max(system.timing.usual_params(&self.genesis.params).step_weight);
+                }
+                let least = step.saturating_mul(4);
                 if *weight < least {
                     return Err(Reason::LightBlock.with(&[&least]));
                 }

@@ -5,10 +5,11 @@
 //! it. The function depends on the record's bytes alone, and a repair only extends it. So a return cannot fail.
 //!
 //! Nor does it lose anything. A converted record must return as the bytes that it had, and a written one must return as
-//! bytes from which a conversion makes it again.
+//! bytes from which a conversion makes it again. The two directions may share a mistake, so the old code must also find
+//! the same owner in a written header.
 
 use crate::registers::Crossing;
-use stepwise_types::reason::Reason;
+use stepwise_types::{api::row_owner, reason::Reason};
 use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
 
 /// The modules that take records back to the old layout.
@@ -18,6 +19,7 @@ pub struct Inverse {
     modules: Vec<Runtime>,
     /// The modules that define the cells of the old layout, and of the new.
     definers: [Vec<Runtime>; 2],
+    keeps_owners: bool,
 }
 
 /// Runs an [`Inverse`] on one thread.
@@ -28,6 +30,7 @@ pub struct Reverter {
     pub(crate) crossing: Option<Crossing>,
     /// The holdings of the last record in the old layout.
     pub(crate) old_holdings: Vec<u8>,
+    keeps_owners: bool,
     /// These are kept to save allocations.
     new_holdings: Vec<u8>,
     body: Vec<u8>,
@@ -47,12 +50,22 @@ pub struct Reverted {
 impl Inverse {
     /// `old` is the code that a return brings back. `first` changed the layout, and must have an inverse.
     pub fn new(old: Runtime, first: Runtime) -> Self {
-        Self { definers: [vec![old.clone()], vec![first.clone()]], old, modules: vec![first] }
+        Self {
+            definers: [vec![old.clone()], vec![first.clone()]],
+            old,
+            modules: vec![first],
+            keeps_owners: false,
+        }
     }
 
     /// Names the modules that define the cells of the old layout and of the new, unless those two alone do.
     pub fn counted_by(self, definers: [Vec<Runtime>; 2]) -> Self {
         Self { definers, ..self }
+    }
+
+    /// Says whether a written header must return to the same owner.
+    pub(crate) fn keeping_owners(self, keeps_owners: bool) -> Self {
+        Self { keeps_owners, ..self }
     }
 
     /// Adds a repair, which gets the records that every earlier module fails on.
@@ -77,6 +90,7 @@ impl Inverse {
             modules,
             crossing,
             old_holdings,
+            keeps_owners: self.keeps_owners,
             new_holdings,
             body,
             ends,
@@ -123,8 +137,19 @@ impl Reverter {
         let is_first = running.hash() == self.modules[0].runtime().hash();
         if let Some(gas) = (is_first && self.crossing.is_none()).then(|| self.check_in_runs(writes)).flatten()
         {
-            return Ok(Metered { gas, result: Ok(()) });
+            let mut reverted = Reverted { gas, failure: None };
+            let Self { old, modules, body, ends, keeps_owners, .. } = self;
+            for (record, at) in writes.audited().filter_map(|it| it.record).zip(ends.windows(2)) {
+                if *keeps_owners && reverted.failure.is_none() && reverted.gas <= gas::EXECUTE_LIMIT {
+                    reverted.keeps_owner([old, &mut modules[0]], record, &body[at[0]..at[1]])?;
+                }
+            }
+            if reverted.failure.is_none() && reverted.gas <= gas::EXECUTE_LIMIT {
+                return Ok(Metered { gas: reverted.gas, result: Ok(()) });
+            }
         }
+        let reader = self.modules.iter().position(|it| it.runtime().hash() == running.hash());
+        let reader = reader.unwrap_or(self.modules.len() - 1);
         let (mut body, mut checked) = (std::mem::take(&mut self.body), Metered { gas: 0, result: Ok(()) });
         for written in writes.audited() {
             let Some(record) = written.record else { continue };
@@ -133,6 +158,9 @@ impl Reverter {
             let mut reverted = self.by_first(self.modules.len(), record, held, &mut body)?;
             if reverted.failure.is_none() {
                 self.restore(record, &body, &mut reverted)?;
+            }
+            if reverted.failure.is_none() && self.keeps_owners {
+                reverted.keeps_owner([&mut self.old, &mut self.modules[reader]], record, &body)?;
             }
             let Reverted { gas, failure } = reverted;
             checked.gas += gas;
@@ -229,6 +257,24 @@ impl Reverter {
 }
 
 impl Reverted {
+    /// Fails if the `new` code finds an owner in a header, and the `old` code does not find that one in its `old_body`.
+    pub(crate) fn keeps_owner(
+        &mut self,
+        [old, new]: [&mut Instance; 2],
+        record: Record<'_>,
+        old_body: &[u8],
+    ) -> Result<(), Fault> {
+        if record.entry.is_some() || record.settings {
+            return Ok(());
+        }
+        let account = String::from_utf8_lossy(record.id);
+        let rows = [old.export(&account, None, old_body)?, new.export(&account, None, record.body)?];
+        self.gas += rows[0].gas + rows[1].gas;
+        let [returned, written] = rows.map(|row| row.result.ok().and_then(|row| row_owner(&row)));
+        self.failure = (written.is_some() && returned != written).then(|| Reason::ChangedByReturn.into());
+        Ok(())
+    }
+
     /// Counts one call into a module, and says whether it succeeded.
     fn passes(&mut self, stage: Reason, call: Metered<()>) -> bool {
         self.gas += call.gas;

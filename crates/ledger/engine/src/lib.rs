@@ -65,7 +65,7 @@ pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};
 pub use correction::authorized_corrections;
 pub use draft::{Applied, Draft, Proposal, WriteLimit};
-pub use due::DueShare;
+pub use due::{DueShare, KIND as DUE_KIND};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
 pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, PartialFold, Unfolded};
 pub use holds::Holds;

@@ -63,7 +63,9 @@ impl Replay {
         if runtime.hash() != block.header.code_hash {
             return Err(differs(&"its header names other code"));
         }
-        self.system.enact(&self.genesis.params, height, 1).map_err(Fault::from)?;
+        // One item more than is unconverted keeps a return open too, until a header says that it has finished.
+        let items = self.system.progress().remaining + self.system.progress().parked + 1;
+        self.system.enact(&self.genesis.params, height, items).map_err(Fault::from)?;
         let tree = self.tree.tidy().map_err(Fault::from)?;
         let (layout, conversion) = (runtime.manifest().layout, self.conversion.as_ref());
         let stored = Stored { tree: &tree, layout, conversion, step_weight: 0, census: None };

@@ -274,6 +274,7 @@ impl System {
         let converters = [&[code_hash], inverses.unwrap_or_default()].concat();
         self.lead_way_back(&upgrade, converts_from);
         let filing = self.lead_registers(&upgrade, converts_from);
+        let binds_ceiling = self.rules().binds_latest_ceiling && ceiling != Default::default();
         if layout != self.layout {
             self.v4.due.clear();
             // Before F, a return finds these in its layout already.
@@ -296,10 +297,12 @@ impl System {
                 definers: Default::default(),
                 filing,
             });
-        } else if let Some(migration) = self.open_migration_mut()
-            && converts_from == Some(migration.from)
-        {
-            migration.repair(code_hash, ceiling);
+        } else if let Some(migration) = self.open_migration_mut() {
+            if converts_from == Some(migration.from) {
+                migration.repair(code_hash, ceiling);
+            } else if binds_ceiling {
+                migration.ceiling = ceiling;
+            }
         }
         if let Some(migration) = self.open_migration_mut() {
             migration.settle(height);

@@ -30,8 +30,13 @@ impl Timing {
 
     /// The terms of the latest block that has started, on a chain that was `founded` with these.
     pub fn params(&self, founded: &Params) -> Params {
-        let params = self.enacted.last().map_or(*founded, |it| founded.at_block_time(it.block_time_ms));
+        let params = self.usual_params(founded);
         Params { step_weight: self.step_weight.unwrap_or(params.step_weight), ..params }
+    }
+
+    /// The same once no migration keeps its step.
+    pub(crate) fn usual_params(&self, founded: &Params) -> Params {
+        self.enacted.last().map_or(*founded, |it| founded.at_block_time(it.block_time_ms))
     }
 
     /// Starts block `height`.

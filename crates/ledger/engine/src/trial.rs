@@ -7,7 +7,7 @@ use crate::{
     governance::fits,
     item::Item,
     records::{self, Changes},
-    registers::Defined,
+    registers::{Defined, Recount},
     sweep::describe,
 };
 use std::sync::Arc;
@@ -65,9 +65,14 @@ impl State {
 
     fn sample_reading(&self, code: &Hash) -> Result<Option<String>, Fault> {
         let mut readers = [self.runtime()?.instance()?, self.compiled(code)?.instance()?];
-        self.sample(
-            |item| if item.layout == self.system.layout { misreading(&mut readers, item) } else { Ok(None) },
-        )
+        let mut recount = Recount::new(&self.definers()?, readers[1].runtime())?;
+        self.sample(|item| {
+            if item.layout == self.system.layout {
+                misreading(&mut readers, &mut recount, item)
+            } else {
+                Ok(None)
+            }
+        })
     }
 
     fn sample_conversion(&self, conversion: &Conversion) -> Result<Option<String>, Fault> {
@@ -113,6 +118,8 @@ impl State {
     pub fn unhindered(&self, params: Params) -> Result<Self, Fault> {
         let mut system = records::system(&self.tree, &self.genesis)?;
         (system.pending, system.v2.holds, system.timing) = Default::default();
+        // A rehearsal's calls are unsigned, and name only their member.
+        system.keyring = Default::default();
         system.block_weight = params.block_weight;
         if params.protocol.version > system.protocols.current.version {
             system.adopt(params.protocol)?;
@@ -210,8 +217,12 @@ impl State {
     }
 }
 
-/// Code that keeps a layout's number must read the same money in its items. Says so unless `new` does.
-pub fn misreading([old, new]: &mut [Instance; 2], item: &Item<'_>) -> Result<Option<String>, Fault> {
+/// Code that keeps a layout's number must read the same money and cells in its items. Says so unless `new` does.
+pub fn misreading(
+    [old, new]: &mut [Instance; 2],
+    recount: &mut Recount,
+    item: &Item<'_>,
+) -> Result<Option<String>, Fault> {
     let Item { layout, entry, body, .. } = *item;
     let read = |instance: &mut Instance| {
         let mut holdings = Vec::new();
@@ -219,7 +230,10 @@ pub fn misreading([old, new]: &mut [Instance; 2], item: &Item<'_>) -> Result<Opt
         Ok::<_, Fault>(call.result.ok().map(|()| holdings))
     };
     let before = read(old)?;
-    Ok((before.is_some() && before != read(new)?).then(|| {
-        format!("the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion")
-    }))
+    if before.is_some() && before != read(new)? {
+        return Ok(Some(format!(
+            "the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion"
+        )));
+    }
+    Ok(recount.objection(crate::conversion::record(item, body))?)
 }

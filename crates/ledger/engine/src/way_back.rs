@@ -54,9 +54,9 @@ impl System {
         &self,
         compiled: impl Fn(&Hash) -> Result<Runtime, Fault>,
     ) -> Result<Option<Inverse>, Fault> {
-        self.provisional()
-            .map(|way| inverse_of(&way.old_code, &way.inverses, &self.definers(), compiled))
-            .transpose()
+        let Some(way) = self.provisional() else { return Ok(None) };
+        let inverse = inverse_of(&way.old_code, &way.inverses, &self.definers(), compiled)?;
+        Ok(Some(inverse.keeping_owners(self.rules().returns_to_owner)))
     }
 
     /// Whether these terms may be authorized now. At most two layouts ever exist.

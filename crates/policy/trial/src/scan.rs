@@ -5,7 +5,7 @@
 
 use crate::candidate::{Candidate, Room, Stored, Worker, failure, item, record_in_words};
 use bytes::Bytes;
-use stepwise_engine::{Fault, PartialFold, misreading};
+use stepwise_engine::{Fault, PartialFold, misreading, registers::Recount};
 use stepwise_inspect::Problem;
 use stepwise_state::{Range, Tree};
 use stepwise_types::api::TrialFinding;
@@ -140,9 +140,10 @@ fn try_items(worker: &mut Worker, id: &str, old: &[Stored], is_whole: bool) -> R
         Ok(new) if candidate.conversion.is_some() => candidate.undeclared(id, [old, &new], is_whole),
         Ok(_) => {
             let mut readers = [candidate.old.runtime.instance()?, candidate.new.runtime.instance()?];
+            let mut recount = Recount::new(&candidate.old.definers, &candidate.new.runtime)?;
             for item in old.iter().map(item) {
                 let item = item?;
-                if let Some(reason) = misreading(&mut readers, &item)? {
+                if let Some(reason) = misreading(&mut readers, &mut recount, &item)? {
                     return Ok(vec![failure(item.entry, reason)]);
                 }
             }

@@ -4,6 +4,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use stepwise_client::{Client, Nodes, Verifier, governance, served_genesis};
+use stepwise_engine::DUE_KIND;
 use stepwise_types::{Hash, api::Governance};
 use stepwise_vm::Runtime;
 
@@ -13,6 +14,10 @@ const QUERY: &str = r#"{"account": {"account": "-"}}"#;
 /// Fails unless a hold on this kind would keep every such call out.
 pub async fn check_holdable(nodes: &Nodes, kind: &str) -> Result<()> {
     let code = running_code(nodes).await.context("cannot check the kind; --any-kind skips that")?;
+    // The host gives scheduled calls their kinds.
+    if code.manifest().registers.iter().any(|it| it.is_due() && [DUE_KIND, it.name()].contains(&kind)) {
+        return Ok(());
+    }
     check_kind(&code, kind)?;
     check_nesting(&code)
 }

@@ -43,6 +43,18 @@ pub fn check_follows(
         .map_or(Ok(()), |why| bail!(why))
 }
 
+/// The ceiling to propose with a module. In a migration the one in force stays, unless another is `asked` for.
+pub fn ceiling_for(chain: &Governance, manifest: &Manifest, asked: Ceiling) -> Result<Ceiling> {
+    let Some(present) = chain.migration.ceiling else { return Ok(asked) };
+    let ceiling = if asked == Ceiling::default() { present } else { asked };
+    ensure!(
+        ceiling == present || manifest.converts_from.is_some() || chain.rules.in_force().binds_latest_ceiling,
+        "protocol {} ignores the ceiling of a module that converts nothing: set it with `stepwise upgrade pace`",
+        chain.rules.protocol
+    );
+    Ok(ceiling)
+}
+
 fn outline(chain: &Governance) -> Chain {
     let (is_migrating, is_provisional) = (chain.is_migrating(), chain.provisional.is_some());
     Chain { layout: chain.layout, is_migrating, is_provisional, repaired: None }

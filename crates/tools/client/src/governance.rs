@@ -170,7 +170,8 @@ fn judge(motion: &Motion, chain: &Governance) -> Option<Result<Tally, String>> {
     let index = since.iter().position(|it| it.motion == *motion).or(since.iter().position(is_rival))?;
     let (decision @ Decision { number, height, .. }, later) = (since[index], &since[index + 1..]);
     // Another draft of the same action will do, unless its target depends on when it was drafted.
-    let is_twin = decision.motion.action == motion.action && motion.action != Action::Cancel;
+    let is_twin =
+        drafting::is_same(&decision.motion.action, &motion.action) && motion.action != Action::Cancel;
     let undoing = later.iter().find(|it| it.refusal.is_none() && it.motion.action.undoes(&motion.action));
     Some(if decision.motion != *motion && !is_twin {
         Err(format!("another motion took sequence number {number} at height {height}, which voids this one"))
@@ -205,6 +206,9 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
         }
         Action::Pace(ceiling) if migration.ceiling.is_some_and(|now| now != *ceiling) => {
             return Some("an upgrade has set another ceiling since");
+        }
+        Action::BlockWeight(weight) if chain.block_weight != *weight => {
+            return Some("a change of the block time has set another weight since");
         }
         _ => return None,
     };

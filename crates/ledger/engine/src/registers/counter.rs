@@ -82,6 +82,35 @@ impl Counter {
     }
 }
 
+/// Compares the cells that a module gives with those that count, which the modules that define its layout give.
+pub struct Recount([Counter; 2]);
+
+impl Recount {
+    /// For a `module` that keeps the layout of the `definers`.
+    pub fn new(definers: &[Runtime], module: &Runtime) -> Result<Self, Fault> {
+        Ok(Self([Counter::new(definers)?, Counter::new(std::slice::from_ref(module))?]))
+    }
+
+    /// Says so if both count the record, and differently.
+    pub fn objection(&mut self, record: Record<'_>) -> Result<Option<String>, Fault> {
+        let mut difference = Cells::default();
+        for (counter, sign) in self.0.iter_mut().zip([-1, 1]) {
+            if counter
+                .count_by(usize::MAX, (record, &[0; 32]), |_| sign, &mut difference.list)?
+                .result
+                .is_err()
+            {
+                return Ok(None);
+            }
+        }
+        Ok((!difference.is_zero()).then(|| {
+            "the code keeps the layout but gives a record other cells, which a chain would ignore, so the register needs \
+             a new number in a higher layout"
+                .to_owned()
+        }))
+    }
+}
+
 /// The cells in a module's `output`, unless any breaks a limit.
 #[inline]
 pub(super) fn checked<'a>(

@@ -32,7 +32,7 @@ pub use books::{Books, Effects};
 pub use catalog::{Catalog, Defined, misfit};
 pub(crate) use cells::Cells;
 pub use cells::{Amount, CellList, decode_amount, encode_amount};
-pub use counter::Counter;
+pub use counter::{Counter, Recount};
 pub(crate) use counter::{Crossing, Plan};
 pub use gifts::{Given, PotCell, is_gift_record, visit_pots};
 pub(crate) use packed::{Entering, Tagged};

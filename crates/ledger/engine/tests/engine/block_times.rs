@@ -105,3 +105,14 @@ fn a_half_converted_large_account_stays_large_when_blocks_grow() {
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
     assert_eq!(chain.state.params().step_weight, 5_000_000);
 }
+
+#[test]
+fn a_block_weight_must_fit_the_steps_of_the_next_migration() {
+    let mut chain = Chain::new(&accounts(300, 0));
+    chain.prepare("marrow-v2");
+    let height = schedule(&mut chain, 600_000, 0, 3);
+    chain.idle_until(height);
+    let fits_now = 4 * chain.state.params().step_weight;
+    assert!(chain.decide(Action::BlockWeight(fits_now)).unwrap().contains("20000000"));
+    assert_eq!(chain.decide(Action::BlockWeight(20_000_000)), None);
+}

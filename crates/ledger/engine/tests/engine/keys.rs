@@ -154,3 +154,18 @@ fn a_later_key_follows_the_released_bytes_and_has_one_encoding() {
     *bytes.last_chunk_mut().unwrap() = member().public().0;
     assert!(borsh::from_slice::<Transaction>(&bytes).is_err());
 }
+
+#[test]
+fn a_rehearsal_runs_the_calls_of_a_member_that_has_revoked_its_first_key() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let keys = MemberKeys { member: member().public(), keys: [operator(99).public()].into() };
+    assert_eq!(chain.decide(Action::MemberKeys(keys)), None);
+    assert_eq!(chain.block(0, &[transfer("a0", "a1", 1)]), []);
+    chain.state = chain.state.unhindered(*chain.state.params()).unwrap();
+    for _ in 0..2 {
+        let call = chain.sign(&transfer("a0", "a1", 1));
+        let made = chain.propose(0, Vec::new(), vec![call]);
+        assert_eq!(made.block.body.transactions.len(), 1);
+        chain.state = made.applied.state;
+    }
+}

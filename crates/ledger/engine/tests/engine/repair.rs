@@ -5,7 +5,7 @@ use stepwise_engine::{Pause, QueryError, Stager};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Outcome, Phase,
-    governance::{Action, Message, Upgrade},
+    governance::{Action, Ceiling, Message, Upgrade},
     limits::MAX_PARKED,
 };
 
@@ -106,5 +106,28 @@ fn code_that_might_overflow_the_native_stack_is_not_ready_even_if_the_trial_is_s
         assert_eq!(chain.state.trial_with_stack(needed).unwrap(), None);
         let obstacle = chain.state.trial_with_stack(needed - 1).unwrap().unwrap();
         assert!(obstacle.contains(&format!("might take {} KiB of stack", needed >> 10)), "{obstacle}");
+    }
+}
+
+#[test]
+fn the_ceiling_that_was_decided_last_binds_from_protocol_5() {
+    let most = |items| Ceiling { items: Some(items), steps: None };
+    for (module, later, ceilings) in [("faulty/marrow-v2-logic", None, [100, 50]), (REPAIR, Some(5), [50, 5])]
+    {
+        for (protocol, expected) in [4, 5].into_iter().zip(ceilings) {
+            let mut chain = Chain::on_protocol(protocol, &accounts(300, 0));
+            chain.prepare("marrow-v2");
+            chain.block(0, &[]);
+            assert_eq!(chain.decide(Action::Pace(most(100))), None);
+            let terms = Upgrade { ceiling: most(50), ..chain.terms(module) };
+            let terms = Upgrade { height: terms.height + 1, ..terms };
+            assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+            chain.govern(vec![Message::Upload(code(module))]);
+            chain.govern(chain.ready(0..3));
+            assert_eq!(later.and_then(|items| chain.decide(Action::Pace(most(items)))), None);
+            chain.idle_until(terms.height);
+            assert_eq!(chain.state.header().code_hash, terms.code_hash);
+            assert_eq!(chain.state.system().open_migration().unwrap().ceiling, most(expected));
+        }
     }
 }

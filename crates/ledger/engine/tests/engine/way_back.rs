@@ -356,3 +356,26 @@ fn a_wrong_inverse_changes_no_owner_and_no_memo() {
         assert_as_if_never_upgraded(&mut chain, &accounts);
     }
 }
+
+#[test]
+fn no_call_writes_an_account_that_would_return_to_another_owner() {
+    let open = |protocol| {
+        let mut chain = Chain::on_protocol(protocol, &accounts(2, 0));
+        go_forward(&mut chain, "faulty/marrow-v2-mirrored");
+        chain.block(0, &[json!({"open": {"account": "new"}})]).remove(0)
+    };
+    assert_eq!(open(4), Outcome::Succeeded);
+    assert!(
+        matches!(open(5), Outcome::Failed(why) if in_words(why.clone()).contains("a return would change"))
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a return is not tried")]
+fn known_issue_validators_object_to_a_return_that_changes_a_field() {
+    let mut chain = Chain::on_protocol(4, &accounts(2, 0));
+    go_forward(&mut chain, "faulty/marrow-v2-mirrored");
+    assert_eq!(chain.block(0, &[json!({"open": {"account": "new"}})]), [Outcome::Succeeded]);
+    chain.prepare_as("marrow-v1", Mode::Return);
+    assert!(chain.state.trial().unwrap().is_some(), "known issue: a return is not tried");
+}

@@ -267,7 +267,8 @@ impl Propose {
             let mode = Mode::forward(self.provisional);
             stepwise_client::governance::check_safe_protocol(chain)?;
             check_follows(chain, running.as_deref(), &manifest, mode)?;
-            let (ceiling, skip_trial) = (self.ceiling.get(), self.unsafe_skip_trial);
+            let ceiling = stepwise_admin::upgrade::ceiling_for(chain, &manifest, self.ceiling.get())?;
+            let skip_trial = self.unsafe_skip_trial;
             let terms = |height| Upgrade {
                 ceiling,
                 skip_trial,

@@ -7,20 +7,15 @@ use super::{
     Failure, Tally, cancelling,
     views::{decision, recall},
 };
-use crate::{Nodes, correction::Seen};
+use crate::{Nodes, correction::Seen, same_json::same_json};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
-    governance::{Action, ChangeKind, Decision, Motion},
+    governance::{Action, ChangeKind, Decision, Mode, Motion},
 };
 
 /// A drafted motion expires at a multiple of this, unless its action's height comes first.
 const ROUND_BLOCKS: u64 = 100;
-
-/// For at least this many blocks after a call has run, a request for the same call counts as a repeat. A change of
-/// the block time does not cut that below a day.
-const REPEAT_BLOCKS: u64 = 14_400;
-const REPEAT_MS: u64 = 24 * 3600 * 1000;
 
 /// What an operator asks for.
 #[derive(Clone, Debug)]
@@ -58,10 +53,10 @@ impl Wish {
 pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
     let mut chain = chain.clone();
     match wish {
-        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, &chain, call, 0, blocks).await?,
+        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, &chain, call, 0).await?,
         Wish::Again(call, after) => {
             check_has_run(nodes, &chain, call, *after).await?;
-            check_repeat(nodes, &chain, call, after + 1, blocks).await?;
+            check_repeat(nodes, &chain, call, after + 1).await?;
         }
         Wish::Held(_, seen) => {
             recall(nodes, &mut chain, Seen::since(*seen)).await?;
@@ -99,26 +94,22 @@ async fn check_has_run(nodes: &Nodes, chain: &Governance, call: &Action, number:
 }
 
 fn has_run(decision: &Decision, call: &Action) -> bool {
-    decision.motion.action == *call && decision.refusal.is_none()
+    is_same(&decision.motion.action, call) && decision.refusal.is_none()
+}
+
+/// Whether two actions differ at most in how a call's JSON is laid out.
+pub(super) fn is_same(one: &Action, other: &Action) -> bool {
+    match (one, other) {
+        (Action::Call(one), Action::Call(other)) => same_json(one, other),
+        _ => one == other,
+    }
 }
 
 /// Nothing tells a repeated request from one for a second run, so only the operator can say which it is.
-async fn check_repeat(
-    nodes: &Nodes,
-    chain: &Governance,
-    call: &Action,
-    from: u64,
-    blocks: u64,
-) -> Result<(), Failure> {
-    let shortest_ms = chain.block_times.iter().map(|it| it.block_time_ms).min();
-    let day = shortest_ms.map_or(0, |ms| REPEAT_MS / ms.max(1));
-    let since = chain.height.saturating_sub(blocks.max(REPEAT_BLOCKS).max(day));
+async fn check_repeat(nodes: &Nodes, chain: &Governance, call: &Action, from: u64) -> Result<(), Failure> {
     for number in (from..chain.sequence).rev() {
         let decision = decision(nodes, chain, number).await?;
         let height = decision.height;
-        if height < since {
-            break;
-        }
         if has_run(&decision, call) {
             return Err(Failure::Declined(format!(
                 "this call was decided and ran at height {height}, so nothing more was signed. To run it once \
@@ -141,7 +132,7 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
             let earlier_by = asked.saturating_add(ahead).checked_sub(height);
             is_alike(action, other) && earlier_by.is_some_and(|blocks| blocks <= ahead / 2)
         }
-        None => action == other,
+        None => is_same(action, other),
     };
     let is_meant = |other: &Action| is_meant_at(chain.height, other);
     let is_done = |it: &Decision| is_meant(&it.motion.action) || is_meant_at(it.height, &it.motion.action);
@@ -198,6 +189,30 @@ fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
     if matches!(action, Action::Upgrade(_) | Action::Correct(_)) {
         check_safe_protocol(chain)?;
     }
+    if let Action::Pace(ceiling) = action
+        && let Some(terms) = chain.pending.as_ref().map(|it| it.terms)
+        && !rules.binds_latest_ceiling
+        && chain.is_migrating()
+        && terms.layout == chain.layout
+        && terms.ceiling != *ceiling
+    {
+        return Err(Failure::Declined(format!(
+            "at protocol {}, the upgrade that is pending for height {} may replace this ceiling, so nothing was signed. \
+             Set it after that height. Until then `stepwise upgrade pause` stops the sweep",
+            rules.version, terms.height
+        )));
+    }
+    if matches!(action, Action::Upgrade(terms) if terms.mode == Mode::Provisional)
+        && rules.returns
+        && !rules.returns_to_owner
+        && chain.provisional.is_none()
+    {
+        return Err(Failure::Declined(format!(
+            "the chain is at protocol {}, under which a return can change an account's owner, so nothing was signed. \
+             First move it to the newest with `stepwise upgrade protocol`",
+            rules.version
+        )));
+    }
     if matches!(action, Action::Upgrade(terms) if !terms.mode.is_final()) && !rules.returns {
         return Err(Failure::Declined(format!(
             "the chain is at protocol {}, which has no provisional upgrades, so nothing was signed. First move it \
@@ -241,8 +256,8 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
             correction.is_some_and(|it| it.terms == *terms && it.is_running() && it.failure.is_none())
         }
         Action::Call(_) | Action::Cancel | Action::Withdraw(_) | Action::MemberKeys(_) => false,
-        Action::BlockWeight(_)
-        | Action::Hold(_)
+        Action::BlockWeight(weight) => chain.block_weight == *weight,
+        Action::Hold(_)
         | Action::Lift(_)
         | Action::AddMembers(_)
         | Action::RemoveMembers(_)
@@ -278,7 +293,7 @@ pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -
 /// The open motion for `action`, or a new one that is open for at least `blocks` blocks, but closes before the
 /// action's height. Its expiry is rounded, so that two who draft at once get the same motion.
 pub fn draft(chain: &Governance, action: Action, blocks: u64) -> Motion {
-    if let Some(open) = joinable(chain, |open| open.action == action) {
+    if let Some(open) = joinable(chain, |open| is_same(&open.action, &action)) {
         return open;
     }
     let mut expires = chain.height.saturating_add(blocks).div_ceil(ROUND_BLOCKS).saturating_mul(ROUND_BLOCKS);

@@ -1,0 +1,43 @@
+"""A command's ceiling or weight takes effect, or the command refuses."""
+
+import pytest
+from harness import RUNTIMES, Devnet, attempt
+
+ALL = "--key=net/operators"
+
+
+def code(name):
+    return f"--code={RUNTIMES}/{name}.wasm"
+
+
+@pytest.mark.parametrize("protocol", [4, 5])
+def test_no_ceiling_is_ignored_or_lifted_unasked(tmp_path, protocol):
+    def is_taken(*command):
+        ended = attempt("upgrade", *command, "--node", net.apis[0], cwd=net.folder)
+        assert ended.returncode == 0 or "protocol 4" in ended.stderr, ended.stderr
+        return ended.returncode == 0
+
+    with Devnet(tmp_path, accounts=3000, options=[f"--protocol={protocol}"]) as net:
+        later = "--height=+5000"
+        taken = [is_taken("propose", code("marrow-v2"), later, "--provisional", "--out=1.json")]
+        net.lock_in(code("marrow-v2"), "--items-per-block=1")
+        net.await_phase("migrating")
+        rules = code("faulty/marrow-v2-logic")
+        taken.append(is_taken("propose", rules, later, "--items-per-block=5", "--out=2.json"))
+        net.run("upgrade", "propose", code("faulty/marrow-v2-repair"), later, ALL)
+        assert net.chain()["pending"]["terms"]["ceiling"]["items"] == 1
+        taken.append(is_taken("pace", "--items-per-block=2", ALL))
+        assert taken == [protocol == 5] * 3
+
+
+def test_a_block_weight_can_be_set_again_after_the_block_time_has_changed_it(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        weight = net.chain()["block_weight"] - 1
+        net.run("upgrade", "block-weight", weight, ALL)
+        height = net.chain()["height"] + 60
+        time = net.chain()["block_time_ms"] + 50
+        net.run("upgrade", "block-time", f"{time}ms", f"--height={height}", ALL)
+        net.status_when("the new block time", lambda status: status["height"] > height)
+        assert net.chain()["block_weight"] > weight
+        net.run("upgrade", "block-weight", weight, ALL)
+        assert net.chain()["block_weight"] == weight
