@@ -55,7 +55,11 @@ pub fn accepts_in_call(accepted: &[String], call: &str, kind: &str) -> bool {
                 && accepts(accepted, &format!("{path}-gone"))
         }
     };
+    // A declared refusal may come before an older one. The call writes nothing either way.
+    let is_declared_refusal =
+        |(at, arrow): (usize, &str)| accepts(accepted, &format!("fails: {}", &kind[at + arrow.len()..]));
     accepts(accepted, kind)
+        || kind.starts_with("error: ") && kind.match_indices(" -> ").any(is_declared_refusal)
         || paths("call", &serde_json::from_str(call).unwrap_or_default(), true).iter().any(declares)
 }
 

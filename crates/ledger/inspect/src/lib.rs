@@ -31,6 +31,15 @@ fn review_here(old: Option<&[u8]>, new: &[u8]) -> Result<Review, String> {
         |code| describe(code)?.map(|description| Wasm::compile(code).map(|it| (description, it))).transpose();
     let Some((description, module)) = &open(new)? else { return Ok(Review::default()) };
     let old = old.map(open).transpose()?.flatten();
-    let old = old.as_ref().map(|(description, module)| Subject { description, module });
-    Ok(Review::of(old, Subject { description, module }))
+    let replaced = old.as_ref().map(|(description, module)| Subject { description, module });
+    let mut review = Review::of(replaced, Subject { description, module });
+    if let Some((_, old)) = &old {
+        let objection = module.recount(old).map_err(|fault| fault.to_string())?;
+        review.undeclared.extend(objection.map(|reason| Problem {
+            kind: "cells-differ".into(),
+            key: None,
+            reason,
+        }));
+    }
+    Ok(review)
 }

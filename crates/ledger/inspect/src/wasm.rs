@@ -1,19 +1,38 @@
 //! Runs a module on an example's small ledger.
 
-use std::{borrow::Cow, ops::Bound};
+use std::{borrow::Cow, cell::RefCell, collections::BTreeSet, ops::Bound};
 use stepwise_abi::{
     self as abi, SETTINGS_ACCOUNT,
     model::{Counted, Session},
 };
+use stepwise_engine::registers::Recount;
 use stepwise_schema::{Module, Records};
 use stepwise_types::PublicKey;
-use stepwise_vm::{Abort, Block, Instance, Ledger, Metered, NewEntries, PlaceRef, Record, Runtime, Signer};
+use stepwise_vm::{
+    Abort, Block, Fault, Instance, Ledger, Metered, NewEntries, PlaceRef, Record, Runtime, Signer,
+};
 
-pub(crate) struct Wasm(Runtime);
+/// A record's account, key and body.
+type Written = (String, Vec<u8>, Vec<u8>);
+
+/// A module, and every record with which its calls have fed a register.
+pub(crate) struct Wasm(Runtime, RefCell<BTreeSet<Written>>);
 
 impl Wasm {
     pub fn compile(code: &[u8]) -> Result<Self, String> {
-        Runtime::compile(code).map(Self).map_err(|error| error.to_string())
+        Runtime::compile(code).map(|it| Self(it, RefCell::default())).map_err(|error| error.to_string())
+    }
+
+    /// Says so if this module keeps the layout of `old`, but counts a record that either has written in another way.
+    pub fn recount(&self, old: &Self) -> Result<Option<String>, Fault> {
+        if self.0.manifest().layout != old.0.manifest().layout {
+            return Ok(None);
+        }
+        let mut recount = Recount::new(std::slice::from_ref(&old.0), &self.0)?;
+        let (ours, theirs) = (self.1.borrow(), old.1.borrow());
+        let objection =
+            |(account, key, body): &Written| recount.objection(record(account, key, body)).transpose();
+        ours.union(&theirs).find_map(objection).transpose()
     }
 
     fn instance(&self) -> Result<Instance, String> {
@@ -92,6 +111,9 @@ impl Module for Wasm {
         // As on a chain, a call also fails if it writes a record whose cells are faulty.
         writes.requests().for_each(|request| drop(guards.answer(request)));
         if !self.0.manifest().registers.is_empty() {
+            self.1.borrow_mut().extend(writes.iter().filter_map(|(place, body)| {
+                Some((place.account.to_owned(), place.entry.unwrap_or_default().to_vec(), body?.to_vec()))
+            }));
             guards.judge(&self.counted(&mut instance, &after)?)?;
         }
         *records = after;
@@ -167,10 +189,23 @@ mod tests {
 
     /// The test module, with cells that trap on an account which has that tag.
     fn trapping() -> Wasm {
+        switched(&[0, 0, 0, 0, 7])
+    }
+
+    fn switched(first: &[u8]) -> Wasm {
         let (mut code, marker) = (TALLY.to_vec(), b"tally-switches");
         let switches = code.windows(marker.len()).position(|it| it == marker).unwrap() + marker.len();
-        code[switches + 4] = 7;
+        code[switches..][..first.len()].copy_from_slice(first);
         Wasm::compile(&code).unwrap()
+    }
+
+    #[test]
+    fn a_module_that_keeps_the_layout_must_keep_the_cells() {
+        let [old, same, shifted] = [0, 0, 7].map(|shift| switched(&[u8::MAX, shift]));
+        let open = r#"{"open": {"account": "ann", "owner": 1, "cash": 5}}"#;
+        old.call(&mut Records::new(), Block::default(), abi::Signer::Operators, open).unwrap();
+        assert_eq!(same.recount(&old).unwrap(), None);
+        assert!(shifted.recount(&old).unwrap().unwrap().contains("needs a new number"));
     }
 
     #[test]

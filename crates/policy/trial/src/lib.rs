@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use scan::Lane;
 use shadow::Shadow;
 use stepwise_engine::{Fault, State};
-use stepwise_types::{Block, api::TrialCoverage};
+use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
 
 /// One node's trial of one pending upgrade.
 pub struct Trial {
@@ -74,9 +74,9 @@ impl Trial {
         self.shadow.is_some()
     }
 
-    /// Begins to repeat a finalized block, which follows `parent`.
-    pub fn shadow(&mut self, parent: &State, block: Block) {
-        self.shadow = Some(Shadow::new(parent, block));
+    /// Begins to repeat a finalized block, which follows `parent`. Its `postings` name its scheduled calls.
+    pub fn shadow(&mut self, parent: &State, block: Block, postings: &Postings) {
+        self.shadow = Some(Shadow::new(parent, block, postings));
     }
 
     /// Repeats a few hundred more calls of that block.

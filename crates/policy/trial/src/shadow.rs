@@ -15,7 +15,11 @@ use stepwise_engine::{
     registers::{Counter, Effects},
 };
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
-use stepwise_types::{Block, Hash, Transaction, reason::Reason};
+use stepwise_types::{
+    Block, Hash, Transaction,
+    postings::{Origin, Postings},
+    reason::Reason,
+};
 use stepwise_vm::{Failure, Instance, Signer, Stop, Writes};
 
 /// About what one step weighs.
@@ -30,9 +34,42 @@ const GAS_PER_WEIGHT: u64 = 10;
 /// The calls of one block that are still to be repeated.
 pub struct Shadow {
     fork: Fork,
-    calls: std::vec::IntoIter<Transaction>,
+    calls: std::vec::IntoIter<Call>,
     chain_id: Hash,
     checks_totals: bool,
+}
+
+enum Call {
+    Signed(Transaction),
+    Scheduled(String),
+}
+
+impl Call {
+    fn text(&self) -> &str {
+        match self {
+            Self::Signed(transaction) => &transaction.call,
+            Self::Scheduled(text) => text,
+        }
+    }
+
+    fn signer(&self) -> Signer {
+        match self {
+            Self::Signed(transaction) => Signer::Member(transaction.signer),
+            Self::Scheduled(_) => Signer::Schedule,
+        }
+    }
+
+    /// Whether it belongs to a schedule that this code lacks.
+    fn is_retired_by(&self, code: &Code) -> bool {
+        let Self::Scheduled(text) = self else { return false };
+        let call: serde_json::Value = serde_json::from_str(text).unwrap_or_default();
+        !code
+            .runtime
+            .manifest()
+            .registers
+            .iter()
+            .any(|it| it.is_due() && call["due"]["schedule"] == it.name())
+    }
 }
 
 /// One module's instances.
@@ -47,11 +84,14 @@ struct Runner {
 }
 
 impl Shadow {
-    pub fn new(parent: &State, Block { header, body }: Block) -> Self {
+    pub fn new(parent: &State, Block { header, body }: Block, postings: &Postings) -> Self {
+        let scheduled = postings.calls().map_while(Result::ok).filter(|it| it.origin == Origin::Schedule);
+        let scheduled = scheduled.filter_map(|it| Some(Call::Scheduled(it.unsigned?.0)));
         let block = stepwise_vm::Block { height: header.height, time_ms: header.time_ms };
         Self {
             fork: Fork::new(parent.tree().clone(), parent.system().layout, block),
-            calls: body.transactions.into_iter(),
+            calls: Vec::from_iter(scheduled.chain(body.transactions.into_iter().map(Call::Signed)))
+                .into_iter(),
             chain_id: *parent.chain_id(),
             checks_totals: parent.rules().checks_totals,
         }
@@ -89,13 +129,15 @@ impl Shadow {
             };
             log.coverage.calls += 1;
             for problem in problems {
-                if problem.kind == FAILS || !accepts_in_call(candidate.accepted(), &call.call, &problem.kind)
+                if problem.kind == FAILS || !accepts_in_call(candidate.accepted(), call.text(), &problem.kind)
                 {
-                    let place = format!(
-                        "transaction {} of block {}",
-                        call.id(&self.chain_id),
-                        self.fork.block.height
-                    );
+                    let name = match &call {
+                        Call::Signed(transaction) => {
+                            format!("transaction {}", transaction.id(&self.chain_id))
+                        }
+                        Call::Scheduled(text) => format!("the scheduled call {text}"),
+                    };
+                    let place = format!("{name} of block {}", self.fork.block.height);
                     log.add(candidate.finding(place, problem));
                 }
             }
@@ -108,22 +150,24 @@ impl Shadow {
         &mut self,
         worker: &mut Worker,
         [old, new]: &mut [Runner; 2],
-        call: &Transaction,
+        call: &Call,
     ) -> Result<Option<Vec<Problem>>, Stopped> {
         let was = old.run(call, &mut View::new(&self.fork, None))?;
         if let Err(failure) = &was {
             let broke_down = matches!(failure, Failure::Unbalanced(_)) || is_trap(&failure.to_string());
             let unconfirmed = Reason::Provisional.with(&[&""]);
             let is_held_back = matches!(failure, Failure::Rejected(why) if why.starts_with(&unconfirmed));
-            if broke_down || is_held_back || old.instance.prepare(&call.call)?.result.is_err() {
+            if broke_down || is_held_back || old.instance.prepare(call.text())?.result.is_err() {
                 return Ok(None);
             }
         }
-        let tried = self.try_candidate(worker, new, call, &was);
+        let tried =
+            (!call.is_retired_by(&worker.candidate.new)).then(|| self.try_candidate(worker, new, call, &was));
         if let Ok(writes) = &was {
             self.fork.write(writes)?;
             self.fork.books.get_mut().keep(&old.effects);
         }
+        let Some(tried) = tried else { return Ok(None) };
         let written = match tried? {
             Ok(written) => written,
             Err(outcome) => return Ok(Some(vec![outcome])),
@@ -148,7 +192,7 @@ impl Shadow {
         &self,
         worker: &mut Worker,
         new: &mut Runner,
-        call: &Transaction,
+        call: &Call,
         was: &Result<Writes, Failure>,
     ) -> Result<Result<Written, Problem>, Stopped> {
         let mut before = View::new(&self.fork, Some(worker));
@@ -180,11 +224,11 @@ type Written = BTreeMap<String, (BTreeSet<SubKey>, Bodies)>;
 
 impl Runner {
     /// Runs a call with the host's checks, as a block would.
-    fn run(&mut self, call: &Transaction, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
-        let (signer, runtime) = (Signer::Member(call.signer), self.instance.runtime().clone());
+    fn run(&mut self, call: &Call, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
+        let (signer, runtime) = (call.signer(), self.instance.runtime().clone());
         let ran = self
             .instance
-            .execute_in_place(signer, &call.call, view, self.checks_totals)
+            .execute_in_place(signer, call.text(), view, self.checks_totals)
             .map_err(|stop| stopped(stop, view))?;
         self.gas += ran.gas;
         if let (Some(reverter), Ok(writes)) = (&mut self.reverter, &ran.result)

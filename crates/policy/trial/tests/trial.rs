@@ -1,6 +1,7 @@
 //! The full trial and the shadow run, on chains without a network.
 
 use serde_json::{Value, json};
+use stepwise_engine::{DueShare, WriteLimit};
 use stepwise_fixtures::ledger::{Account, Chain, accounts, code, place_hold, release_hold, transfer};
 use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
 use stepwise_trial::{Log, Trial, notice};
@@ -36,7 +37,7 @@ fn convert_all(trial: &mut Trial, chain: &Chain) {
 fn shadow(trial: &mut Trial, chain: &mut Chain, calls: &[Value]) {
     assert_eq!(chain.block(0, calls).len(), calls.len());
     let (block, _, parent) = chain.history.last().unwrap();
-    trial.shadow(parent, block.clone());
+    trial.shadow(parent, block.clone(), &Default::default());
     while trial.is_shadowing() {
         trial.shadow_some().unwrap();
     }
@@ -309,4 +310,46 @@ fn the_full_trial_finds_a_conversion_that_changes_a_carried_sum() {
     let (chain, mut trial) = tally_trial(&Tally { conversion_steals: 1, ..Tally::new(2, &[POSITION]) });
     convert_all(&mut trial, &chain);
     assert!(trial.log().objection().unwrap().contains("a register that is carried on"));
+}
+
+#[test]
+fn rules_that_count_a_register_in_another_way_fail_the_sample_and_the_full_trial() {
+    let (chain, mut trial) = tally_trial(&Tally::new(1, &[POSITION]).rules());
+    convert_all(&mut trial, &chain);
+    for objection in [chain.state.trial().unwrap(), trial.log().objection()] {
+        assert!(objection.unwrap().contains("other cells"));
+    }
+}
+
+fn on_v3() -> Chain {
+    let mut chain = Chain::on_v2(&accounts(3, 0));
+    chain.prepare("marrow-v3");
+    chain.sweep();
+    chain
+}
+
+#[test]
+fn a_declared_refusal_may_come_before_an_older_one() {
+    let mut chain = on_v3();
+    let (mut trial, open) = (begin(&mut chain, "marrow-v4"), json!({"open": {"account": "a\tb"}}));
+    shadow(&mut trial, &mut chain, &[open.clone(), open]);
+    assert_eq!((trial.coverage().calls, trial.log().objection()), (2, None));
+}
+
+#[test]
+fn the_shadow_repeats_scheduled_calls() {
+    let (mut chain, time_ms) = (on_v3(), 1_800_000_000_000);
+    chain.prepare("marrow-v4");
+    chain.sweep();
+    chain
+        .block(0, &[json!({"place_hold": {"account": "a1", "hold": 1, "amount": 0, "expires_ms": time_ms}})]);
+    let mut trial = begin(&mut chain, "marrow-jobs");
+
+    let (draft, share) = (chain.state.draft().unwrap(), Some(DueShare::of_weight(0)));
+    let limits = (&(|| true) as _, WriteLimit::NONE, share);
+    let made =
+        draft.propose_with_late(1, time_ms, Vec::new(), Vec::new(), std::iter::empty(), limits).unwrap();
+    trial.shadow(&chain.state, made.block, &made.applied.receipts.postings);
+    trial.shadow_some().unwrap();
+    assert_eq!((trial.coverage().calls, trial.log().objection()), (1, None));
 }

@@ -18,7 +18,7 @@ use std::{
 };
 use stepwise_engine::{Fault, Pending, State};
 use stepwise_trial::{Log, Trial, notice};
-use stepwise_types::{Block, Height, api};
+use stepwise_types::{Block, Height, api, postings::Postings};
 use tokio::sync::Notify;
 
 /// Holds the [`Log`], in the home. Without it, a trial starts again.
@@ -144,10 +144,15 @@ impl Trials {
     }
 
     /// The next block for the shadow run, with its parent's state. One that cannot be read is skipped.
-    async fn next_block(&self) -> Option<(State, Block)> {
+    async fn next_block(&self) -> Option<(State, Block, Postings)> {
         let parent = Some(self.states.lock()).filter(|states| states.len() > 1)?.pop_front()?;
         let (history, height) = (self.chain.history().ok()?, parent.height() + 1);
-        Some((parent, self.env.blocking(&history, move |history| history.block(height)).await.ok()??))
+        let block = self.env.blocking(&history, move |history| history.block(height)).await.ok()??;
+        let postings = match block.body.due_calls() {
+            0 => Postings::default(),
+            _ => self.env.blocking(&history, move |history| history.receipts(height)).await.ok()??.postings,
+        };
+        Some((parent, block, postings))
     }
 
     async fn publish(&self, log: Log, must_store: bool) {
@@ -178,11 +183,11 @@ fn piece(
     begun: Option<Trial>,
     log: Log,
     latest: &State,
-    block: Option<(State, Block)>,
+    block: Option<(State, Block, Postings)>,
 ) -> Result<Trial, Fault> {
     let mut trial = begun.map_or_else(|| Trial::resume(latest, log), Ok)?;
-    if let Some((parent, block)) = block {
-        trial.shadow(&parent, block);
+    if let Some((parent, block, postings)) = block {
+        trial.shadow(&parent, block, &postings);
     }
     trial.shadow_some()?;
     trial.convert_some(latest)?;

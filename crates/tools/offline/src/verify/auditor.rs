@@ -19,7 +19,7 @@ use crate::{
 };
 use stepwise_engine::State;
 use stepwise_state::Scratch;
-use stepwise_types::{Block, Header, Height, Phase, Seal};
+use stepwise_types::{Block, Hash, Header, Height, Phase, Seal};
 
 /// The state of an audit between two blocks.
 pub struct Auditor<'a> {
@@ -35,6 +35,8 @@ pub struct Auditor<'a> {
     last: Height,
     /// Where the invariants were last checked.
     checked: Option<Height>,
+    /// If the running code misreads records, the last module of its layout that did not, and what differs.
+    misreading: Option<(Hash, Vec<String>)>,
     scratch: &'a Folder,
     accepted: &'a [String],
     report: &'a mut Audit,
@@ -61,6 +63,7 @@ impl<'a> Auditor<'a> {
             old_items: 0,
             last,
             checked: None,
+            misreading: None,
             scratch,
             accepted,
             report,
@@ -139,8 +142,11 @@ impl<'a> Auditor<'a> {
             authorization.ok_or_else(|| Error::Fault("an upgrade has no motion".to_owned()))?;
         match kind {
             EnactmentKind::Migration => self.end_layout()?,
-            EnactmentKind::Return => modules::judge(&state, true, self.accepted, self.report)?,
-            EnactmentKind::Repair | EnactmentKind::LogicOnly => {}
+            EnactmentKind::Return => {
+                self.replace_misreading();
+                modules::judge(&state, true, self.accepted, self.report)?;
+            }
+            EnactmentKind::Repair | EnactmentKind::LogicOnly => self.compare_rules()?,
         }
         let replaces = state.system().code_hash;
         let review = match kind {
@@ -203,6 +209,31 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
+    /// Compares every record under the code of the same layout that the next block enacts, and under the last sound one.
+    fn compare_rules(&mut self) -> Result<(), Error> {
+        // After a faulty migration none is sound. Its last module is then held against the old layout's.
+        let migration = self.report.migrations.last().filter(|it| !it.is_return());
+        if migration.is_some_and(|it| it.meaning.problems(String::new()).next().is_some()) {
+            return Ok(());
+        }
+        let sound = self.replace_misreading().unwrap_or(self.state.system().code_hash);
+        let meaning = Meaning::of_rules(&self.state, sound, self.accepted)?;
+        let found = Vec::from_iter(meaning.problems(format!("the module of height {}", self.height() + 1)));
+        let kinds = Vec::from_iter(meaning.changes.iter().filter(|it| !it.1.accepted).map(|it| it.0));
+        let found = Vec::from_iter(found.iter().map(|it| format!("{it}; the kinds are {kinds:?}")));
+        self.misreading = (!found.is_empty()).then_some((sound, found));
+        Ok(())
+    }
+
+    /// Lists what the running code misreads as past, and gives the last sound module if it misreads anything.
+    fn replace_misreading(&mut self) -> Option<Hash> {
+        let (sound, found) = self.misreading.take()?;
+        self.report
+            .warnings
+            .extend(found.iter().map(|it| format!("until later code replaced it, there were {it}")));
+        Some(sound)
+    }
+
     /// Reverts every account in one shot. Before F they come from the reference, so the cursor plays no part.
     fn turn_back(&mut self, logic: &Logic) -> Result<(Reference, Converted), Error> {
         let (forward, height) = (self.reference.take(), self.height() + 1);
@@ -226,6 +257,7 @@ impl<'a> Auditor<'a> {
         if self.report.upgrades.is_empty() {
             return Ok(());
         }
+        self.report.problems.extend(self.misreading.take().into_iter().flat_map(|(_, found)| found));
         modules::judge(&self.state, false, self.accepted, self.report)?;
         if self.checked != Some(self.height()) {
             self.check_invariants(|_| Ok(()))?;

@@ -135,6 +135,21 @@ impl Meaning {
         Ok(meaning)
     }
 
+    /// The block after `before` enacts code of the same layout, which must answer as the `earlier` module does.
+    pub(crate) fn of_rules(before: &State, earlier: Hash, accepted: &[String]) -> Result<Self, Error> {
+        let old = if earlier == before.system().code_hash {
+            before.clone()
+        } else {
+            let converters = before.system().open_migration().map_or(&[][..], |it| &it.converters);
+            let modules = Modules::load(before, earlier, converters)?;
+            before.read_by(&modules.code, &modules.converters)?
+        };
+        let (meaning, ()) =
+            Self::between(&old, &before.as_enacted()?, None, accepted, Direction::Forward, |_| Ok(()))?;
+        // The invariants are judged at the layout's end, after any correction.
+        Ok(Self { broken_invariants: Findings::default(), ..meaning })
+    }
+
     /// The two states store the same items.
     fn between<T: Send>(
         old: &State,

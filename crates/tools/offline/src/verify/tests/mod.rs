@@ -514,3 +514,24 @@ async fn an_expected_change_that_did_not_happen_fails() {
     let audit = verify(&chain.ledger.path, vec![chain.node()], &options).await.unwrap();
     assert!(!audit.passed && audit.problems[0].contains("the expected -500"), "{audit}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rules_that_misread_records_fail_until_sound_ones_replace_them() {
+    let (mut chain, mut code) = (Chain::on_v2(), faulty("logic"));
+    for start in 0..crate::fixture::schema_start(&code) {
+        if code[start..].starts_with(b"balance") {
+            code[start] = b'v';
+        }
+    }
+    let height = chain.authorize(&code);
+    chain.block(Vec::new());
+    let words = format!("answers that the module of height {height} changes");
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.problems.iter().any(|it| it.contains(&words)), "{audit}");
+
+    chain.authorize(MARROW_V2);
+    chain.block(Vec::new());
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.warnings.iter().any(|it| it.contains(&words)), "{audit}");
+    assert!(audit.problems.iter().all(|it| !it.contains("answers that")), "{audit}");
+}

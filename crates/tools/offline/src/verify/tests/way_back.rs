@@ -68,3 +68,22 @@ async fn no_genesis_folder_drops_a_way_back_unasked() {
     }
     assert!(migrate(vec![crate::Dropped::WayBack]).unwrap().passed);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_reference_keeps_a_return_before_f_open_as_the_chain_does() {
+    let mut chain = Chain::new();
+    chain.authorize_as(MARROW_V2, Mode::Provisional);
+    chain.block(Vec::new());
+    chain.decide(Action::Pause);
+    chain.authorize_as(MARROW_V1, Mode::Return);
+    chain.decide(Action::Pause);
+    // The chain refuses this, since two layouts are stored. A reference that took it would refuse the next motion.
+    let early = stepwise_types::governance::Upgrade::new(stepwise_types::Hash([7; 32]), 9999, 2);
+    assert!(chain.refusal_of(Action::Upgrade(early)).is_some());
+    chain.decide(Action::Resume);
+    chain.sweep();
+    chain.authorize(MARROW_V2);
+    chain.sweep();
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed, "{audit}");
+}
