@@ -6,6 +6,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | File | Decision |
 |---|---|
 | [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
+| [changed-tests-upgrades.md](decisions/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
 | [lazy-or-scheduled.md](decisions/lazy-or-scheduled.md) | Convert items both on access and by a sweep |
 | [fold.md](decisions/fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
 | [correction.md](decisions/correction.md) | Correct a wrong conversion by operators' calls that are computed from the ledger of H-1 |
@@ -197,6 +198,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [archive-check-misses-first-files.md](bugs/checks/archive-check-misses-first-files.md) | `archive check` passed without the oldest files |
+| [verify-skips-records-of-new-rules.md](bugs/checks/verify-skips-records-of-new-rules.md) | `verify` compared no records for new rules |
+| [verify-fails-fix-in-return.md](bugs/checks/verify-fails-fix-in-return.md) | `verify` failed a sound chain with a fix during a return |
+| [trial-skips-scheduled-calls.md](bugs/checks/trial-skips-scheduled-calls.md) | The trial repeated no scheduled call |
+| [rehearse-fails-after-key-rotation.md](bugs/checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
+| [fixed-sum-stays-wrong.md](bugs/checks/fixed-sum-stays-wrong.md) | A mended sum was enacted and ignored |
+| [declared-refusal-lapses-upgrade.md](bugs/checks/declared-refusal-lapses-upgrade.md) | One failing call made `marrow-v4` lapse |
 | [build-hash-follows-cargo-config.md](bugs/checks/build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
 | [chaos-passes-missed-aim.md](bugs/checks/chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
 | [diff-passes-damaged-state.md](bugs/checks/diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
@@ -256,7 +263,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
 | [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
 | [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
-| [any-treasury.md](bugs/checks/any-treasury.md) | Any member can own the treasury of `marrow-jobs` (open) |
+| [any-treasury.md](bugs/checks/any-treasury.md) | Any member could own the treasury of `marrow-jobs` |
 | [moved-field-lost-its-invariant.md](bugs/checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
 
 ### Clients
@@ -325,6 +332,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [return-garbles-new-owner.md](bugs/corrections/return-garbles-new-owner.md) | A return gave an account to a key that nobody has |
 | [correction-behind-a-lift.md](bugs/corrections/correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [correction-from-given-up-branch.md](bugs/corrections/correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
 | [correction-writes-unchecked.md](bugs/corrections/correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
@@ -364,6 +372,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
+| [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
+| [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
+| [light-blocks-stall-next-migration.md](bugs/governance/light-blocks-stall-next-migration.md) | An accepted block weight left no room for a step (K97) |
+| [hold-kind-due-is-refused.md](bugs/governance/hold-kind-due-is-refused.md) | `upgrade hold --kind due` was refused |
+| [block-weight-again-does-nothing.md](bugs/governance/block-weight-again-does-nothing.md) | `upgrade block-weight` reported success and did nothing |
 | [approvals-count-after-loss.md](bugs/governance/approvals-count-after-loss.md) | After an accepted loss, approvals from the lost blocks counted again |
 | [busy-operator-blocks-submit.md](bugs/governance/busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
 | [cancellation-void-when-drafted.md](bugs/governance/cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
@@ -421,6 +435,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [removed-founders-block-sync.md](bugs/membership/removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
 | [smaller-roster-strands-validator.md](bugs/membership/smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
 | [stored-moves-override-peers.md](bugs/membership/stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
+
+### Modules
+
+| File | Bug |
+|---|---|
+| [number-pays-another-member.md](bugs/modules/number-pays-another-member.md) | A payment to an account's number went to another member |
+| [merged-payee-cannot-exchange.md](bugs/modules/merged-payee-cannot-exchange.md) | A merged account could not accept an offer |
+| [merge-hides-holds.md](bugs/modules/merge-hides-holds.md) | After a merge, `holds` omitted holds |
+| [euro-calls-fail-beside-kuna.md](bugs/modules/euro-calls-fail-beside-kuna.md) | Calls in euros failed beside kuna |
 
 ### Operations
 

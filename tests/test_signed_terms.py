@@ -25,19 +25,19 @@ def test_no_ceiling_is_ignored_or_lifted_unasked(tmp_path, protocol):
         rules = code("faulty/marrow-v2-logic")
         taken.append(is_taken("propose", rules, later, "--items-per-block=5", "--out=2.json"))
         net.run("upgrade", "propose", code("faulty/marrow-v2-repair"), later, ALL)
-        assert net.chain()["pending"]["terms"]["ceiling"]["items"] == 1
+        assert net.run("upgrade", "status")["pending"]["terms"]["ceiling"]["items"] == 1
         taken.append(is_taken("pace", "--items-per-block=2", ALL))
         assert taken == [protocol == 5] * 3
 
 
 def test_a_block_weight_can_be_set_again_after_the_block_time_has_changed_it(tmp_path):
     with Devnet(tmp_path, accounts=50) as net:
-        weight = net.chain()["block_weight"] - 1
+        weight = net.run("upgrade", "status")["block_weight"] - 1
         net.run("upgrade", "block-weight", weight, ALL)
-        height = net.chain()["height"] + 60
-        time = net.chain()["block_time_ms"] + 50
+        height = net.run("upgrade", "status")["height"] + 60
+        time = net.run("upgrade", "status")["block_time_ms"] + 50
         net.run("upgrade", "block-time", f"{time}ms", f"--height={height}", ALL)
         net.status_when("the new block time", lambda status: status["height"] > height)
-        assert net.chain()["block_weight"] > weight
+        assert net.run("upgrade", "status")["block_weight"] > weight
         net.run("upgrade", "block-weight", weight, ALL)
-        assert net.chain()["block_weight"] == weight
+        assert net.run("upgrade", "status")["block_weight"] == weight
