@@ -58,6 +58,7 @@ def test_the_block_time_changes_in_a_migration_and_no_payment_runs_twice(tmp_pat
         (tmp_path / "stored.json").write_text(stored.to_json())
         assert net.run("tx", "send", "--signed=stored.json")["height"] == ran.height
         assert attempt(*sending, *repeat).stdout == first.stdout
+        assert attempt(*sending, "--life=1h", *repeat).stdout == first.stdout
         assert attempt(*sending, *repeat[2:], "--timeout=1s").returncode == 4, (
             "it is another without its start"
         )

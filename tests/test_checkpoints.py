@@ -57,7 +57,12 @@ def test_a_client_that_holds_a_lost_block_stops_the_fork_from_being_served(empty
     other = "urn:stepwise:other-history"
     assert ask("feed", "--from", cursor)["type"] == read(apis[0], block).json()["type"] == other
     forged = read(apis[0], bank.seen[:-2] + ("00" if bank.seen[-2:] != "00" else "01"))
-    assert forged.status == 200 and not forged.headers["Stepwise-Seen"].startswith(block)
+    # Validators that the node has not heard of may have made that seal, and no loss was accepted.
+    assert forged.json()["type"] == other and "Stepwise-Seen" not in forged.headers
+    for path in ("status", f"members/{opening.signer}", "upgrade"):
+        for seen, status in [(block, 409), (str(10**9), 503)]:
+            shown = {"headers": {"Stepwise-Seen": seen}, "timeout": HANG_SECONDS, "retries": False}
+            assert urllib3.request("GET", f"{apis[0]}/v1/{path}", **shown).status == status
 
     proof = json.loads(fetch(f"{apis[0]}/v1/proof", ANN.encode()))
     own = {"header": proof["header"], "seal": proof["seal"]}

@@ -1,11 +1,13 @@
 """A bank moves its key into an HSM, loses it, and is helped by operators, all over TLS."""
 
 import json
+import time
 
 import pytest
 from access import PrivateNet, run_recipe
-from harness import attempt, stepwise
+from harness import HANG_SECONDS, attempt, stepwise
 from stepwise_client import Key, Refused, Rejected, Succeeded, Transaction, calls
+from stepwise_client.nodes import Request
 
 
 @pytest.fixture
@@ -38,6 +40,9 @@ def test_a_bank_outlives_its_keys(tmp_path, hsm):
         # A second run of either would fail, since the hold's id would be in use.
         ran, waiting = (client.sign(first, calls.place_hold("ours", hold, 0)) for hold in [1, 2])
         outcome = client.settle(ran)
+        results = Request(f"/v1/blocks/{outcome.height}/results")
+        shown = net.client("rival")._nodes.ask(results, dict, time.monotonic() + HANG_SECONDS)
+        assert (shown["results"], shown["member"]) == ([], net.rival)
         assert net.run_as("bank", "keys", "revoke", net.bank, *by_hsm)["keys"] == [hsm]
         repeat = ["--expires", ran.expires, "--nonce", ran.nonce, "--chain-id", net.chain]
         again = net.run_as("bank", "tx", "send", ran.call, *repeat, *by_hsm)
@@ -45,6 +50,7 @@ def test_a_bank_outlives_its_keys(tmp_path, hsm):
         assert client.members.keys(net.bank) == {hsm}
         assert isinstance(client.settle(waiting, never_sent=True), Rejected)
         in_hsm = Key.load(tmp_path / "hsm.key", net.bank)
+        in_hsm._private._private.session.close()  # As a token does when it restarts.
         resigned = Transaction.from_json(in_hsm.resign(waiting).to_json(), net.chain)
         assert resigned.id == waiting.id and isinstance(client.settle(resigned), Succeeded)
 

@@ -347,3 +347,9 @@ def test_a_timeout_does_not_blame_a_node_for_a_request_that_succeeded():
         client.feed(1)
         outcome = client.settle(transaction, timeout=0)
     assert outcome == Unknown("no final status (the time ran out, and no node has failed)")
+
+
+@pytest.mark.parametrize(("member", "code"), [("22" * 32, 4), (Key(SEED).member, 3)])
+def test_only_blocks_that_would_show_a_payment_prove_its_expiry(nodes, key, member, code):
+    nodes[0].faults["GET /v1/blocks"] = (200, {"height": 1, "results": [], "member": member}, {})
+    assert send(nodes, key, *own_nonce(150, "00" * 16)).returncode == code

@@ -5,16 +5,18 @@ import io
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from datetime import UTC, datetime
 
 import psycopg
 import pytest
+import urllib3
 from harness import (
     HANG_SECONDS,
     PROGRAM,
@@ -28,8 +30,9 @@ from harness import (
     running,
     stepwise,
 )
+from mock_chain import MockNode
 from postgres import Postgres
-from stepwise_client import Balances, Client, Pruned, Refused
+from stepwise_client import Balances, Client, Key, Pruned, Refused
 from stepwise_mirror.database import storable
 
 GIANT = "DE77100000000000000000"
@@ -42,8 +45,8 @@ ENVIRONMENT = os.environ | {
 }
 
 
-def mirror(net, database, *arguments):
-    command = [*MIRROR, *map(str, arguments), "--database", database, "--node", net.indexed]
+def mirror(net, database, *arguments, node=None):
+    command = [*MIRROR, *map(str, arguments), "--database", database, "--node", node or net.indexed]
     options = {"capture_output": True, "text": True, "timeout": HANG_SECONDS}
     return subprocess.run(command, cwd=net.folder, env=ENVIRONMENT, check=False, **options)
 
@@ -84,6 +87,7 @@ def net(tmp_path_factory):
         net.indexed = "http://" + follower(net, net.folder / "follower")
         net.client = Client([net.indexed], net.chain, timeout=HANG_SECONDS)
         saved(net, "genesis")
+        shutil.copy(net.folder / "genesis.jsonl", net.folder / "genesis-whole.jsonl")
         net.database = new_mirror(net, "--balances=genesis.jsonl")
 
         def start(command, name=None):
@@ -220,6 +224,7 @@ def test_a_statement_prints_as_a_table_json_and_csv(net):
         ("posting", "-1", "126", "INV-2"),
         ("closing", "", "126", ""),
     ]
+    assert ',"INV-2",' in attempt(*asked, "--csv").stdout, "a spreadsheet may split bare text at a semicolon"
     assert attempt(*asked).stdout.splitlines()[-1].split()[2:] == ["MRW", "available", "126"]
     assert net.client.statements.balance("payee", start).amounts == {("MRW", "available"): 100}
     past = stepwise("balance", "payee", "--at", paid.height, "--node", net.indexed)
@@ -236,3 +241,57 @@ def test_a_search_finds_payments_and_nothing_is_answered_in_part(net):
             net.client.statements.statement(account, 1, end)
     with pytest.raises(Pruned, match="--statements"):
         Client(net.apis[:1], net.chain).statements.statement("payee", 1)
+
+
+def test_no_route_answers_for_a_height_that_the_node_lacks(net):
+    later = net.client.status().height + 95
+    paths = [f"balance?account=new&at={later}", f"statement?account=new&from=1&to={later}"]
+    paths += [
+        f"{path}&min_height={10**9}"
+        for path in ("balance?account=payee", "statement?account=payee&from=1", "payments?reference=x")
+        + ("feed?from=1", f"transactions/{'ab' * 32}?wait=0", "blocks/1/results?wait=0")
+    ]
+    for path in paths:
+        answer = urllib3.request("GET", f"{net.indexed}/v1/{path}", timeout=HANG_SECONDS, retries=False)
+        assert answer.json()["type"] == "urn:stepwise:not-yet", path
+
+
+def test_a_mirror_stops_at_a_posting_that_shows_money_which_it_has_missed(net):
+    database = new_mirror(net, "--balances=genesis-whole.jsonl")
+    with psycopg.connect(database) as connection:
+        connection.execute("UPDATE stepwise.balances SET amount = amount - 1 WHERE account = %s", [GIANT])
+    assert f"lack the money of account '{GIANT}'" in mirror(net, database, "run", "--until", net.end).stderr
+
+
+def test_a_rewind_cannot_keep_a_block_that_a_recovery_gave_up(net):
+    database = new_mirror(net, "--balances=genesis-whole.jsonl")
+    mirrored(net, database)
+    loss = {"type": "urn:stepwise:malformed", "detail": "a recovery gave up the blocks after 8"}
+    with closing(MockNode({})) as node:
+        node.chain_id, node.faults["GET /v1/feed"] = net.chain, (400, loss, {})
+        ended = [mirror(net, database, "rewind", height, node=node.url) for height in (9, 8)]
+    assert [it.returncode for it in ended] == [1, 0] and "kept is 8" in ended[0].stderr
+
+
+def test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication(net):
+    database, log = new_mirror(net, "--balances=genesis-whole.jsonl"), net.folder / "waiting.log"
+    command = [*MIRROR, "run", f"--until={net.end}", "--database", database, "--node", net.indexed]
+    with psycopg.connect(database, autocommit=True) as twin:
+        read_only = f"ALTER DATABASE {twin.info.dbname} SET default_transaction_read_only = "
+        twin.execute(f"CREATE PUBLICATION reports FOR ALL TABLES; {read_only} on")
+        with running(command, log, signal.SIGKILL, env=ENVIRONMENT) as copy:
+            eventually("a complaint", lambda: "read-only" in log.read_text())
+            with psycopg.connect(database, options="-c default_transaction_read_only=off") as locking:
+                locking.execute("SELECT * FROM stepwise.progress FOR UPDATE")
+                twin.execute(read_only + "off")
+                eventually("a complaint", lambda: "lock timeout" in log.read_text())
+            assert copy.wait(HANG_SECONDS) == 0
+
+
+def test_a_long_lived_call_is_not_signed_again_without_its_start(net):
+    call, key = json.dumps({"open": {"account": "payer"}}), net.folder / "genesis/keys/0.key"
+    signing = ["tx", "sign", call, "--key", key, "--chain-id", net.chain, "--expires=900"]
+    nonce = stepwise(*signing, "--starts=5")["nonce"]
+    assert Key.load(key).sign(call, net.chain, 900, starts=5).nonce[:16] == nonce[:16]
+    assert "second payment" in attempt(*signing, "--nonce", nonce).stderr
+    assert stepwise(*signing, "--nonce", nonce, "--starts=5")["nonce"] == nonce

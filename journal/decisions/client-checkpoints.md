@@ -1,5 +1,7 @@
 # Clients carry a sealed header in an HTTP header
 
+Two parts of this proved wrong: [which checkpoints are void](../bugs/clients/checkpoint-of-next-epoch-is-void.md), and [which routes ignore them](../bugs/clients/keys-ignore-checkpoint.md).
+
 `min_height` passes again once a fork has grown to that height. A client that saw a lost block is often the only party that could tell, and it kept nothing but a number.
 
 | Option | Why not, or why |

@@ -77,8 +77,12 @@ class MockNode(ThreadingHTTPServer):
             case ["blocks", height, "results"] if int(height) >= self.first_block:
                 results = [self.result(id) for id, ran_at in self.ran.items() if ran_at == int(height)]
                 return 200, {"height": int(height), "results": results}, {}
-            case ["query"] if int(parameters.get("min_height", 0)) > self.height:
+            case ["query" | "payments" | "balance"] if int(parameters.get("min_height", 0)) > self.height:
                 return problem(503, "not-yet", 1)
+            case ["payments"]:
+                return 200, {"from": 1, "to": self.height, "calls": [], "next": None}, {}
+            case ["balance"]:
+                return 200, {"account": "ann", "height": self.height, "block_hash": "", "balances": []}, {}
             case ["query"]:
                 return 200, {"height": self.height, "result": self.row}, {}
             case ["feed"] if (start := int(parameters["from"].split(".")[0])) >= self.first_block:

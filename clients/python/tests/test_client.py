@@ -540,3 +540,39 @@ def test_holds_are_paged_to_the_end(nodes):
     nodes[0].row = None
     with pytest.raises(KeyError):
         list(connect(nodes).holds("nobody"))
+
+
+def test_statements_are_no_older_than_the_clients_height(nodes):
+    statements = connect(nodes, min_height=201, timeout=HANG_SECONDS).statements
+    nodes[1].height = 201
+    assert statements.balance("ann").height == 201
+    with pytest.raises(Unavailable):
+        connect(nodes[:1], min_height=201, timeout=0.5).statements.payment("ab" * 32)
+
+
+@pytest.mark.parametrize(("member", "outcome"), [("22" * 32, Unknown), (KEY.member, Expired)])
+def test_only_blocks_that_would_show_a_payment_prove_its_expiry(nodes, member, outcome):
+    nodes[0].faults["GET /v1/blocks"] = (200, {"results": [], "member": member}, {})
+    assert isinstance(connect(nodes[:1]).settle(payment(expires=150)), outcome)
+
+
+def test_a_long_lived_payment_is_not_signed_again_without_its_start():
+    first = KEY.sign("{}", CHAIN_ID, 900, nonce_tag=b"tag!", starts=5)
+    nonce = bytes.fromhex(first.nonce)
+    assert nonce.endswith(b"tag!") and KEY.sign("{}", CHAIN_ID, 900, nonce, starts=5) == first
+    for starts in (None, 6):
+        with pytest.raises(ValueError, match="twice"):
+            KEY.sign("{}", CHAIN_ID, 900, nonce, starts=starts)
+
+
+def test_one_410_does_not_rule_out_a_balancer(nodes):
+    nodes[0].faults = {path: [problem(410, "pruned")] * 3 for path in ("GET /v1/feed", "GET /v1/balance")}
+    client = connect(nodes[:1])
+    assert client.feed(5).caught_up and client.statements.balance("ann").height == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K44: the client checks no seal")
+def test_known_issue_one_of_two_cannot_fake_a_success_while_the_other_is_down(nodes):
+    nodes[0].cut_off, nodes[1].faults[""] = True, LOST
+    nodes[0].faults["GET /v1/transactions"] = (200, {"status": "succeeded", "height": 200}, {})
+    assert isinstance(connect(nodes).settle(payment(), timeout=HANG_SECONDS), Unknown)

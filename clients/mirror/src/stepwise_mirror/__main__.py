@@ -17,6 +17,12 @@ from . import database
 PAGE_CALLS = 10_000
 WAIT_SECONDS = 20
 REST_SECONDS = 1
+PASSING = (
+    Unavailable,
+    psycopg.OperationalError,
+    psycopg.errors.IdleInTransactionSessionTimeout,
+    psycopg.errors.ReadOnlySqlTransaction,  # A standby that has yet to be promoted.
+)
 
 log = logging.getLogger("stepwise-mirror")
 
@@ -71,6 +77,7 @@ def run(options: argparse.Namespace) -> None:
     while True:
         try:
             with connect(options) as connection:
+                connection.execute(database.TIME_LIMITS)
                 client = nodes(options, database.progress(connection).chain_id)
                 while True:
                     now = database.progress(connection)
@@ -78,14 +85,23 @@ def run(options: argparse.Namespace) -> None:
                         return
                     page = read_feed(client, now.owner, now.next, PAGE_CALLS, WAIT_SECONDS)
                     database.apply(connection, now.next, page)
-        except (psycopg.OperationalError, Unavailable) as error:
+        except PASSING as error:
             log.warning("trying again after this: %s", error)
             time.sleep(REST_SECONDS)
 
 
 def rewind(options: argparse.Namespace) -> None:
     """Takes back the blocks that a recovery gave up."""
-    with connect(options) as connection:
+    with connect(options) as connection, connection.transaction():
+        # A rewind drops the cursor's marks, so this is the nodes' last chance to say which blocks are lost.
+        now = database.progress(connection)
+        try:
+            read_feed(nodes(options, now.chain_id), now.owner, now.next, limit=1, wait=0)
+        except Refused as refusal:
+            if (kept := refusal.kept_height) is None:
+                raise
+            if options.height > kept:
+                raise database.Unfit(f"the last block that the recovery kept is {kept}; give that") from None
         database.rewind(connection, options.height)
     log.info("the calls after block %d are now in stepwise.reverted_calls", options.height)
 

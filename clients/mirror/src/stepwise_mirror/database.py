@@ -8,10 +8,10 @@ from typing import NamedTuple
 from psycopg import Connection
 from stepwise_client import Balances, FeedCall, FeedPage
 
-# The feed's `before` is that of one record, so only an account's first posting in a bucket can be checked against it.
-UNOPENED = """
-    SELECT account FROM unnest(%s::text[], %s::text[], %s::text[]) AS held(account, asset, bucket)
-    LEFT JOIN stepwise.balances USING (account, asset, bucket) WHERE amount IS NULL LIMIT 1
+# The feed's `before` is that of one record, and a balance is the sum of all, so it can only be shown to be too low.
+SHORT = """
+    SELECT account FROM unnest(%s::text[], %s::text[], %s::text[], %s::numeric[]) AS held(account, asset, bucket, shown)
+    LEFT JOIN stepwise.balances USING (account, asset, bucket) WHERE coalesce(amount, 0) < shown LIMIT 1
 """
 ADD_CHANGES = """
     MERGE INTO stepwise.balances AS old
@@ -31,6 +31,11 @@ TAKE_BACK = """
 """
 # The planner would rather read millions of balances for each page than look up some thousands.
 BY_INDEX = "SET LOCAL enable_hashjoin = off; SET LOCAL enable_mergejoin = off; SET LOCAL jit = off"
+# The server must end the session of a copy that is paused or cut off, since its lock holds up every other copy.
+TIME_LIMITS = """
+    SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '10s'; SET tcp_user_timeout = '30s';
+    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4
+"""
 ADVANCE = "UPDATE stepwise.progress SET complete_height = %s, next = %s WHERE next = %s"
 
 
@@ -116,16 +121,23 @@ def _add_calls(database: Connection, calls: list[FeedCall]) -> None:
 
 
 def _add_postings(database: Connection, calls: list[FeedCall]) -> None:
-    changes, held = Counter[tuple[str, str, str]](), []
+    changes, held = Counter[tuple[str, str, str]](), Counter[tuple[str, str, str]]()
     with database.cursor().copy("COPY stepwise.postings FROM STDIN") as rows:
         for call in calls:
             for position, it in enumerate(call.postings or []):
                 name = storable(it.account), it.asset, it.bucket
                 rows.write_row((call.height, call.index, position, *name, it.entry, it.before, it.after))
-                if it.before and name not in changes:
-                    held.append(name)
+                if (shown := it.before - changes[name]) > held[name]:
+                    held[name] = shown
                 changes[name] += it.after - it.before
-    if held and (unopened := database.execute(UNOPENED, list(map(list, zip(*held)))).fetchone()):
-        raise Unfit(f"the opening balances lack the money of account {unopened[0]!r}")
+    if held and (short := database.execute(SHORT, _columns(held)).fetchone()):
+        raise Unfit(
+            f"the balances lack the money of account {short[0]!r}. Either the opening left it out, or it has had"
+            " another owner for a while, as after a wrong conversion. Start a new mirror from later balances"
+        )
     if changes:
-        database.execute(ADD_CHANGES, [*map(list, zip(*changes)), list(map(str, changes.values()))])
+        database.execute(ADD_CHANGES, _columns(changes))
+
+
+def _columns(amounts: Counter[tuple[str, str, str]]) -> list[list[str]]:
+    return [*map(list, zip(*amounts)), list(map(str, amounts.values()))]

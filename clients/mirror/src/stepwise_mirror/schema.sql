@@ -1,8 +1,8 @@
 CREATE SCHEMA stepwise;
 
--- One row. It changes in the same transaction as the other tables.
+-- One row. It changes in the same transaction as the other tables. Logical replication needs its key.
 CREATE TABLE stepwise.progress (
-    chain_id text NOT NULL,
+    chain_id text PRIMARY KEY,
     owner text,
     opening_height bigint NOT NULL,
     complete_height bigint NOT NULL,

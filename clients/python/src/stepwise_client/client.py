@@ -2,7 +2,6 @@
 
 import json
 import math
-import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -15,7 +14,7 @@ from .members import Members
 from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .seen import NOTHING_SEEN
-from .signing import Key, Transaction
+from .signing import Key, Transaction, public_key
 from .statements import Statements
 
 LIFETIME_BLOCKS = 50
@@ -77,7 +76,7 @@ class Client:
     def status(self) -> Status:
         """Gives the chain's state."""
         self._nodes.forget_lost_heights(self._deadline())
-        return self._ask_current(STATUS, Status.parse, self._deadline())
+        return self._ask_current(Request(STATUS.path), Status.parse, self._deadline())
 
     def sign(self, key: Key, call: str, *, life: float | None = None) -> Transaction:
         """Makes a new payment, and sends nothing. Store it, then `settle` it.
@@ -192,8 +191,8 @@ class Client:
         try:
             calls, following, complete, owner = self._nodes.concur(request, parse, self._deadline() + wait)
         except Refused as refusal:
-            if loss := re.search(r"a recovery gave up the blocks after (\d{1,19})", refusal.detail):
-                self._nodes.gave_up_after(int(loss[1]), self._deadline())
+            if refusal.kept_height is not None:
+                self._nodes.gave_up_after(refusal.kept_height, self._deadline())
             raise
         self._nodes.saw(min(complete, max(heights)))
         return FeedPage(calls, following, complete, complete >= max(self.height, *heights), owner)
@@ -277,6 +276,9 @@ class Client:
         def find(block: Json) -> list[Outcome | None]:
             if block.get("stale"):
                 raise Behind("its blocks may have been given up")
+            if (member := block.get("member")) and member != public_key(transaction.signer):
+                detail = f"the certificate is of {member}, and shows no transaction of {transaction.signer}"
+                raise Refused(PROBLEM + "forbidden", detail)
             return [self._outcome(result) for result in block["results"] if result["id"] == wanted]
 
         # A block that few nodes have may wait for one that is down, so those come last.

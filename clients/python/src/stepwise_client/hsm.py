@@ -2,7 +2,7 @@
 
 import os
 import threading
-from functools import cache
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 from urllib.parse import unquote_to_bytes
@@ -16,6 +16,16 @@ ATTRIBUTES = (*OF_TOKEN, "object", "id", "type", "module-path", "pin-source", "p
 
 # Keys of one token share its session, which does one thing at a time.
 _LOCK = threading.Lock()
+_SESSIONS: dict[tuple[str, int, str], Any] = {}
+# What a token says once it has restarted, failed over or ended a session.
+DROPPED = (
+    pkcs11.SessionHandleInvalid,
+    pkcs11.SessionClosed,
+    pkcs11.UserNotLoggedIn,
+    pkcs11.DeviceError,
+    pkcs11.DeviceRemoved,
+    pkcs11.TokenNotPresent,
+)
 
 
 class TokenKey:
@@ -26,13 +36,11 @@ class TokenKey:
         text = {name: value.decode() for name, value in attributes.items() if name != "id"}
         if "module-path" not in text:
             raise ValueError("the URI needs the library's module-path")
+        self._text, self._id = text, attributes.get("id")
+        self._wrong_pin: str | None = None
         with _LOCK:
-            session = _log_in(text["module-path"], _find_slot(text), _pin(text))
-            self._private, public = (
-                session.get_key(kind, pkcs11.KeyType.EC_EDWARDS, text.get("object"), attributes.get("id"))
-                for kind in (pkcs11.ObjectClass.PRIVATE_KEY, pkcs11.ObjectClass.PUBLIC_KEY)
-            )
-            point = public[pkcs11.Attribute.EC_POINT]
+            self._private = self._find(pkcs11.ObjectClass.PRIVATE_KEY)
+            point = self._find(pkcs11.ObjectClass.PUBLIC_KEY)[pkcs11.Attribute.EC_POINT]
         # Tokens give the 32 bytes either bare or as a DER string.
         bare = point if len(point) == 32 else point.removeprefix(b"\x04\x20")
         self._public = Ed25519PublicKey.from_public_bytes(bare)
@@ -44,9 +52,32 @@ class TokenKey:
     def sign(self, data: bytes) -> bytes:
         """Has the token sign. Raises InvalidSignature if its two halves do not belong together."""
         with _LOCK:
-            signature = bytes(self._private.sign(data, mechanism=pkcs11.Mechanism.EDDSA))
+            try:
+                signature = bytes(self._private.sign(data, mechanism=pkcs11.Mechanism.EDDSA))
+            except (*DROPPED, pkcs11.KeyHandleInvalid, pkcs11.ObjectHandleInvalid):
+                self._private = self._find(pkcs11.ObjectClass.PRIVATE_KEY)
+                signature = bytes(self._private.sign(data, mechanism=pkcs11.Mechanism.EDDSA))
         self._public.verify(signature, data)
         return signature
+
+    def _find(self, kind: Any) -> Any:
+        """Gives one half of the key. It logs in if the token has no session that works."""
+        login = module, slot_id, pin = self._text["module-path"], _find_slot(self._text), _pin(self._text)
+        name = kind, pkcs11.KeyType.EC_EDWARDS, self._text.get("object"), self._id
+        if login in _SESSIONS:
+            # A session that is logged out shows no private key.
+            with suppress(*DROPPED, pkcs11.NoSuchKey):
+                return _SESSIONS[login].get_key(*name)
+            with suppress(*DROPPED):
+                _SESSIONS.pop(login).close()
+        if pin == self._wrong_pin:  # A few more tries would lock the token.
+            raise pkcs11.PinIncorrect
+        try:
+            _SESSIONS[login] = _log_in(module, slot_id, pin)
+        except pkcs11.PinIncorrect:
+            self._wrong_pin = pin
+            raise
+        return _SESSIONS[login].get_key(*name)
 
 
 def _parse(uri: str) -> dict[str, bytes]:
@@ -79,7 +110,6 @@ def _find_slot(text: dict[str, str]) -> int:
     return slots[0]
 
 
-@cache
 def _log_in(module: str, slot_id: int, pin: str) -> Any:
     (slot,) = (slot for slot in pkcs11.lib(module).get_slots() if slot.slot_id == slot_id)
     return slot.get_token().open(user_pin=pin)

@@ -3,6 +3,7 @@
 import copy
 import json
 import os
+import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -31,6 +32,8 @@ OUT_FACTOR, MAX_OUT_SECONDS = 4, 20.0
 PAUSE_SECONDS = 0.1
 # The answers that are kept for each node, for a slower one to match.
 REMEMBERED = 8
+# A balancer may pass each request to another node, so one 410 does not rule its URL out.
+PRUNED_TRIES = 6
 NO_TROUBLE = "it answered its last request"
 
 
@@ -51,6 +54,12 @@ class Refused(Exception):
 
     def __str__(self) -> str:
         return f"{self.type}: {self.detail}"
+
+    @property
+    def kept_height(self) -> int | None:
+        """The last block that a recovery kept, if the feed has refused a cursor that read further."""
+        loss = re.search(r"a recovery gave up the blocks after (\d{1,19})", self.detail)
+        return int(loss[1]) if loss else None
 
 
 class _Setback(Exception):
@@ -76,9 +85,11 @@ class Request:
     parameters: dict[str, int | str] = field(default_factory=dict)
     body: str | None = None
     wait: float = 0
+    shows_checkpoint: bool = field(default=True, compare=False)
 
 
-STATUS = Request("/v1/status")
+# With a forged checkpoint, one node could make the others look out of service.
+STATUS = Request("/v1/status", shows_checkpoint=False)
 
 
 @dataclass(eq=False)
@@ -340,6 +351,12 @@ class Nodes:
         """Asks a node, and notes how that went."""
         trouble = NO_TROUBLE
         try:
+            for _ in range(PRUNED_TRIES - 1):
+                try:
+                    return self._ask_node(node, request, parse, deadline)
+                except _Setback as setback:
+                    if setback.type != PROBLEM + "pruned":
+                        raise
             return self._ask_node(node, request, parse, deadline)
         except (Refused, _Setback) as failure:
             trouble = str(failure)
@@ -379,7 +396,7 @@ class Nodes:
         node.chain_checked = True
 
     def _keep_checkpoint(self, shown: str, given: str) -> None:
-        """A node gives a lower one only in place of one that is forged, or that a recovery gave up."""
+        """A node gives a lower one only in place of one that a recovery gave up."""
         with self._lock:
             if checkpoint_height(given) > checkpoint_height(self.seen) or shown == self.seen:
                 self.seen = given
@@ -399,12 +416,13 @@ class Nodes:
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
         shown = self.seen
+        checkpoint = {SEEN_HEADER: shown} if request.shows_checkpoint else {}
         try:
             answer = self._http.request(
                 "GET" if request.body is None else "POST",
                 node.url + request.path + ("?" + urlencode(parameters) if parameters else ""),
                 body=None if request.body is None else request.body.encode(),
-                headers={**self._http.headers, **node.login, SEEN_HEADER: shown},
+                headers={**self._http.headers, **node.login, **checkpoint},
                 timeout=min(wait + self._patience, left),
                 retries=False,
             )

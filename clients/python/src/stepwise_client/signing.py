@@ -14,6 +14,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 # A transaction that names no start can run no earlier than this many blocks before it expires.
 WINDOW_BLOCKS = 100
 MAX_LIFE_BLOCKS = 1_000_000
+# Starts a nonce that names its chain, member and start, as those of `stepwise tx send` do.
+NONCE_MARK = bytes.fromhex("57e9315e")
 
 
 @dataclass(frozen=True)
@@ -131,8 +133,14 @@ class Key:
         """
         if starts is not None and not 0 <= expires - starts <= MAX_LIFE_BLOCKS:
             raise ValueError(f"the expiry must be from 0 to {MAX_LIFE_BLOCKS} blocks after the start")
-        nonce = (os.urandom(16) + nonce_tag)[-16:] if nonce is None else nonce
-        chain = bytes.fromhex(chain_id)
+        chain, start = bytes.fromhex(chain_id), b"" if starts is None else starts.to_bytes(8, "big")
+        binding = NONCE_MARK + hashlib.sha256(chain + bytes.fromhex(self.member) + start).digest()[:4]
+        if nonce is None:
+            nonce = (os.urandom(16) + nonce_tag)[-16:]
+            if starts is not None:
+                nonce = binding + nonce[len(binding) :]
+        elif nonce[:4] == NONCE_MARK and nonce[:8] != binding:
+            raise ValueError("the nonce was made for another chain, member or start, so this would pay twice")
         if len(chain) != 32 or len(nonce) != 16:
             raise ValueError("a chain id has 32 bytes, and a nonce 16")
         draft = Transaction(chain.hex(), self.member, expires, nonce.hex(), call, signature="", starts=starts)

@@ -1,10 +1,11 @@
 """Statements, past balances and the search for a payment, from nodes that keep an index of postings."""
 
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from datetime import date
 
-from .answers import FeedCall, Json
+from .answers import FeedCall, Json, T
 from .nodes import Nodes, Request
 
 PAGE_CALLS = 1000
@@ -61,8 +62,9 @@ class Statements:
 
     def balance(self, account: str, at: Moment | None = None) -> Balances:
         """Gives the closing balances of a statement that ends `at`."""
-        request = _request("/v1/balance", {"account": account, "at": at})
-        return self._nodes.ask(request, Balances.parse, time.monotonic() + self._timeout)
+        balances = self._ask("/v1/balance", {"account": account, "at": at}, Balances.parse, at is None)
+        self._nodes.saw(balances.height)
+        return balances
 
     def payment(self, id: str, start: Moment | None = None) -> FeedCall | None:
         """Finds a final call. None means that it has not run since `start`, which by default is block 1."""
@@ -77,16 +79,27 @@ class Statements:
         return [call for _, calls in pages for call in calls]
 
     def _pages(self, path: str, parameters: dict[str, Moment | None]) -> list[tuple[Json, list[FeedCall]]]:
-        def parse(body: Json) -> tuple[Json, list[FeedCall], str | None]:
-            return body, [FeedCall.parse(call) for call in body["calls"]], body["next"]
+        def parse(body: Json) -> tuple[Json, list[FeedCall], str | None, int]:
+            return body, [FeedCall.parse(call) for call in body["calls"]], body["next"], int(body["to"])
 
         pages, after = [], None
         while True:
-            request = _request(path, parameters | {"after": after, "limit": PAGE_CALLS})
-            body, calls, after = self._nodes.ask(request, parse, time.monotonic() + self._timeout)
+            asked = parameters | {"after": after, "limit": PAGE_CALLS}
+            body, calls, after, last = self._ask(path, asked, parse, parameters.get("to") is None)
+            self._nodes.saw(last)
             pages.append((body, calls))
             if after is None:
                 return pages
+
+    def _ask(
+        self, path: str, asked: dict[str, Moment | None], parse: Callable[[Json], T], ends_now: bool
+    ) -> T:
+        """What ends with the latest block must reach the highest one that this client has heard of."""
+        deadline = time.monotonic() + self._timeout
+        self._nodes.forget_lost_heights(deadline)
+        if ends_now and (height := self._nodes.height):
+            asked = asked | {"min_height": height}
+        return self._nodes.ask(_request(path, asked), parse, deadline)
 
 
 def _request(path: str, parameters: dict[str, Moment | None]) -> Request:

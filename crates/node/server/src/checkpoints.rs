@@ -9,11 +9,21 @@ use axum::{
 use stepwise_chain::{self as chain, Error, History, Sealed};
 use stepwise_engine::State;
 use stepwise_node::Unavailable;
-use stepwise_trust::Relation;
+use stepwise_trust::{Epochs, Relation};
 use stepwise_types::{
     Hash, Height,
     api::{Cause, Checkpoint, Problem, SEEN_HEADER, SealedHeader},
 };
+
+/// The routes in operators' lanes that show the ledger's state, and so obey a checkpoint.
+const SHOWING_STATE: [&str; 5] =
+    ["/v1/status", "/v1/members/{id}", "/v1/upgrade", "/v1/decisions/{sequence}", "/v1/parked"];
+
+/// The route in whose lane a request runs. The check of a checkpoint may wait, and must not take operators' places.
+pub fn lane_route<'a>(request: &Request, route: &'a str) -> &'a str {
+    let is_checked = SHOWING_STATE.contains(&route) && request.headers().contains_key(SEEN_HEADER);
+    if is_checked { "/v1/blocks/{height}" } else { route }
+}
 
 /// Checks the request's checkpoint, if it has one, and gives it the next.
 pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Response, Refusal> {
@@ -45,7 +55,7 @@ pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Respons
 enum Standing {
     /// The node has its block, or has pruned that height.
     Held,
-    /// Its seal is forged, or the operators have given its block up.
+    /// The operators have given its block up.
     Void,
 }
 
@@ -59,10 +69,12 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
         own.map_err(|fault| app.node.fault(fault))?.zip(seen.hash).is_some_and(|(own, its)| own != its);
     // Nodes apply a block at different moments, so the very next one is no news.
     if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1) {
-        if is_void(app, sealed.clone()).await? {
-            return Ok(Standing::Void);
+        let (epochs, shown) = (app.node.epochs()?, sealed.clone());
+        match app.proofs.read(&app.node, move || Ok::<_, Error>(judge(&epochs, &shown, differs))).await? {
+            Verdict::Sound => _ = show(app, sealed).await?,
+            Verdict::GivenUp => return Ok(Standing::Void),
+            Verdict::Unknown => {}
         }
-        show(app, sealed).await?;
     }
     crate::refusal::unless_reached(reached, height)?;
     if differs { Err(other_history(height).into()) } else { Ok(Standing::Held) }
@@ -77,9 +89,25 @@ pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Res
     }
 }
 
-async fn is_void(app: &App, sealed: SealedHeader) -> Result<bool, Refusal> {
-    let epochs = app.node.epochs()?;
-    app.proofs.read(&app.node, move || Ok::<_, Error>(!epochs.verify(&sealed.header, &sealed.seal))).await
+/// What a node can tell of a sealed block that it does not hold.
+enum Verdict {
+    Sound,
+    GivenUp,
+    /// It may be forged, or sealed by validators that the node has not heard of.
+    Unknown,
+}
+
+/// A loss may also give up changes of validators, whose seals nobody can check. Only another block at their height shows that.
+fn judge(epochs: &Epochs, SealedHeader { header, seal }: &SealedHeader, is_replaced: bool) -> Verdict {
+    if epochs.verify(header, seal) {
+        Verdict::Sound
+    } else if epochs.losses().iter().any(|loss| loss.last.height < header.height)
+        && (is_replaced || epochs.tenures().any(|it| it.committee.verify(header, seal)))
+    {
+        Verdict::GivenUp
+    } else {
+        Verdict::Unknown
+    }
 }
 
 async fn latest(app: &App, state: State) -> Option<Checkpoint> {

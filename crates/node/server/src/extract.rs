@@ -53,6 +53,9 @@ pub struct Waiting {
     #[serde(default)]
     #[param(value_type = Option<f64>, minimum = 0)]
     pub wait: Wait,
+    /// Refuse, retryably, rather than answer from a state older than this block.
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
 }
 
 /// The parameter of a route that shows the latest state. Such a route never waits, since waiting requests would take

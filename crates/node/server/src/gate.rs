@@ -73,7 +73,7 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
         .and_then(|()| viewer.belongs_to(audience(request.method(), route)));
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
     let answer = async {
-        match allowed.map(|()| gate.lanes.of(request.method(), route)) {
+        match allowed.map(|()| gate.lanes.of(request.method(), checkpoints::lane_route(&request, route))) {
             Ok(None) => next.run(request).await,
             // The check of a checkpoint may wait, and would take the places that operators need.
             Ok(Some(lane)) if lane.limits.reserved => {

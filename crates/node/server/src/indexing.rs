@@ -4,10 +4,10 @@ use crate::App;
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 use stepwise_node::{Cut, Node, Recovery, Unavailable};
-use stepwise_statements::{Index, NodeChain};
+use stepwise_statements::{Error, Index, NodeChain};
 use stepwise_types::api::{Cause, Problem};
 use tokio::sync::watch;
 
@@ -43,7 +43,13 @@ pub fn cuts(losses: &[&Recovery]) -> Vec<Cut> {
 
 /// The chain as a serving node has it now.
 pub fn chain(node: &Node) -> Result<NodeChain, Unavailable> {
-    Ok(NodeChain { state: node.serving()?, history: node.history()?, cuts: cuts(&node.epochs()?.losses()) })
+    let now_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    Ok(NodeChain {
+        now_ms,
+        state: node.serving()?,
+        history: node.history()?,
+        cuts: cuts(&node.epochs()?.losses()),
+    })
 }
 
 /// Grows the index in `dir`, if there is to be one, for ever.
@@ -52,23 +58,32 @@ pub async fn follow(app: &Arc<App>, dir: Option<PathBuf>) {
     loop {
         heights.mark_unchanged();
         let (shared, dir) = (app.clone(), dir.clone());
-        let stepped =
-            tokio::task::spawn_blocking(move || step(&shared, &dir).map_err(|error| error.to_string())).await;
-        match stepped.unwrap_or_else(|panic| Err(panic.to_string())) {
-            Ok(true) => {}
-            Ok(false) => _ = heights.changed().await,
-            Err(error) => {
-                tracing::error!("statements are not being indexed: {error}");
-                // After a failed write the store takes no other until it is opened again.
-                _ = app.indexing.0.send_replace(Err(Problem::new(Cause::Syncing, error)));
-                tokio::time::sleep(REST_AFTER_FAILURE).await;
+        let (error, must_reopen) = match tokio::task::spawn_blocking(move || step(&shared, &dir)).await {
+            Ok(Ok(true)) => continue,
+            Ok(Ok(false)) => {
+                _ = heights.changed().await;
+                continue;
             }
+            // After a failed write the store takes no other until it is opened again.
+            Ok(Err(error)) => (error.to_string(), matches!(error, Error::Store(_))),
+            Err(panic) => (panic.to_string(), true),
+        };
+        tracing::error!("statements are not being indexed: {error}");
+        if must_reopen {
+            _ = app.indexing.0.send_replace(Err(Problem::new(Cause::Syncing, error)));
         }
+        tokio::time::sleep(REST_AFTER_FAILURE).await;
     }
 }
 
 fn step(App { node, indexing, .. }: &App, dir: &Path) -> stepwise_statements::Result<bool> {
+    if let Ok(history) = node.history() {
+        // A node that catches up prunes too, before the index can tell what it needs.
+        history.keep_for_index(0);
+    }
     let index = indexing.index().or_else(|_| Index::open(dir, &node.chain_id()))?;
     _ = indexing.0.send_replace(Ok(index.clone()));
-    chain(node).map_or(Ok(false), |chain| index.grow(&chain))
+    let Ok(chain) = chain(node) else { return Ok(false) };
+    chain.history.keep_for_index(index.needs_from(&chain)?);
+    index.grow(&chain)
 }

@@ -65,6 +65,10 @@ impl Chain for Transfers {
         self.headers.last().expect("it has a genesis")
     }
 
+    fn now_ms(&self) -> u64 {
+        u64::MAX
+    }
+
     fn cuts(&self) -> &[Cut] {
         &[]
     }

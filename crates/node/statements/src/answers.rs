@@ -34,7 +34,7 @@ impl Index {
     pub fn balance(
         &self,
         chain: &dyn Chain,
-        BalanceRequest { account, at }: BalanceRequest,
+        BalanceRequest { account, at, .. }: BalanceRequest,
     ) -> Result<Balances> {
         let coverage = self.coverage(chain)?;
         let height = self.end_of((chain, &coverage), at.as_deref().map(str::parse).transpose()?)?;
@@ -54,7 +54,7 @@ impl Index {
         request: &StatementRequest,
         reader: Reader<'_>,
     ) -> Result<Statement> {
-        let (StatementRequest { account, from, to, after, limit }, coverage) =
+        let (StatementRequest { account, from, to, after, limit, .. }, coverage) =
             (request, self.coverage(chain)?);
         let (limit, period) =
             (checked(*limit)?, self.period((chain, &coverage), from, to.as_deref(), after.as_deref())?);
@@ -86,7 +86,7 @@ impl Index {
         request: &PaymentsRequest,
         reader: Reader<'_>,
     ) -> Result<PeriodCalls> {
-        let (PaymentsRequest { id, reference, from, to, after, limit }, coverage) =
+        let (PaymentsRequest { id, reference, from, to, after, limit, .. }, coverage) =
             (request, self.coverage(chain)?);
         let name = match (id, reference) {
             (Some(id), None) => Name::Id(id),
@@ -126,8 +126,10 @@ impl Index {
         reader: Reader<'_>,
         find: impl Fn(&Run, RangeInclusive<Place>, usize) -> Result<Vec<Place>>,
     ) -> Result<PeriodCalls> {
-        let (mut page, mut bytes) =
-            (PeriodCalls { from: period.from, to: period.to, calls: Vec::new(), next: None }, 0);
+        let (mut page, mut bytes) = (
+            PeriodCalls { from: period.from, to: period.to, calls: Vec::new(), next: None, member: None },
+            0,
+        );
         for (run, heights) in coverage.of(period.from..=period.to)? {
             let places = period.next.max(Place(*heights.start(), 0))..=Place(*heights.end(), u32::MAX);
             for place in if places.is_empty() { Vec::new() } else { find(run, places, to_search + 1)? } {

@@ -22,6 +22,9 @@ pub trait Chain {
     /// The latest block.
     fn tip(&self) -> &Header;
 
+    /// The time by the node's own clock, in Unix milliseconds.
+    fn now_ms(&self) -> u64;
+
     /// The recoveries that have given up blocks.
     fn cuts(&self) -> &[Cut];
 
@@ -46,11 +49,17 @@ pub struct NodeChain {
     pub history: History,
     /// See [`Chain::cuts`].
     pub cuts: Vec<Cut>,
+    /// See [`Chain::now_ms`].
+    pub now_ms: u64,
 }
 
 impl Chain for NodeChain {
     fn tip(&self) -> &Header {
         self.state.header()
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.now_ms
     }
 
     fn cuts(&self) -> &[Cut] {

@@ -1,14 +1,15 @@
 //! Adds seeds and blocks to the index.
 
 use crate::{
-    Chain, Index, Listed, Result,
+    Chain, Error, Index, Listed, Result,
     runs::{Run, cuts_of, unrecovered},
+    soundness::Mark,
     store::{CHUNK_CALLS, Movement, Name, Part, Place, RunId, Stamp},
 };
 use fjall::OwnedWriteBatch;
 use std::mem::replace;
 use stepwise_types::{
-    Header,
+    Header, Height,
     api::{RanCall, references},
     encode,
     postings::PostingRef,
@@ -16,6 +17,9 @@ use stepwise_types::{
 
 /// The records of a seed that are written at once.
 const SEED_BATCH: usize = 20_000;
+
+/// An old block that could not be read is left alone for so many new ones, which would wait behind each try.
+const REST_BLOCKS: Height = 100;
 
 impl Index {
     /// Takes one step towards covering all that the node has, and says whether there was one. The step is one block, or
@@ -27,8 +31,7 @@ impl Index {
             let believed = unrecovered(run, chain);
             let shared = self.uncontradicted(run, believed, chain)?;
             if believed >= run.base && shared != Some(believed) {
-                let (base, last) = shared.map_or((1, 0), |last| (run.base, last));
-                return self.close(Run { base, last, ..run.clone() });
+                return self.close(run.within(shared.map(|last| (run.base, last))));
             }
         }
         let Some(open) = runs.last().filter(|run| !run.is_closed && run.cuts == cuts_of(chain)) else {
@@ -44,12 +47,40 @@ impl Index {
         for Run { id, base, .. } in believed.iter().rev() {
             if *base > 0
                 && !believed.iter().any(|other| other.has_postings_of(*base))
-                && self.add(runs[id.0 as usize].clone(), *base, chain)? == Listed::Whole
+                && self.add_older(&runs[id.0 as usize], chain)?
             {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Adds the postings of a run's base, if it can. A block that cannot be read costs only the periods that need it.
+    fn add_older(&self, run: &Run, chain: &dyn Chain) -> Result<bool> {
+        let (height, tip) = (run.base, chain.tip().height);
+        if self.dead_ends.lock().get(&height).is_some_and(|retry| tip < *retry) {
+            return Ok(false);
+        }
+        let retry = match self.add(run.clone(), height, chain) {
+            Ok(Listed::Never) => 0,
+            Ok(listed) => {
+                self.dead_ends.lock().remove(&height);
+                return Ok(listed == Listed::Whole);
+            }
+            Err(Error::Chain(error)) => {
+                tracing::warn!(height, %error, "the index of statements cannot read an old block");
+                tip + REST_BLOCKS
+            }
+            Err(error) => return Err(error),
+        };
+        self.dead_ends.lock().insert(height, retry);
+        Ok(false)
+    }
+
+    /// The first height that the index needs in order to go on with no gap.
+    pub fn needs_from(&self, chain: &dyn Chain) -> Result<Height> {
+        let open = self.runs()?.pop().filter(|run| !run.is_closed);
+        Ok(open.map_or(chain.tip().height, |run| unrecovered(&run, chain)))
     }
 
     fn close(&self, run: Run) -> Result<bool> {
@@ -63,8 +94,16 @@ impl Index {
     fn seed(&self, id: RunId, chain: &dyn Chain) -> Result<()> {
         let (tip, mut batch) = (chain.tip(), self.database.batch());
         tracing::info!(height = tip.height, "reading every balance for the index of statements");
+        let write_from = |records, batch: &mut OwnedWriteBatch| match batch.len() >= records {
+            true => self.write(replace(batch, self.database.batch()), &Mark { run: id, heights: None }),
+            false => Ok(()),
+        };
         // A crash may have left part of another state's.
-        self.series.prefix(id.prefix()).try_for_each(|left| self.series.remove(left.key()?))?;
+        for left in self.series.prefix(id.prefix()) {
+            batch.remove(&self.series, left.key()?);
+            write_from(SEED_BATCH, &mut batch)?;
+        }
+        write_from(1, &mut batch)?;
         chain.balances(&mut |account, totals| {
             if totals.is_none() {
                 batch.insert(&self.series, id.account(account), []);
@@ -74,17 +113,10 @@ impl Index {
                 let movement = Movement { before: 0, after: amount, calls: Vec::new() };
                 batch.insert(&self.series, Place(0, 0).under(&series), encode(&movement));
             }
-            if batch.len() >= SEED_BATCH {
-                replace(&mut batch, self.database.batch()).commit()?;
-            }
-            Ok(())
+            write_from(SEED_BATCH, &mut batch)
         })?;
         self.add_header(&mut batch, id, tip, true)?;
-        let (seed, cuts) = (tip.height, cuts_of(chain));
-        self.commit(
-            batch,
-            Run { id, seed, base: seed, last: seed, upgrades: Vec::new(), cuts, is_closed: false },
-        )
+        self.commit(batch, Run::seeded(id, tip.height, cuts_of(chain)))
     }
 
     /// Adds the postings of the block after a run's last, or of its base.
@@ -181,6 +213,6 @@ impl Index {
             let movement = Movement { before, after: before.wrapping_add(change), calls };
             batch.insert(&self.series, Place(height, index).under(series), encode(&movement));
         }
-        Ok(batch.commit()?)
+        self.write(batch, &Mark { run: id, heights: None })
     }
 }

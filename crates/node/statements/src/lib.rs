@@ -6,13 +6,14 @@
 //!
 //! Nothing in a run is ever changed or deleted. Each question first works out which heights of each run are the chain's,
 //! and is refused unless those cover its whole period. So a crash leaves at most records that no run covers yet, and
-//! indexing their block again writes the same ones.
+//! indexing their block again writes the same ones. A run is synced before it answers for a block, and checked whenever the index opens.
 
 mod answers;
 mod chain;
 mod growth;
 mod period;
 mod runs;
+mod soundness;
 mod store;
 
 pub use answers::Reader;

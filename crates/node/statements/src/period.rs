@@ -77,6 +77,17 @@ impl FromStr for Bookmark {
 }
 
 impl Index {
+    /// Refuses a period as a statement of any account would.
+    pub fn check_period(
+        &self,
+        chain: &dyn Chain,
+        from: &str,
+        to: Option<&str>,
+        after: Option<&str>,
+    ) -> Result<()> {
+        self.period((chain, &self.coverage(chain)?), from, to, after).map(drop)
+    }
+
     /// The period of a request. A later page keeps that of the first, however far the chain has come since.
     pub(crate) fn period(
         &self,
@@ -103,6 +114,9 @@ impl Index {
         };
         let is_reversed =
             matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(end, _))) if start > end);
+        if end.is_none() && from > to + 1 {
+            return still_ahead(chain, from - to <= SOON_BLOCKS);
+        }
         if is_reversed || from > to + 1 {
             return refuse(Cause::Malformed, "the period ends before it begins");
         }
@@ -128,6 +142,11 @@ impl Index {
     fn last_before(&self, (chain, coverage): (&dyn Chain, &Coverage), time_ms: u64) -> Result<Height> {
         if time_ms > chain.tip().time_ms {
             return still_ahead(chain, time_ms - chain.tip().time_ms <= SOON_MS);
+        }
+        // Stamps that are ahead go back once the validators' clocks are corrected, and the period would then grow.
+        if let Some(early @ 1..) = time_ms.checked_sub(chain.now_ms()) {
+            let detail = "the blocks' stamps have passed that time, but this node's clock has not; give a height, or a time that is over";
+            return refuse(if early <= SOON_MS { Cause::NotYet } else { Cause::Malformed }, detail);
         }
         let mut last = None;
         for run in &coverage.runs {

@@ -1,12 +1,12 @@
 //! Which heights the index has, and which of those are the chain's.
 
-use crate::{Chain, Index, Result, refuse, store::RunId};
+use crate::{Chain, Index, Result, refuse, soundness::Mark, store::RunId};
 use borsh::{BorshDeserialize, BorshSerialize};
-use fjall::OwnedWriteBatch;
+use fjall::{OwnedWriteBatch, PersistMode};
 use std::ops::RangeInclusive;
 use stepwise_types::{Hash, Height, api::Cause, encode};
 
-const RUNS: &[u8] = b"runs";
+pub const RUNS: &[u8] = b"runs";
 
 /// An unbroken stretch of one branch of the chain.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,17 @@ pub struct Run {
 }
 
 impl Run {
+    pub fn seeded(id: RunId, seed: Height, cuts: Vec<(Height, Hash)>) -> Self {
+        Self { id, seed, base: seed, last: seed, upgrades: Vec::new(), cuts, is_closed: false }
+    }
+
+    /// The part of it from one height to another, which may be nothing.
+    pub fn within(&self, heights: Option<(Height, Height)>) -> Self {
+        let shared = heights.map(|(base, last)| (base.max(self.base), last.min(self.last)));
+        let (base, last) = shared.filter(|(base, last)| base <= last).unwrap_or((1, 0));
+        Self { base, last, ..self.clone() }
+    }
+
     pub fn has_postings_of(&self, height: Height) -> bool {
         self.base < height && height <= self.last
     }
@@ -41,12 +52,13 @@ impl Index {
         Ok(self.blocks.get(RUNS)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?.unwrap_or_default())
     }
 
-    /// Commits `batch` together with a new or changed run.
+    /// Commits `batch` together with a new or changed run. It is on disk before any reader sees it, since its blocks may be pruned.
     pub(crate) fn commit(&self, mut batch: OwnedWriteBatch, run: Run) -> Result<()> {
         let (mut runs, position) = (self.runs()?, run.id.0 as usize);
+        let mark = Mark { run: run.id, heights: Some((run.base, run.last)) };
         runs.splice(position..runs.len().min(position + 1), [run]);
         batch.insert(&self.blocks, RUNS, encode(&runs));
-        Ok(batch.commit()?)
+        self.write(batch.durability(Some(PersistMode::SyncData)), &mark)
     }
 
     /// The highest block up to `last` at which no header of the node contradicts a run. Nothing if even its base is another.
@@ -74,7 +86,8 @@ impl Index {
             let last = self.uncontradicted(&run, unrecovered(&run, chain), chain)?;
             runs.extend(last.map(|last| Run { last, ..run }));
         }
-        Ok(Coverage { runs, tip: chain.tip().height, has_postings: chain.has_postings() })
+        let dead_ends = self.dead_ends.lock().keys().copied().collect();
+        Ok(Coverage { runs, dead_ends, tip: chain.tip().height, has_postings: chain.has_postings() })
     }
 }
 
@@ -89,6 +102,7 @@ pub fn unrecovered(run: &Run, chain: &dyn Chain) -> Height {
 /// The part of the index that may be believed.
 pub struct Coverage {
     pub runs: Vec<Run>,
+    dead_ends: Vec<Height>,
     tip: Height,
     has_postings: bool,
 }
@@ -117,6 +131,10 @@ impl Coverage {
     pub fn lacks<T>(&self, height: Height) -> Result<T> {
         match self.runs.iter().map(|run| run.base).filter(|base| *base >= height).min() {
             _ if !self.has_postings => refuse(Cause::NoPostings, "the chain has not taken protocol 4 yet"),
+            Some(base) if base > 0 && !self.dead_ends.contains(&base) => refuse(
+                Cause::NotYet,
+                format!("its index is reading older blocks, and has come down to block {base}"),
+            ),
             Some(base) => refuse(
                 Cause::Pruned,
                 format!(

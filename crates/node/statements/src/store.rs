@@ -1,6 +1,6 @@
 //! The index's files: four keyspaces of a log-structured merge tree.
 //!
-//! Every key but the list of runs begins with its run's number. Numbers in keys are big-endian, and values are Borsh.
+//! Every key but the list of runs and the [marks](crate::soundness) begins with its run's number. Numbers in keys are big-endian, and values are Borsh.
 //!
 //! | Keyspace | Rest of the key | Value |
 //! |---|---|---|
@@ -17,7 +17,8 @@ use fjall::{
     CompressionType, Database, Guard, Keyspace, KeyspaceCreateOptions,
     config::{CompressionPolicy, FilterPolicy, PartitioningPolicy},
 };
-use std::{io, path::Path};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, io, path::Path, sync::Arc};
 use stepwise_types::{Hash, Height};
 
 /// The calls that are stored together. They fill about one block of a file.
@@ -36,12 +37,13 @@ pub struct Index {
     pub(crate) calls: Keyspace,
     pub(crate) names: Keyspace,
     pub(crate) series: Keyspace,
+    /// The blocks at which a run could not grow backwards, each with the chain's height from which to try again.
+    pub(crate) dead_ends: Arc<Mutex<BTreeMap<Height, Height>>>,
 }
 
 impl Index {
-    /// Opens or starts the index of a chain, in a folder of its own under `dir`.
-    pub fn open(dir: &Path, chain_id: &Hash) -> Result<Self> {
-        let builder = Database::builder(dir.join(format!("v1-{chain_id}")));
+    pub(crate) fn open_files(folder: &Path) -> Result<Self> {
+        let builder = Database::builder(folder);
         let database = builder.cache_size(CACHE_BYTES).max_cached_files(Some(OPEN_FILES)).open()?;
         // Nearly every read is of a range, which no filter helps.
         let options = || {
@@ -52,7 +54,14 @@ impl Index {
         };
         let [blocks, calls, names, series] =
             ["blocks", "calls", "names", "series"].map(|it| database.keyspace(it, options));
-        Ok(Self { blocks: blocks?, calls: calls?, names: names?, series: series?, database })
+        Ok(Self {
+            blocks: blocks?,
+            calls: calls?,
+            names: names?,
+            series: series?,
+            database,
+            dead_ends: Arc::default(),
+        })
     }
 
     /// The size of its files.

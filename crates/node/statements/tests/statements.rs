@@ -38,7 +38,7 @@ fn node(ledger: &Ledger, base: Height, tip: Height) -> NodeChain {
     for (block, receipts, _) in &ledger.history[base as usize..tip as usize] {
         history.append(block, receipts, None).unwrap();
     }
-    NodeChain { state: state_at(ledger, tip).clone(), history, cuts: Vec::new() }
+    NodeChain { state: state_at(ledger, tip).clone(), history, cuts: Vec::new(), now_ms: u64::MAX }
 }
 
 fn whole(ledger: &Ledger) -> NodeChain {
@@ -65,6 +65,7 @@ fn request(from: impl ToString, to: impl ToString) -> StatementRequest {
         to: Some(to.to_string()),
         after: None,
         limit: Some(3),
+        min_height: None,
     }
 }
 
@@ -159,7 +160,8 @@ fn statements_hold_on_both_sides_of_a_seed_through_a_return_and_a_fold() {
         (1..=tip).step_by(2).for_each(|from| check(&index, (&ledger, &chain), "a0", from, tip.min(from + 2)));
         check(&index, (&ledger, &chain), "a0", 1, tip);
         check(&index, (&ledger, &chain), "a9", 1, tip);
-        let latest = index.balance(&chain, BalanceRequest { account: "a0".into(), at: None }).unwrap();
+        let latest =
+            index.balance(&chain, BalanceRequest { account: "a0".into(), ..Default::default() }).unwrap();
         assert_eq!((latest.height, latest.balances[0].amount.0), (tip, ledger.balance("a0").into()));
     }
 }
@@ -269,6 +271,8 @@ enum Oddity {
     Crashes,
     /// The upgrade at this height has moved 1,000 in each bucket from each account's entries to its header.
     FoldsAt(Height),
+    /// This block cannot be read.
+    FailsAt(Height),
 }
 
 fn crash<T>() -> Result<T> {
@@ -280,6 +284,10 @@ impl Chain for Odd {
         self.0.tip()
     }
 
+    fn now_ms(&self) -> u64 {
+        self.0.now_ms
+    }
+
     fn cuts(&self) -> &[Cut] {
         &[]
     }
@@ -289,6 +297,10 @@ impl Chain for Odd {
     }
 
     fn calls(&self, header: &Header, visit: &mut dyn FnMut(Vec<RanCall>) -> Result<()>) -> Result<Listed> {
+        if let Oddity::FailsAt(height) = self.1 {
+            let fault = Fault::Inconsistent("a damaged file".to_owned());
+            return if header.height == height { Err(fault.into()) } else { self.0.calls(header, visit) };
+        }
         let Oddity::FoldsAt(upgrade) = self.1 else { return self.0.calls(header, visit).and(crash()) };
         let moved = if header.height < upgrade { 0 } else { 1000 };
         let shift = |call: RanCall| {
@@ -337,7 +349,8 @@ fn money_that_a_fold_moves_within_an_account_is_not_counted_twice() {
     catch_up(&index, &node(&ledger, 0, 0));
     let chain = Odd(whole(&ledger), Oddity::FoldsAt(ledger.state.height()));
     while index.grow(&chain).unwrap() {}
-    let latest = index.balance(&chain, BalanceRequest { account: "a1".into(), at: None }).unwrap();
+    let latest =
+        index.balance(&chain, BalanceRequest { account: "a1".into(), ..Default::default() }).unwrap();
     assert_eq!(latest.balances[0].amount.0, 991);
 }
 
@@ -366,8 +379,12 @@ fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_fut
         assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 7), (8, 7)]);
         assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 7));
         refused(blocks("1", "1970-01-05T04:00:01Z"), Cause::NotYet);
-        let balance =
-            |at: &str| index.balance(&chain, BalanceRequest { account: "a0".into(), at: Some(at.into()) });
+        let balance = |at: &str| {
+            index.balance(
+                &chain,
+                BalanceRequest { account: "a0".into(), at: Some(at.into()), min_height: None },
+            )
+        };
         let today = format!("{:?}", balance("1970-01-05"));
         assert!(today.contains("the latest block, 8; give that height") && balance("8").is_ok(), "{today}");
         for (from, to) in [
@@ -413,4 +430,105 @@ fn payments_are_found_by_a_reference_or_an_id_whoever_sent_them() {
         Some(CallOrigin::Operators)
     );
     assert_eq!(index.payments(&chain, &request, &mut |_| Ok(false)).unwrap().calls, []);
+}
+
+#[test]
+fn a_period_is_not_over_until_the_nodes_own_clock_has_passed_it() {
+    let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 12, 3);
+    catch_up(&index, &whole(&ledger));
+    let ask = |now_ms| {
+        statement(&index, &NodeChain { now_ms, ..whole(&ledger) }, request(1, "1970-01-01T00:00:30Z"))
+    };
+    refused(ask(29_999), Cause::NotYet);
+    ask(30_000).unwrap();
+}
+
+#[test]
+fn old_blocks_are_a_gap_only_once_they_prove_unreadable_and_cost_no_other_period() {
+    let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 8, 3);
+    let chain = whole(&ledger);
+    assert!(index.grow(&chain).unwrap());
+    refused(statement(&index, &chain, request(1, 8)), Cause::NotYet);
+    while index.grow(&Odd(whole(&ledger), Oddity::FailsAt(3))).unwrap() {}
+    refused(statement(&index, &chain, request(1, 8)), Cause::Pruned);
+    check(&index, (&ledger, &chain), "a0", 4, 8);
+}
+
+/// Has `damage` change the folder of an index of eight blocks. The index must then be right or refuse, and mend itself.
+/// Gives the blocks that it still had.
+fn survivors(ledger: &Ledger, damage: impl FnOnce(&std::path::Path)) -> Vec<Height> {
+    let ((dir, index), chain) = (index(), whole(ledger));
+    catch_up(&index, &node(ledger, 0, 2));
+    catch_up(&index, &chain);
+    drop(index);
+    damage(&dir.path().join(format!("v1-{}", Hash::default())));
+    let open = || Index::open(dir.path(), &Hash::default()).unwrap();
+    let (index, mut kept) = (open(), Vec::new());
+    for (height, (_, receipts, _)) in (1_u64..).zip(&ledger.history) {
+        let by_id =
+            PaymentsRequest { id: Some(receipts[0].id), to: Some(height.to_string()), ..Default::default() };
+        match index.payments(&chain, &by_id, &mut |_| Ok(true)) {
+            Ok(found) => {
+                assert_eq!(found.calls.len(), 1, "the payment of block {height} is denied");
+                check(&index, (ledger, &chain), "a0", height, height);
+                kept.push(height);
+            }
+            refusal => refused(refusal, Cause::NotYet),
+        }
+    }
+    catch_up(&index, &chain);
+    drop(index);
+    check(&open(), (ledger, &chain), "a0", 1, 8);
+    kept
+}
+
+#[test]
+fn a_damaged_or_half_made_index_is_right_or_refuses_and_mends_itself() {
+    let mut ledger = Ledger::new(&accounts(5, 2));
+    pay(&mut ledger, 8, 3);
+    assert_eq!(survivors(&ledger, |_| ()).len(), 8);
+    assert!(survivors(&ledger, |folder| std::fs::remove_file(folder.join("version")).unwrap()).is_empty());
+    for sixteenth in 0..16 {
+        survivors(&ledger, |folder| {
+            let mut bytes = std::fs::read(folder.join("0.jnl")).unwrap();
+            bytes.truncate(bytes.iter().rposition(|byte| *byte != 0).unwrap() + 1);
+            let place = bytes.len() * sixteenth / 16;
+            bytes[place] ^= 1;
+            std::fs::write(folder.join("0.jnl"), bytes).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_keyspace_that_has_lost_a_stretch_of_writes_costs_only_the_blocks_from_there_on() {
+    let mut ledger = Ledger::new(&accounts(5, 2));
+    pay(&mut ledger, 8, 3);
+    let open = |folder: &std::path::Path, name| {
+        let database = fjall::Database::builder(folder).open().unwrap();
+        (database.keyspace(name, Default::default).unwrap(), database)
+    };
+    let keys_at = |name, tip| {
+        let (dir, index) = index();
+        [2, tip].into_iter().for_each(|tip| catch_up(&index, &node(&ledger, 0, tip)));
+        drop(index);
+        let store = open(&dir.path().join(format!("v1-{}", Hash::default())), name);
+        std::collections::BTreeSet::from_iter(store.0.iter().map(|record| record.key().unwrap().to_vec()))
+    };
+    for name in ["blocks", "calls", "names", "series"] {
+        let lost = &keys_at(name, 6) - &keys_at(name, 4);
+        let kept = survivors(&ledger, |folder| {
+            let store = open(folder, name);
+            lost.into_iter().for_each(|key| store.0.remove(key).unwrap());
+        });
+        assert_eq!(kept, [1, 2, 3, 4], "{name}");
+    }
+    let as_of_0_7_0 = |folder: &std::path::Path| {
+        for name in ["blocks", "calls", "names", "series"] {
+            let store = open(folder, name);
+            store.0.prefix([u8::MAX; 4]).for_each(|mark| store.0.remove(mark.key().unwrap()).unwrap());
+        }
+    };
+    assert_eq!(survivors(&ledger, as_of_0_7_0).len(), 8);
 }

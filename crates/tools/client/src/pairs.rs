@@ -52,6 +52,8 @@ impl Nodes {
 
 /// Returns once the node gives no status, or is stuck.
 async fn out_of_service(client: Client) {
+    // The other node may have forged the checkpoint, to have this one refuse.
+    let client = client.having_seen(None);
     let mut progress = (None, Instant::now());
     while let Ok(status) = client.status().await {
         let patience = Duration::from_millis(status.block_time_ms).saturating_mul(STALE_BLOCKS);

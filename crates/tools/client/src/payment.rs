@@ -24,7 +24,7 @@ pub struct Order<'a> {
     pub chain_id: Option<Hash>,
     /// The first height at which it may run, which makes it long-lived.
     pub starts: Option<Height>,
-    /// For how long from now it may run, in place of both heights.
+    /// For how long from now it may run, unless both heights are given.
     pub life: Option<Duration>,
     /// The last height at which it may run.
     pub expires: Option<Height>,
@@ -56,6 +56,21 @@ impl MemberKey {
         Self { member: member.unwrap_or(key.public()), key }
     }
 
+    /// The nonce for a transaction that is signed with no node. That of a long-lived one names its start, which is easily left out of a repeat.
+    pub fn offline_nonce(
+        &self,
+        chain_id: &Hash,
+        starts: Option<Height>,
+        given: Option<Nonce>,
+    ) -> Result<Nonce> {
+        ensure!(
+            given.is_none_or(|nonce| suits(nonce, chain_id, self, starts)),
+            "the nonce was made for another chain, member or start, so this would be a second payment; give those of the first copy"
+        );
+        Ok(given
+            .unwrap_or_else(|| starts.map_or(Nonce(rand::random()), |_| new_nonce(chain_id, self, starts))))
+    }
+
     /// Signs a transaction of its member. Any earlier signature is replaced, and the id stays.
     pub fn sign(&self, chain_id: &Hash, transaction: Transaction) -> Result<Transaction> {
         let signature = self.key.try_sign(&transaction.signed_bytes(chain_id))?;
@@ -80,7 +95,7 @@ impl Order<'_> {
                 (tip, find_key(&nodes.renewed(), tip, keys, path, call).await?)
             }
         };
-        let (starts, expires) = match life {
+        let (starts, expires) = match life.filter(|_| starts.is_none()) {
             Some(life) => (Some(tip.height), tip.height.saturating_add(blocks_in(nodes, tip, life).await?)),
             None => (starts, expires.unwrap_or(tip.height.saturating_add(PROMISED_EXPIRY))),
         };

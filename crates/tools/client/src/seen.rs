@@ -36,8 +36,8 @@ impl Seen {
         latest.as_ref().map(|(_, checkpoint)| checkpoint.clone()).unwrap_or_default()
     }
 
-    /// Takes what a node has `given` for the one that it was `shown`. That is lower only in place of one that is forged,
-    /// or that a recovery gave up.
+    /// Takes what a node has `given` for the one that it was `shown`. That is lower only in place of one
+    /// that a recovery gave up.
     pub(crate) fn advance(&self, chain_id: Hash, shown: &Checkpoint, given: Checkpoint) -> io::Result<()> {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(file) = &self.file {

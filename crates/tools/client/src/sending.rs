@@ -11,7 +11,7 @@ use crate::{
 use std::time::{Duration, Instant};
 use stepwise_types::{
     Hash, Height, Outcome, Transaction,
-    api::{Cause, Fate, Problem, TransactionStatus, Unsigned},
+    api::{BlockResults, Cause, Fate, Problem, TransactionStatus, Unsigned},
 };
 
 /// How long the nodes hold one request for a status.
@@ -126,6 +126,13 @@ impl Nodes {
         for height in sent.life() {
             let read = async |client: Client| match client.on_chain(chain_id).results(height, POLL).await? {
                 block if block.stale => Err(not_yet("its blocks may have been given up".to_owned())),
+                BlockResults { member: Some(member), .. } if member != sent.signer => {
+                    let detail = format!(
+                        "the certificate is of {member}, and shows no transaction of {}",
+                        sent.signer
+                    );
+                    Err(Problem::new(Cause::Forbidden, detail).into())
+                }
                 block => Ok(block),
             };
             match self.retry(read).await {

@@ -204,4 +204,7 @@ pub struct BlockResults {
     /// Whether the node is syncing, stale or halted. The block may then be one that a recovery gave up.
     #[serde(default)]
     pub stale: bool,
+    /// The member whose certificate has narrowed `results` to its own transactions. They then say nothing of any other's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<PublicKey>,
 }

@@ -1,7 +1,7 @@
 //! Statements, past balances and the search for a payment, which a node with an index of postings answers.
 
 use super::{Amount, FinalCall};
-use crate::{Hash, Height};
+use crate::{Hash, Height, PublicKey};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -25,6 +25,9 @@ pub struct StatementRequest {
     /// The most calls to give. The default is 100.
     #[param(minimum = 1, maximum = 1000)]
     pub limit: Option<usize>,
+    /// Refuse, retryably, rather than answer from a state older than this block.
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
 }
 
 /// The parameters of `GET /v1/balance`.
@@ -36,6 +39,9 @@ pub struct BalanceRequest {
     pub account: String,
     /// The end of this block or this day in UTC, or just before this RFC 3339 timestamp. The default is the latest block.
     pub at: Option<String>,
+    /// Refuse, retryably, rather than answer from a state older than this block.
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
 }
 
 /// The parameters of `GET /v1/payments`. It takes either `id` or `reference`.
@@ -56,6 +62,9 @@ pub struct PaymentsRequest {
     /// The most calls to give. The default is 100.
     #[param(minimum = 1, maximum = 1000)]
     pub limit: Option<usize>,
+    /// Refuse, retryably, rather than answer from a state older than this block.
+    #[param(value_type = Option<u64>)]
+    pub min_height: Option<Height>,
 }
 
 /// What all of an account's records hold in one bucket.
@@ -96,6 +105,9 @@ pub struct PeriodCalls {
     pub calls: Vec<FinalCall>,
     /// The `after` of the next page, or null on the last. Any page may be empty.
     pub next: Option<String>,
+    /// The member whose certificate has narrowed a search. It then says nothing of calls that do not concern that member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member: Option<PublicKey>,
 }
 
 /// The answer of `GET /v1/statement`.

@@ -124,6 +124,8 @@ struct Shared {
     /// Blocks are packed once this is known, since their transactions' ids depend on it.
     chain_id: OnceLock<Hash>,
     kept_from: AtomicU64,
+    /// See [`History::keep_for_index`].
+    unindexed: AtomicU64,
 }
 
 /// When a write is synced.
@@ -214,6 +216,7 @@ impl History {
                 archives,
                 chain_id: OnceLock::new(),
                 kept_from: Height::MAX.into(),
+                unindexed: Height::MAX.into(),
             }),
             None,
         ))

@@ -19,6 +19,11 @@ impl History {
         self.prune_after(Height::MAX, Height::MAX)
     }
 
+    /// Keeps the blocks from `height` on for the index of statements, as long as the history takes under half of its room.
+    pub fn keep_for_index(&self, height: Height) {
+        self.0.unindexed.store(height, Relaxed);
+    }
+
     /// How much it keeps.
     pub(crate) fn retention(&self) -> Retention {
         self.0.retention
@@ -31,7 +36,11 @@ impl History {
         let Tail::Header(last, _) = *tail else { return Ok(()) };
         self.sync_logs().inspect_err(|_| *tail = Tail::Closed)?;
         let Retention { max_bytes, min_blocks } = self.0.retention;
-        let budget = max_bytes.min(self.0.disk.free_bytes()?.saturating_add(self.disk_bytes()) / 4);
+        let free = self.0.disk.free_bytes()?;
+        let budget = max_bytes.min(free.saturating_add(self.disk_bytes()) / 4);
+        // An index that is stuck must not fill the disk.
+        let wanted =
+            if self.disk_bytes() < free { wanted.min(self.0.unindexed.load(Relaxed)) } else { wanted };
         let replayed = last.saturating_sub(durable);
         let (min_blocks, window) =
             (min_blocks.max(replayed), min_blocks.max(RECENT_BLOCKS).max(replayed + EXPIRY_WINDOW));

@@ -190,6 +190,17 @@ fn pruning_keeps_the_budget_the_least_blocks_and_the_window() {
 }
 
 #[test]
+fn pruning_waits_for_the_index_of_statements() {
+    let (_, history) = filled(&[], Retention { max_bytes: 1, min_blocks: 4 });
+    history.keep_for_index(20);
+    for entry in &entries(60, 5000) {
+        append(&history, entry).unwrap();
+        history.prune().unwrap();
+    }
+    assert_eq!(history.first(), Some(20));
+}
+
+#[test]
 fn default_retention_leaves_room_on_a_small_disk() {
     let (disk, history) = filled(&[], Retention::default());
     disk.set_capacity(Some(256 << 20));

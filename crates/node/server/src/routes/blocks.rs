@@ -5,7 +5,7 @@ use crate::{
     App,
     access::{Sent, Viewer},
     checkpoints,
-    extract::{self, Parameters, Segment, Wait, Waiting},
+    extract::{self, Parameters, Segment, Waiting},
     refusal::Refusal,
     views,
 };
@@ -37,9 +37,9 @@ pub async fn recent(State(app): Shared) -> Result<Json<Vec<RecentBlock>>, Refusa
 pub async fn block(
     State(app): Shared,
     Segment(height): Segment<Height>,
-    Parameters(Waiting { wait }): Parameters<Waiting>,
+    Parameters(waiting): Parameters<Waiting>,
 ) -> Result<Json<BlockSummary>, Refusal> {
-    let history = reach(&app, height, wait).await?;
+    let history = reach(&app, height, waiting).await?;
     if height == *app.node.heights().borrow() {
         app.node.stored().await;
     }
@@ -67,16 +67,16 @@ pub async fn results(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
     Segment(height): Segment<Height>,
-    Parameters(Waiting { wait }): Parameters<Waiting>,
+    Parameters(waiting): Parameters<Waiting>,
 ) -> Result<Response, Refusal> {
-    let history = reach(&app, height, wait).await?;
-    let stale = app.node.serving().is_err();
+    let history = reach(&app, height, waiting).await?;
+    let (stale, member) = (app.node.serving().is_err(), viewer.member());
     // A full block's answer has tens of megabytes, and writing it would stall this thread's other clients.
     let answer = move |Receipts { list, postings }| {
         let results = list.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
-        Json(BlockResults { height, results: results.collect(), postings, stale }).into_response()
+        Json(BlockResults { height, results: results.collect(), postings, stale, member }).into_response()
     };
-    let read = move || Sent::receipts(&history, height, viewer.member()).map(|receipts| receipts.map(answer));
+    let read = move || Sent::receipts(&history, height, member).map(|receipts| receipts.map(answer));
     app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))
 }
 
@@ -108,7 +108,8 @@ pub async fn seals(State(app): Shared, body: Bytes) -> Result<Json<Shown>, Refus
 }
 
 /// Waits until the node has applied `height`. A block that other nodes may have is never called absent.
-async fn reach(app: &App, height: Height, wait: Wait) -> Result<History, Refusal> {
+async fn reach(app: &App, height: Height, Waiting { wait, min_height }: Waiting) -> Result<History, Refusal> {
+    app.reach(min_height).await?;
     let heights = app.node.heights();
     let applied = || {
         let history = app.node.history()?;

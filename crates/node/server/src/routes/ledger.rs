@@ -4,7 +4,7 @@ use super::Shared;
 use crate::{
     App,
     access::{Viewer, public_problem},
-    extract::{self, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
+    extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
     openapi::Query,
     refusal::Refusal,
@@ -123,8 +123,9 @@ pub async fn transaction(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
     Segment(id): Segment<Hash>,
-    Parameters(Waiting { wait }): Parameters<Waiting>,
+    Parameters(Waiting { wait, min_height }): Parameters<Waiting>,
 ) -> Result<Json<TransactionStatus>, Refusal> {
+    app.reach(min_height).await?;
     let look = || Ok::<_, Refusal>(views::transaction(id, app.node.transaction(&id)?));
     let settled = app.until(wait.deadline(), || Ok(Some(look()?).filter(|it| it.status.is_final()))).await?;
     let status = settled.map_or_else(look, Ok)?;
@@ -138,14 +139,16 @@ pub async fn transaction(
 ///
 /// Any node knows that for certain, also that it has expired, until as long after its expiry as its life lasted.
 /// Nothing is taken.
-#[utoipa::path(post, path = "/v1/outcome", request_body = Transaction,
+#[utoipa::path(post, path = "/v1/outcome", params(MinHeight), request_body = Transaction,
     responses((status = 200, description = "Its status", body = TransactionStatus)))]
 pub async fn outcome(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
+    Parameters(MinHeight { min_height }): Parameters<MinHeight>,
     body: Bytes,
 ) -> Result<Json<TransactionStatus>, Refusal> {
-    let (transaction, state) = (extract::transaction(&body)?, app.node.serving()?);
+    let (transaction, state) =
+        (extract::transaction(&body)?, Freshness { min_height, wait: None }.reach(&app).await?);
     viewer.acts_for(&transaction.signer)?;
     if i64::try_from(transaction.expires.max(transaction.starts.unwrap_or(0))).is_err() {
         return Err(extract::malformed("a height may be 2^63-1 at most").into());
@@ -200,6 +203,14 @@ impl Freshness {
         let wait = self.wait.unwrap_or(if is_next { NEXT_BLOCK_WAIT } else { Wait::default() });
         app.await_height(self.min_height, wait.deadline()).await?;
         app.state_from(self.min_height)
+    }
+}
+
+impl App {
+    /// Obeys a request's `min_height`, if it has one.
+    pub(super) async fn reach(&self, min_height: Option<Height>) -> Result<(), Refusal> {
+        let Some(min_height) = min_height else { return Ok(()) };
+        Freshness { min_height, wait: None }.reach(self).await.map(drop)
     }
 }
 

@@ -29,8 +29,11 @@ pub async fn statement(
     Extension(viewer): Extension<Viewer>,
     Parameters(request): Parameters<StatementRequest>,
 ) -> Result<Json<Statement>, Refusal> {
-    let account = Some(request.account.clone());
-    ask(app, viewer, account, move |index, chain, reader| index.statement(chain, &request, reader)).await
+    app.reach(request.min_height).await?;
+    ask(app, viewer, Some(request.clone()), move |index, chain, reader| {
+        index.statement(chain, &request, reader)
+    })
+    .await
 }
 
 /// Get an account's balances after a past block
@@ -43,7 +46,10 @@ pub async fn balance(
     Extension(viewer): Extension<Viewer>,
     Parameters(request): Parameters<BalanceRequest>,
 ) -> Result<Json<Balances>, Refusal> {
-    ask(app, viewer, Some(request.account.clone()), move |index, chain, _| {
+    app.reach(request.min_height).await?;
+    let BalanceRequest { account, at: to, .. } = request.clone();
+    let about = StatementRequest { account, from: "1".to_owned(), to, ..Default::default() };
+    ask(app, viewer, Some(about), move |index, chain, _| {
         let owner = chain.state.owner_of(&request.account)?;
         Ok(Balances { owner, ..index.balance(chain, request)? })
     })
@@ -60,26 +66,37 @@ pub async fn payments(
     Extension(viewer): Extension<Viewer>,
     Parameters(request): Parameters<PaymentsRequest>,
 ) -> Result<Json<PeriodCalls>, Refusal> {
-    ask(app, viewer, None, move |index, chain, reader| index.payments(chain, &request, reader)).await
+    app.reach(request.min_height).await?;
+    ask(app, viewer, None, move |index, chain, reader| {
+        Ok(PeriodCalls { member: viewer.member(), ..index.payments(chain, &request, reader)? })
+    })
+    .await
 }
 
-/// Puts a question to the index, which may need a moment for the latest block.
+/// Puts a question to the index, which may need a moment for the latest block. It may be `about` an account in a period.
 async fn ask<T: Send + 'static>(
     app: Arc<App>,
     viewer: Viewer,
-    account: Option<String>,
+    about: Option<StatementRequest>,
     question: impl FnOnce(&Index, &NodeChain, Reader<'_>) -> Result<T, Error> + Clone + Send + 'static,
 ) -> Result<Json<T>, Refusal> {
-    let (index, chain, shared) = (app.indexing.index()?, Arc::new(indexing::chain(&app.node)?), app.clone());
-    let answer = move || {
-        let subject = Subject { account: account.clone(), owner: None, reader: viewer.member() };
-        let mut filter = Filter::new(subject, &chain.state, &shared.feed_cache)??;
-        if account.map(|account| chain.state.has_account(&account)).transpose()? == Some(false) {
-            return Err(extract::malformed("no account has this id").into());
+    let shared = app.clone();
+    let answer = move |index: Index, chain: NodeChain| {
+        let account = about.as_ref().map(|it| it.account.clone());
+        let is_absent = account.as_ref().map(|it| chain.state.has_account(it)).transpose()? == Some(false);
+        let subject = Subject { account, owner: None, reader: viewer.member() };
+        let denial = match Filter::new(subject, &chain.state, &shared.feed_cache)? {
+            Ok(_) if is_absent => extract::malformed("no account has this id"),
+            Ok(mut filter) => return question(&index, &chain, &mut |call| Ok(filter.keeps(call)??)),
+            Err(problem) => problem,
+        };
+        // The account may be opened in a block of the period that the node has yet to get.
+        match about.map(|it| index.check_period(&chain, &it.from, it.to.as_deref(), it.after.as_deref())) {
+            Some(Err(Error::Refused(early))) if early.is(Cause::NotYet) => Err(early.into()),
+            _ => Err(denial.into()),
         }
-        question(&index, &chain, &mut |call| Ok(filter.keeps(call)??))
     };
-    let read = move || match answer() {
+    let read = move |index, chain| match answer(index, chain) {
         Ok(answer) => Ok(Ok(answer)),
         Err(Error::Refused(problem)) => Ok(Err(problem)),
         Err(error @ Error::Store(_)) => {
@@ -89,7 +106,8 @@ async fn ask<T: Send + 'static>(
     };
     let (mut steps, deadline) = (app.indexing.steps(), NEXT_BLOCK_WAIT.deadline());
     loop {
-        let answer = app.statements.read(&app.node, read.clone()).await?;
+        let (index, chain, read) = (app.indexing.index()?, indexing::chain(&app.node)?, read.clone());
+        let answer = app.statements.read(&app.node, move || read(index, chain)).await?;
         let is_early =
             answer.as_ref().is_err_and(|problem| problem.is(Cause::NotYet)) && deadline.elapsed().is_zero();
         if !is_early || timeout_at(deadline, steps.changed()).await.is_err() {

@@ -31,7 +31,14 @@ pub struct Statement {
 impl Statement {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let Self { account, from, to, csv, connection } = self;
-        let request = StatementRequest { account, from, to, after: None, limit: Some(MAX_STATEMENT_CALLS) };
+        let request = StatementRequest {
+            account,
+            from,
+            to,
+            after: None,
+            limit: Some(MAX_STATEMENT_CALLS),
+            min_height: None,
+        };
         let statement = whole_statement(|| connection.for_reading(), request).await?;
         if csv && !output.json {
             return postings::write_csv(&statement, io::stdout().lock());
@@ -65,7 +72,15 @@ pub struct Payment {
 impl Payment {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let Self { id, reference, from, to, after, connection } = self;
-        let request = PaymentsRequest { id, reference, from, to, after, limit: Some(MAX_STATEMENT_CALLS) };
+        let request = PaymentsRequest {
+            id,
+            reference,
+            from,
+            to,
+            after,
+            limit: Some(MAX_STATEMENT_CALLS),
+            min_height: None,
+        };
         let found =
             connection.for_reading()?.retry(async |client: Client| client.payments(&request).await).await?;
         output.print(&found, postings::payments(&found))
@@ -85,8 +100,10 @@ pub struct Balance {
 
 impl Balance {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (nodes, request) =
-            (self.connection.for_reading()?, BalanceRequest { account: self.account, at: self.at });
+        let (nodes, request) = (
+            self.connection.for_reading()?,
+            BalanceRequest { account: self.account, at: self.at, min_height: None },
+        );
         let balances = nodes.retry(async |client: Client| client.balance(&request).await).await?;
         output.print(&balances, postings::balances(&balances))
     }

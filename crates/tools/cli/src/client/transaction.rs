@@ -53,8 +53,8 @@ pub struct Send {
     /// The last height at which it may run [default: 50 blocks ahead]
     #[arg(long, value_name = "HEIGHT")]
     expires: Option<Height>,
-    /// Let it run for this long from now, such as 1h. It needs protocol 4
-    #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with_all = ["starts", "expires", "nonce"])]
+    /// Let it run for this long from now, such as 1h. It needs protocol 4. The options printed for a repeat override it
+    #[arg(long, value_name = "DURATION", value_parser = duration)]
     life: Option<Duration>,
     /// The first height at which it may run. The expiry may then be up to a million blocks later
     #[arg(long, value_name = "HEIGHT", requires = "expires")]
@@ -79,6 +79,11 @@ impl Send {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         if let Some(call) = &self.call {
             check_text(call)?;
+        }
+        let repeated = [self.starts.is_some(), self.expires.is_some(), self.nonce.is_some()];
+        if self.life.is_some() && repeated.contains(&true) && repeated.contains(&false) {
+            let advice = "with --life, give all of --starts, --expires and --nonce, or none\n";
+            clap::Error::raw(clap::error::ErrorKind::ArgumentConflict, advice).exit();
         }
         let is_first_copy = self.signed.is_none() && self.nonce.is_none();
         let payment @ Payment { chain_id, transaction, void } = &match self.prepare().await {
@@ -182,7 +187,7 @@ impl Sign {
         check_text(&self.call)?;
         check_life(self.starts, self.expires)?;
         let key = MemberKey::new(Signer::read_file(&self.key)?, self.member);
-        let nonce = self.nonce.unwrap_or(Nonce(rand::random()).ending_in(self.nonce_tag));
+        let nonce = key.offline_nonce(&self.chain_id, self.starts, self.nonce)?.ending_in(self.nonce_tag);
         let unsigned = Transaction::unsigned(key.member, self.expires, nonce, self.call);
         let transaction = key.sign(&self.chain_id, Transaction { starts: self.starts, ..unsigned })?;
         eprintln!("signed {}", transaction.id(&self.chain_id));

@@ -96,14 +96,23 @@ fn change(Posting { before, after, .. }: &Posting) -> String {
     format!("{}{}", if after.0 < before.0 { "-" } else { "" }, after.0.abs_diff(before.0))
 }
 
-pub fn write_csv(statement: &Statement, out: impl io::Write) -> anyhow::Result<()> {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(out);
-    writer.write_record(COLUMNS.split(','))?;
-    for mut row in rows(statement) {
-        // A payer chooses the reference, and a spreadsheet would run it as a formula.
-        if row.reference.starts_with(['=', '+', '-', '@', '\t', '\r', '\'']) {
-            row.reference.insert(0, '\'');
-        }
+/// Members choose ids and references, and a spreadsheet would run some as formulas.
+fn as_text(cell: &str) -> String {
+    let needs_guard =
+        cell.starts_with(['\t', '\r', '\'']) || cell.trim_start().starts_with(['=', '+', '-', '@']);
+    format!("{}{cell}", if needs_guard { "'" } else { "" })
+}
+
+pub fn write_csv(statement: &Statement, mut out: impl io::Write) -> anyhow::Result<()> {
+    writeln!(out, "{COLUMNS}")?;
+    // Spreadsheets also split at semicolons, tabs and spaces.
+    let mut writer = csv::WriterBuilder::new()
+        .has_headers(false)
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .from_writer(out);
+    let account = &as_text(&statement.account);
+    for row in rows(statement) {
+        let row = Row { account, reference: as_text(&row.reference), ..row };
         writer.serialize(row)?;
     }
     Ok(writer.flush()?)
@@ -137,10 +146,11 @@ pub fn balances(Balances { account, height, balances, .. }: &Balances) -> String
     format!("Account {account:?} after block {height}\n\n{}", table(["Asset", "Bucket", ">Balance"], cells))
 }
 
-pub fn payments(PeriodCalls { from, to, calls, next }: &PeriodCalls) -> String {
+pub fn payments(PeriodCalls { from, to, calls, next, member }: &PeriodCalls) -> String {
     let more =
         next.as_ref().map(|next| format!("; for more, give --after {}", plain(next))).unwrap_or_default();
-    let end = format!("{} found in blocks {from} to {to}{more}", calls.len());
+    let whose = member.map(|it| format!(", among the calls that member {it} may see")).unwrap_or_default();
+    let end = format!("{} found in blocks {from} to {to}{whose}{more}", calls.len());
     calls.iter().map(|it| format!("{} {}", time(it), call(it))).chain([end]).collect()
 }
 

@@ -1,7 +1,7 @@
 //! `snapshot balances`.
 
 use crate::output::Output;
-use std::{io, path::PathBuf};
+use std::{io, os::fd::AsFd, path::PathBuf};
 use stepwise_chain::Snapshot;
 use stepwise_offline::export_balances;
 use stepwise_types::PublicKey;
@@ -20,6 +20,6 @@ impl AllBalances {
         anyhow::ensure!(!output.json, "it prints one JSON document for each account, so leave --json out");
         let snapshot = Snapshot::open(&self.dir, Default::default())?;
         snapshot.check(&|_| ())?;
-        Ok(export_balances(snapshot.state(), self.owner, &mut io::stdout())?)
+        Ok(export_balances(snapshot.state(), self.owner, io::stdout().as_fd().try_clone_to_owned()?.into())?)
     }
 }

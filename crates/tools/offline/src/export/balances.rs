@@ -1,5 +1,6 @@
 //! Prints the balances of a state's accounts, on all cores.
 
+use super::{CUT_SHORT, unfinished::Pieces, write_privately};
 use crate::{
     Error,
     ledger::{
@@ -8,13 +9,17 @@ use crate::{
     },
     meter::Meter,
 };
-use std::io::Write;
+use std::{fs::File, io::Write};
 use stepwise_engine::State;
 use stepwise_state::Range;
 use stepwise_types::{PublicKey, api::Balances};
 
-/// Writes a line of JSON for each account, or for each that `owner` has.
-pub fn export_balances(state: &State, owner: Option<PublicKey>, out: &mut dyn Write) -> Result<(), Error> {
+/// Writes a line of JSON for each account, or for each that `owner` has. Unless it succeeds, the last line is not JSON.
+pub fn export_balances(state: &State, owner: Option<PublicKey>, file: File) -> Result<(), Error> {
+    write_privately(file, |out| write_balances(state, owner, out))
+}
+
+fn write_balances(state: &State, owner: Option<PublicKey>, out: &mut dyn Write) -> Result<(), Error> {
     let mut cuts = [cuts(state.tree(), Range::Headers)?, cuts(state.tree(), Range::Entries)?].concat();
     cuts.iter_mut().for_each(|cut| cut.truncate(size_of::<Key>()));
     cuts.sort_unstable();
@@ -34,7 +39,13 @@ pub fn export_balances(state: &State, owner: Option<PublicKey>, out: &mut dyn Wr
         meter.add(1);
         Ok(text)
     };
-    in_order(0..cuts.len(), work, |text| out.write_all(&text).map_err(Error::io("cannot write the balances")))
+    let (mut out, failed) = (Pieces::new(out), || Error::io("cannot write the balances"));
+    let scanned = in_order(0..cuts.len(), work, |text| {
+        text.split_inclusive(|byte| *byte == b'\n').try_for_each(|line| out.add(line)).map_err(failed())
+    });
+    let last = if scanned.is_ok() { "" } else { CUT_SHORT };
+    let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
+    scanned.and(finished.map_err(failed()))
 }
 
 #[cfg(test)]
@@ -42,6 +53,32 @@ mod tests {
     use super::*;
     use crate::{Profile, Recipe, generate};
     use stepwise_chain::Snapshot;
+
+    #[test]
+    fn the_balances_are_private_and_end_with_a_whole_line_only_when_finished() {
+        use std::os::unix::fs::PermissionsExt;
+        struct Ends(Vec<u8>);
+        impl Write for Ends {
+            fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+                self.0.extend(bytes.last());
+                Ok(bytes.len())
+            }
+            fn flush(&mut self) -> std::io::Result<()> {
+                Ok(())
+            }
+        }
+        let (dir, mut ends) = (tempfile::tempdir().unwrap(), Ends(Vec::new()));
+        generate(Recipe { profile: Profile::Standin, accounts: 20_000, seed: 1 }, dir.path()).unwrap();
+        let snapshot = Snapshot::open(dir.path(), crate::runtimes()).unwrap();
+        write_balances(snapshot.state(), None, &mut ends).unwrap();
+        assert_eq!(ends.0.pop(), Some(b'\n'));
+        assert!(!ends.0.is_empty() && ends.0.iter().all(|end| *end == b'{'));
+
+        let file = tempfile::tempfile().unwrap();
+        file.set_permissions(PermissionsExt::from_mode(0o644)).unwrap();
+        export_balances(snapshot.state(), None, file.try_clone().unwrap()).unwrap();
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
 
     #[test]
     fn the_parts_give_what_one_reading_gives_with_or_without_an_owner() {
@@ -58,7 +95,7 @@ mod tests {
         let with_holds = all.iter().filter(|(_, it)| it.balances.len() > 1).map(|(owner, _)| *owner);
         for owner in with_holds.take(3).chain([None]) {
             let mut out = Vec::new();
-            export_balances(state, owner, &mut out).unwrap();
+            write_balances(state, owner, &mut out).unwrap();
             let wanted = all.iter().filter(|(its, _)| owner.is_none() || *its == owner);
             let lines = wanted
                 .map(|(_, it)| serde_json::to_string(&Balances { owner, ..it.clone() }).unwrap() + "\n");

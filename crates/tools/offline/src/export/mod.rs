@@ -54,13 +54,18 @@ pub fn export_snapshot(
 ) -> Result<(), Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
+    write_privately(file, |out| export(snapshot.state(), format, out).map(drop))
+}
+
+/// Has `write` fill a file that only its owner may read, and that does not look whole until it is flushed.
+fn write_privately(file: File, write: impl FnOnce(&mut dyn Write) -> Result<(), Error>) -> Result<(), Error> {
     // The shell made the file under its own umask. Another user's file, or one on FAT, cannot be changed.
     if file.metadata().is_ok_and(|it| it.is_file()) {
         let _ = file.set_permissions(Permissions::from_mode(0o600));
     }
     let exported = match Padded::new(file).map_err(Error::io("cannot write the rows"))? {
-        Ok(mut padded) => export(snapshot.state(), format, &mut padded),
-        Err(mut other) => export(snapshot.state(), format, &mut other),
+        Ok(mut padded) => write(&mut padded),
+        Err(mut other) => write(&mut other),
     };
     exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }

@@ -21,7 +21,7 @@ use stepwise_chain::Error;
 use stepwise_node::{Cut, Recovery};
 use stepwise_types::{
     Hash, Height, PublicKey,
-    api::{Cursor, FeedPage, Issuer, MAX_FEED_CALLS},
+    api::{Cause, Cursor, FeedPage, Issuer, MAX_FEED_CALLS, Problem},
 };
 
 const DEFAULT_CALLS: usize = 1000;
@@ -51,6 +51,9 @@ pub struct Paging {
     #[serde(default)]
     #[param(value_type = Option<bool>)]
     past_corrections: bool,
+    /// Refuse, retryably, rather than answer from a state older than this block.
+    #[param(value_type = Option<u64>)]
+    min_height: Option<Height>,
 }
 
 /// Read the calls that finalized blocks ran, with their outcomes
@@ -61,7 +64,9 @@ pub struct Paging {
 pub async fn feed(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
-    Parameters(Paging { from, limit, wait, account, owner, past_corrections }): Parameters<Paging>,
+    Parameters(Paging { from, limit, wait, account, owner, past_corrections, min_height }): Parameters<
+        Paging,
+    >,
 ) -> Result<impl IntoResponse, Refusal> {
     if account.is_some() && owner.is_some() {
         return Err(extract::malformed("give `account` or `owner`, and not both").into());
@@ -72,6 +77,7 @@ pub async fn feed(
         return Err(extract::malformed(format!("`limit` must be from 1 to {MAX_FEED_CALLS}")).into());
     }
     app.await_height(from.height.max(1), wait.deadline()).await?;
+    app.reach(min_height).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
     let branches = Branches::new(first_issuer(&state), &app.node.epochs()?.losses());
     if ![Issuer::Client, branches.issuer(from)].contains(&from.issuer) {
@@ -93,6 +99,11 @@ pub async fn feed(
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
         let page = match Filter::new(subject, state, cache)? {
             Ok(filter) => Reading { state, history, cache, filter, limit, past_corrections }.page(from)?,
+            // The account may be opened in a block that the node has yet to get.
+            Err(_) if from.height > state.height() => Err(Problem::new(
+                Cause::NotYet,
+                format!("it is at height {}, where the member owns no such account", state.height()),
+            )),
             Err(problem) => Err(problem),
         };
         // Writing it takes as long as reading it, and would stall other clients on the thread that serves.

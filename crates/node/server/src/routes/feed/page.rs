@@ -129,15 +129,15 @@ impl Reading<'_> {
             return Err(End::Refused(Problem::new(Cause::NoPostings, detail)));
         }
         let index = page.next.index;
+        if self.filter.concerns(call)? {
+            let mut call = call.at(header.height, index, header.time_ms);
+            if self.filter.keeps(&mut call)?.map_err(End::Refused)? {
+                page.bytes += call.bytes();
+                page.calls.push(call);
+            }
+        }
+        // The cursor passes a call only once the filter has decided on it.
         (page.passed, page.next.index) = (page.passed + 1, index.saturating_add(1));
-        if !self.filter.concerns(call)? {
-            return Ok(());
-        }
-        let mut call = call.at(header.height, index, header.time_ms);
-        if self.filter.keeps(&mut call)?.map_err(End::Refused)? {
-            page.bytes += call.bytes();
-            page.calls.push(call);
-        }
         Ok(())
     }
 }

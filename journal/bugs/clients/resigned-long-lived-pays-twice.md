@@ -1,0 +1,11 @@
+# A long-lived payment that was signed again was paid twice
+
+A model found it, testing 0.7.0 from outside.
+
+**Cause.** The id covers the start, which the manual left out. Only `tx send` bound its nonces to the start.
+
+**Fix.** `tx sign` and Python bind the nonce of a long-lived transaction too, and refuse a bound nonce with another start.
+
+**Test.** `test_a_long_lived_payment_is_not_signed_again_without_its_start`, and its twin for the command.
+
+**Cost.** Such a nonce has 8 random bytes, or 4 after an accepted loss, as those of `tx send` have. A nonce that the caller chose, or 0.7.0 made offline, names no start.
