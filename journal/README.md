@@ -161,6 +161,10 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
 | [replaced-tests-seeds.md](decisions/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
 | [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
+| [changed-tests-access.md](decisions/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
+| [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
+| [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
+| [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
 
 ## Bugs
 
@@ -192,6 +196,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
 | [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that cannot be staged passes the budget (open) |
 | [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
+| [escaped-memos-overrun-every-validator.md](bugs/budget/escaped-memos-overrun-every-validator.md) | 600 dear calls overran validators |
+| [expiring-holds-shut-out-payments.md](bugs/budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |
+| [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 
 ### Checks
 
@@ -320,6 +327,28 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [mirror-opened-for-another-feed.md](bugs/clients/mirror-opened-for-another-feed.md) | A mirror was opened that could never run |
 | [refused-token-named-no-node.md](bugs/clients/refused-token-named-no-node.md) | A refused token named no node |
 | [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
+| [balances-file-is-world-readable.md](bugs/clients/balances-file-is-world-readable.md) | Every local user could read the file of balances |
+| [balances-pass-unfinished-correction.md](bugs/clients/balances-pass-unfinished-correction.md) | Kind: Wrong (minor). Promise: FEED2 and MIRR1, whose opening balances come from this command. It takes a wrong conversion, and a snapshot from between `correction propose` and the end of `correction send`. (open) |
+| [checkpoint-of-next-epoch-is-void.md](bugs/clients/checkpoint-of-next-epoch-is-void.md) | A node that had not seen a change of validators took a later checkpoint for lost |
+| [dead-mirror-blocks-its-twin.md](bugs/clients/dead-mirror-blocks-its-twin.md) | A dead mirror's lock stopped the other copy |
+| [feed-skips-payment-by-alias.md](bugs/clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
+| [hsm-session-never-reopened.md](bugs/clients/hsm-session-never-reopened.md) | Python never signed again after the HSM dropped its session |
+| [keys-ignore-checkpoint.md](bugs/clients/keys-ignore-checkpoint.md) | `keys list --seen` showed a revoked key |
+| [killed-balances-open-a-mirror.md](bugs/clients/killed-balances-open-a-mirror.md) | The mirror opened on the cut output of a killed `snapshot balances` |
+| [life-refuses-its-repeat-options.md](bugs/clients/life-refuses-its-repeat-options.md) | `tx send --life` refused the options that it had printed |
+| [mirror-hangs-on-dead-database.md](bugs/clients/mirror-hangs-on-dead-database.md) | The mirror hangs in silence when its database's host goes dark, and never fails over (open) |
+| [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
+| [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence (open) |
+| [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |
+| [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee loses its reference if a batch's amount equals another party's account id (open) |
+| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other (open) |
+| [other-certificate-says-expired.md](bugs/clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
+| [python-gives-up-behind-a-balancer.md](bugs/clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
+| [python-statements-ignore-min-height.md](bugs/clients/python-statements-ignore-min-height.md) | Python's statements said that a confirmed payment had not run |
+| [resigned-long-lived-pays-twice.md](bugs/clients/resigned-long-lived-pays-twice.md) | A long-lived payment that was signed again was paid twice |
+| [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
+| [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
+| [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong (open) |
 
 ### Clocks
 
@@ -327,6 +356,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
+| [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
+| [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
 
 ### Corrections
 
@@ -367,6 +398,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [one-upstream-erases-follower.md](bugs/followers/one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [slow-disk-serves-far-behind.md](bugs/followers/slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
 | [follower-keeps-lost-term.md](bugs/followers/follower-keeps-lost-term.md) | A follower keeps the term of a recovery that was lost (open) |
+| [damaged-index-denies-payments.md](bugs/followers/damaged-index-denies-payments.md) | One flipped bit made a follower deny final payments |
+| [flipped-bit-kills-statements.md](bugs/followers/flipped-bit-kills-statements.md) | One flipped bit stopped the index of statements for good |
+| [half-made-index-never-opens.md](bugs/followers/half-made-index-never-opens.md) | A power cut at the first start left a follower without statements |
+| [indexing-follower-claims-a-gap.md](bugs/followers/indexing-follower-claims-a-gap.md) | A follower that was still indexing answered 410 |
+| [old-archive-file-stops-statements.md](bugs/followers/old-archive-file-stops-statements.md) | One damaged old file of the archive stopped all statements |
+| [power-cut-gaps-statements.md](bugs/followers/power-cut-gaps-statements.md) | A power cut took away statements that had been given (also K53) |
+| [statement-denies-new-account.md](bugs/followers/statement-denies-new-account.md) | A lagging follower said that a new account does not exist |
 
 ### Governance
 
@@ -403,6 +441,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 | [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
 | [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
+| [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | Kind: Wrong, Leak. Promises: GOV3 (every step is safe to repeat), GOV4 (the same drafting command approves one motion), KEY1. It takes operators who run a command again, or late. (open) |
 
 ### Import
 
@@ -492,6 +531,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
 | [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
 | [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counts too few remote witnesses |
+| [feed-halts-on-failed-operators-call.md](bugs/operations/feed-halts-on-failed-operators-call.md) | Reading a failed operators' call halted every node |
+| [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
+| [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
 
 ### Pool
 
@@ -517,6 +559,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
 | [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expired in 250 ms blocks |
 | [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expires just after it (open) |
+| [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
+| [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
 
 ### Recovery
 
