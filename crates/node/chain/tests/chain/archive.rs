@@ -124,6 +124,26 @@ fn a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a lease ends with its peer's process")]
+fn known_issue_a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted() {
+    let (dir, machine, peer) = (TempDir::new().unwrap(), Machine::at(H - 2), Machine::at(H - 2));
+    let (data, source) = (machine.open_with(options(dir.path())).unwrap(), peer.open().unwrap());
+    simulate(0, async |host| {
+        let before = peers(host, [honest(host, &source)]);
+        host.timeout(std::time::Duration::from_secs(1), before.reserve_archives(&data)).await;
+        commit_sealed_before_h(&source);
+        Server::new(source.clone()).expire(host.now());
+        advance(&source, LAST).unwrap();
+        advance(&data, H - 1).unwrap();
+        damage(&machine);
+        let after = peers(host, [honest(host, &peer.copy().open().unwrap())]);
+        assert!(matches!(after.archive_before(&data, CHAIN.header(H)).await, Err(Error::Damaged(_))));
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone());
+    assert!(archive.is_ok(), "known issue: a lease ends with its peer's process");
+}
+
+#[test]
 fn the_peers_state_is_archived_in_place_of_a_damaged_one_though_they_move_on() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
     let (data, source) =

@@ -57,6 +57,15 @@ fn files_as_people_save_them_give_the_same_rows() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a cut export imports")]
+fn known_issue_an_export_that_was_cut_after_a_row_is_refused() {
+    let whole = Ledger::import(filled(&format!("{HEADER}a,KEY,1,,,\nb,KEY,2,,,\n"))).unwrap();
+    let rows = exported(&whole.state(), Format::JsonLines);
+    let first = rows.split_inclusive('\n').next().unwrap();
+    assert!(Ledger::import(first).is_err(), "known issue: a cut export imports");
+}
+
+#[test]
 fn ids_are_neither_trimmed_nor_merged() {
     let ids = ["a", "a ", " a", "A", "é", "e\u{301}", "007", "7", "'7"];
     let rows =
