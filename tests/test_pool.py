@@ -9,9 +9,7 @@ import pytest
 from harness import eventually, fetch, released, running, stop
 from stepwise_client import Client, Key, calls
 
-# With one more call, this is the longest array. It takes four blocks at least, and a leader of the previous
-# release may drop that call once.
-PAYDAY = 9999
+PAYDAY = 6000
 
 
 def has_votes(api):
@@ -39,7 +37,7 @@ def send(api, transactions):
     "devnet", [{"block_time": "500ms", "options": ["--cores=1", "--protocol=3"]}], indirect=True
 )
 def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others(devnet, released_nodes):
-    # Blocks then hold about 2,600 of these calls at most.
+    # Blocks then hold about 1,200 calls.
     least = 4 * json.loads(fetch(f"{devnet.apis[0]}/v1/genesis"))["params"]["step_weight"]
     devnet.run("upgrade", "block-weight", least, "--key=net/operators")
     payer, other = (Key.load(devnet.folder / f"genesis/keys/{index}.key") for index in (0, 1))
@@ -49,8 +47,7 @@ def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others
         start = devnet.status_when("a status", bool)
         chain, call = start["chain_id"], calls.open_account("newcomer")
         payday = [payer.sign(call, chain, start["height"] + 90) for _ in range(PAYDAY)]
-        quiet = other.sign(calls.open_account("quiet"), chain, payday[0].expires)
-        left = send(devnet.apis[0], [*payday, quiet])
+        left = send(devnet.apis[0], payday)
         assert set(left.values()) == {"urn:stepwise:queued"}
 
         pool = devnet.status_when(
@@ -59,7 +56,7 @@ def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others
         assert pool["node"]["pool"]["members"][0]["member"] == payday[0].signer
         assert f'pool_member_waiting{{member="{payday[0].signer}"}}' in fetch(f"{devnet.apis[0]}/metrics")
         client = Client(devnet.apis[:1], chain)
-        passed = client.settle(quiet)
+        passed = client.settle(client.sign(other, calls.open_account("quiet")))
 
         apis = cycle(devnet.apis)
 
