@@ -7,6 +7,9 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | `engine/tests/engine/due.rs`, two tests | They read `owed` | The amounts are the same, and the balance must also be 0 |
 | `marrow-jobs/tests/jobs.rs`, the order of calls | It reads `owed` | The amount is the same |
 | `known_issue_no_member_can_make_the_treasury_its_own` | It is an ordinary test. It wanted the `open` refused, and now wants the member unable to spend | It checks the loss itself, and that the operators can pay out every cent |
-| `sim/src/check/schedules.rs` | The model adds fees to `owed` | Every balance and position is still compared. The treasury's `owed` is not, but the host checks that each call keeps the total |
+| `sim/src/check/schedules.rs` | The model adds fees to `owed` | Every balance and position is still compared, and so is each account's `owed` |
 | `tests/test_across_accounts.py` | The operators pay the fees out before the snapshot. It also holds and lifts schedules | No assertion changed |
 | `tests/test_motions.py`, the repeated call | It also repeats with other spacing | Only an assertion was added |
+| `cli/tests/released`, the export of 0.7.0's snapshot | It expects one more row, with the keys of the member that added one | Every released row must still be there, the new one is pinned, and no other may appear |
+| `vm/tests/check.rs`, the shipped modules | It counts 40 with `faulty/marrow-v2-mirrored`, and `marrow-jobs.wasm` must be named `marrow-jobs-2` | Each sum and name is still exact. `runtime build` refuses the old name, since the module declares changes from it |
+| `offline/src/correct/tests/unfinished.rs` | `snapshot balances` must refuse too | Only a refusal was added |

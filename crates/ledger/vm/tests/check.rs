@@ -225,11 +225,13 @@ fn every_damaged_module_is_refused_or_runs_without_a_fault() {
 #[test]
 fn shipped_modules_match_their_sums_and_are_named_as_their_files() {
     let sums = include_str!("../../../../runtimes/dist/SHA256SUMS");
-    assert_eq!(sums.lines().count(), 39);
+    assert_eq!(sums.lines().count(), 40);
     for (sum, file) in sums.lines().map(|line| line.split_once("  ").unwrap()) {
         let path = file.strip_suffix(".wasm").unwrap();
         let code = shipped(path);
         assert_eq!(stepwise_types::Hash::of(&code).to_string(), sum);
-        assert_eq!(check(&code).unwrap().name, path.trim_start_matches("faulty/"));
+        // Its file keeps the released name, but a module that declares changes from another needs its own.
+        let name = if path == "marrow-jobs" { "marrow-jobs-2" } else { path.trim_start_matches("faulty/") };
+        assert_eq!(check(&code).unwrap().name, name);
     }
 }

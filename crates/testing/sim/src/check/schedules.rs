@@ -51,7 +51,9 @@ pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
 
 /// Compares the registers after the last block of `chain` with the books.
 pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
-    let Some(Final { state, .. }) = chain.last().filter(|entry| entry.layout >= 4) else { return Ok(()) };
+    let Some(Final { state, layout, .. }) = chain.last().filter(|entry| entry.layout >= 4) else {
+        return Ok(());
+    };
     let (height, earlier) = (state.height(), &chain[chain.len().saturating_sub(PATIENCE_BLOCKS)..]);
     let first = books.0.values().flat_map(|account| account.expiries.values().copied()).min();
     let listed = state.due_by(u64::MAX)?.into_iter().find(|it| it.schedule == "expiry");
@@ -68,6 +70,11 @@ pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
         let row = state.query(&Question::Account { account: id.clone() }.text())?;
         let right = account.row(id);
         ensure!(without_added_fields(row.parse()?) == right, "block {height} leaves {row}, not {right}");
+        let owed = (*layout == 5).then(|| account.owed.to_string());
+        ensure!(
+            row.parse::<Value>()?["owed"] == json!(owed),
+            "block {height} leaves {row}, which owes {owed:?}"
+        );
     }
     for owner in BTreeSet::from_iter(books.0.values().map(|account| account.owner)) {
         let ask = |name: &str| {

@@ -9,6 +9,13 @@ use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::{Phase, Protocol};
 
+/// The member to which `make` added a key. That release's export left it out.
+const KEYS_OF_0_7_0: &str = concat!(
+    r#"{"member":"fa471b347a3c5f0a42d2aa8024745101a1b6014cd1be1a130dc0d4b583234511","keys":["#,
+    r#""ee909981e637f543ae7069bf74d7fae2960b432985eea6e81c5c73533f508106","#,
+    r#""fa471b347a3c5f0a42d2aa8024745101a1b6014cd1be1a130dc0d4b583234511"]}"#
+);
+
 macro_rules! release {
     ($module:ident, $version:literal, recorded_writes: $writes:literal) => {
         mod $module {
@@ -181,6 +188,8 @@ fn check_files(version: &str, writes: u64) {
         .unwrap();
     let rows =
         |text: &[u8]| -> BTreeSet<String> { str::from_utf8(text).unwrap().lines().map(Into::into).collect() };
-    assert_eq!(rows(&export.stdout), rows(&fs::read(dir.join("rows.jsonl")).unwrap()));
+    let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
+    right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
+    assert_eq!(rows(&export.stdout), right);
     assert_eq!(start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"], writes);
 }
