@@ -328,7 +328,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [refused-token-named-no-node.md](bugs/clients/refused-token-named-no-node.md) | A refused token named no node |
 | [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
 | [balances-file-is-world-readable.md](bugs/clients/balances-file-is-world-readable.md) | Every local user could read the file of balances |
-| [balances-pass-unfinished-correction.md](bugs/clients/balances-pass-unfinished-correction.md) | Kind: Wrong (minor). Promise: FEED2 and MIRR1, whose opening balances come from this command. It takes a wrong conversion, and a snapshot from between `correction propose` and the end of `correction send`. (open) |
+| [balances-pass-unfinished-correction.md](bugs/clients/balances-pass-unfinished-correction.md) | `snapshot balances` passed an unfinished correction |
 | [checkpoint-of-next-epoch-is-void.md](bugs/clients/checkpoint-of-next-epoch-is-void.md) | A node that had not seen a change of validators took a later checkpoint for lost |
 | [dead-mirror-blocks-its-twin.md](bugs/clients/dead-mirror-blocks-its-twin.md) | A dead mirror's lock stopped the other copy |
 | [feed-skips-payment-by-alias.md](bugs/clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
@@ -441,7 +441,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 | [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
 | [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
-| [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | Kind: Wrong, Leak. Promises: GOV3 (every step is safe to repeat), GOV4 (the same drafting command approves one motion), KEY1. It takes operators who run a command again, or late. (open) |
+| [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
 
 ### Import
 

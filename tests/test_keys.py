@@ -92,6 +92,24 @@ def test_a_bank_outlives_its_keys(tmp_path, hsm):
     assert genesis["member_keys"] == [{"member": net.bank, "keys": [rescue]}]
 
 
+def test_a_repeated_rescue_brings_no_revoked_key_back(devnet):
+    member = devnet.run("keys", "show", "net/keys/0.key")["public"][0]
+    rescue, later = devnet.run("keys", "new", "--count=2", "--out=next")["public"]
+    command = ["upgrade", "member-keys", member, rescue, "--node", devnet.apis[0]]
+    tallies = [devnet.run(*command, f"--key=net/operators/{operator}.key") for operator in range(4)]
+    assert tallies[3] == tallies[2] and not devnet.run("upgrade", "status")["motions"]
+
+    devnet.run("keys", "add", later, "--key=next/0.key", "--member", member)
+    devnet.run("keys", "revoke", rescue, "--key=next/1.key", "--member", member)
+    again = ["--again-after", str(tallies[3]["decision"]["number"])]
+    refused = attempt(*command, "--key=net/operators", cwd=devnet.folder)
+    assert refused.returncode == 1 and " ".join(again) in refused.stderr, refused.stderr
+    assert devnet.run("keys", "list", "--member", member)["keys"] == [later]
+
+    first, second = (devnet.run(*command, *again, "--key=net/operators") for _ in range(2))
+    assert first == second and devnet.run("keys", "list", "--member", member)["keys"] == [rescue]
+
+
 def test_an_import_revives_no_revoked_key_and_no_removed_member(devnet, tmp_path):
     robbed, removed = (devnet.run("keys", "show", f"net/keys/{it}.key")["public"][0] for it in [0, 1])
     [new] = devnet.run("keys", "new", "--out=next")["public"]

@@ -352,6 +352,17 @@ def test_a_removal_is_joined_although_the_listed_decisions_are_all_later(net):
     assert net.run("upgrade", "remove-members", key, "--key=net/operators/3.key")["decision"]
 
 
+def test_a_removal_is_safe_to_repeat_although_the_listed_decisions_are_all_later(net):
+    key = net.new_key()
+    net.run("upgrade", "add-members", key, ALL)
+    assert net.each("remove-members", key) == [0] * 4
+    decided = net.run("upgrade", "remove-members", key, ALL)
+    for _ in range(9):
+        net.run("upgrade", "hold", ALL)
+        net.run("upgrade", "lift", ALL)
+    assert net.run("upgrade", "remove-members", key, ALL) == decided
+
+
 def test_approvals_of_a_hold_that_has_been_lifted_do_not_report_success(net):
     net.run("upgrade", "hold", "--out=hold.json", ALL)
     net.run("upgrade", "lift", ALL)

@@ -1,10 +1,11 @@
-Kind: Wrong (minor). Promise: FEED2 and MIRR1, whose opening balances come from this command. It takes a wrong conversion, and a snapshot from between `correction propose` and the end of `correction send`. (open)
+# `snapshot balances` passed an unfinished correction
 
-**Found** by a model, testing 0.7.0 from outside. It has no fix and no test yet.
+**Found** by a model, testing 0.7.0 from outside. On a snapshot from between `correction propose` and the end of `correction send`, it exited with 0 and listed 9 of a member's 10 accounts.
 
-`export` refuses that snapshot ("the snapshot has wrong records"). `snapshot balances --owner` exits with 0, warns of nothing, and lists 9 of the member's 10 accounts. No mirror was run on the file.
-CONTROL=1 takes the snapshot after `send`, and holds. It is a relative of `mirror-misses-payments-until-correction`, with another cause.
+**Cause.** It lacked the check that `export`, `migrate` and `genesis from-snapshot` make.
 
-Cause (read): crates/tools/cli/src/snapshot/balances.rs never calls `Uncorrected::check`, as `export`, `migrate` and `genesis from-snapshot` do.
-Fix to try: call it, with `--skip-correction`.
-Broke in 1 of 1 runs.
+**Fix.** It makes that check, and has `--skip-correction` as they do.
+
+**Test.** The refusals in `crates/tools/offline/src/correct/tests/unfinished.rs`.
+
+**Cost.** None.

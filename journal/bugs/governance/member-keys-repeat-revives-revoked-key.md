@@ -1,11 +1,12 @@
-Kind: Wrong, Leak. Promises: GOV3 (every step is safe to repeat), GOV4 (the same drafting command approves one motion), KEY1. It takes operators who run a command again, or late. (open)
+# A repeated `upgrade member-keys` revived a revoked key
 
-**Found** by a model, testing 0.7.0 from outside. It has no fix and no test yet.
+**Found** by a model, testing 0.7.0 from outside. The fourth operator's command opened a second motion. The member rotated its keys, two operators repeated the command, and the revoked key paid again.
 
-Four operators each run `upgrade member-keys MEMBER K --key own`. The third decides it, and the fourth opens a second motion, with exit 0 and "not decided yet: 1 of 3". The member rotates to a new key and revokes K.
-Two operators repeat the command. The second motion is decided: the revoked K pays from the member's account, and the member's own key is refused.
-CONTROL=1 leaves out the repeat, and holds.
+**Cause.** Drafting never took a decision on a member's keys for done.
 
-Cause (read): `standing` in crates/tools/client/src/governance/drafting.rs gives `Action::MemberKeys(_) => false`, and `plan` runs `check_repeat` only for `Action::Call`.
-Fix to try: report the earlier decision as done while the keys are those that it set, and otherwise refuse without `--again-after`.
-Broke in 1 of 1 runs.
+**Fix.** The command looks through every decision, as `upgrade call` does. If one has set these keys and they still stand, it reports that. If they have changed since, it refuses without `--again-after`.
+Its twin, `upgrade remove-members`, looked at the last 16 decisions only, and a later repeat exited with 1. It looks at all now.
+
+**Tests.** `test_a_repeated_rescue_brings_no_revoked_key_back` and `test_a_removal_is_safe_to_repeat_although_the_listed_decisions_are_all_later`.
+
+**Cost.** Both commands read each past decision. A second motion that 0.7.0's command has opened stays open until it expires.

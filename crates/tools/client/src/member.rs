@@ -16,7 +16,7 @@ impl Nodes {
     }
 
     /// The same from a height on, once its keys have changed `sequence` times.
-    async fn member_from(
+    pub(crate) async fn member_from(
         &self,
         member: PublicKey,
         chain_id: Hash,

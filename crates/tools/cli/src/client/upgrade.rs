@@ -121,6 +121,9 @@ pub enum Command {
         /// The public keys that sign for it from then on
         #[arg(required = true, value_name = "PUBLIC_KEY", num_args = 1..=MAX_MEMBER_KEYS)]
         signing_keys: Vec<PublicKey>,
+        /// Set them once more, although they have been changed since the decision with this number set them
+        #[arg(long, value_name = "DECISION")]
+        again_after: Option<u64>,
         #[command(flatten)]
         draft: Draft,
     },
@@ -152,17 +155,13 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::BlockWeight { weight, draft } => (draft, Action::BlockWeight(weight)),
         Command::AddMembers(Members { members, draft }) => (draft, Action::AddMembers(members)),
         Command::RemoveMembers(Members { members, draft }) => (draft, Action::RemoveMembers(members)),
-        Command::MemberKeys { member, signing_keys, draft } => {
-            (draft, Action::MemberKeys(MemberKeys { member, keys: signing_keys.into_iter().collect() }))
+        Command::MemberKeys { member, signing_keys, again_after, draft } => {
+            let action = Action::MemberKeys(MemberKeys { member, keys: signing_keys.into_iter().collect() });
+            return draft.wish(output, |_| Ok(Wish::once(action.clone(), again_after))).await;
         }
         Command::Call { call, again_after, draft } => {
             serde_json::from_str::<serde_json::Value>(&call).context("the call is not JSON")?;
-            match again_after {
-                Some(number) => {
-                    return draft.wish(output, |_| Ok(Wish::Again(Action::Call(call.clone()), number))).await;
-                }
-                None => (draft, Action::Call(call)),
-            }
+            return draft.wish(output, |_| Ok(Wish::once(Action::Call(call.clone()), again_after))).await;
         }
         Command::Propose(propose) => return propose.run(output).await,
         Command::Return(back) => return back.run(output).await,

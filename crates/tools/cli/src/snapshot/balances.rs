@@ -3,7 +3,7 @@
 use crate::output::Output;
 use std::{io, os::fd::AsFd, path::PathBuf};
 use stepwise_chain::Snapshot;
-use stepwise_offline::export_balances;
+use stepwise_offline::{Uncorrected, export_balances};
 use stepwise_types::PublicKey;
 
 #[derive(clap::Args)]
@@ -13,6 +13,8 @@ pub struct AllBalances {
     /// Only the accounts of this member
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
+    #[command(flatten)]
+    uncorrected: Uncorrected,
 }
 
 impl AllBalances {
@@ -20,6 +22,11 @@ impl AllBalances {
         anyhow::ensure!(!output.json, "it prints one JSON document for each account, so leave --json out");
         let snapshot = Snapshot::open(&self.dir, Default::default())?;
         snapshot.check(&|_| ())?;
-        Ok(export_balances(snapshot.state(), self.owner, io::stdout().as_fd().try_clone_to_owned()?.into())?)
+        Ok(export_balances(
+            snapshot.state(),
+            self.owner,
+            self.uncorrected,
+            io::stdout().as_fd().try_clone_to_owned()?.into(),
+        )?)
     }
 }

@@ -24,7 +24,7 @@ pub enum Wish {
     Exactly(Action),
     /// This, where its height was given as so many blocks from now.
     Ahead(Action, u64),
-    /// This call once more, after the decision with this number has run it.
+    /// This call or these keys of a member once more, after the decision with this number has run it.
     Again(Action, u64),
     /// This correction, if no call can have run since what its file has seen.
     Held(Action, Option<Seen>),
@@ -42,6 +42,14 @@ pub enum Plan {
 }
 
 impl Wish {
+    /// The wish for `action` to run once, or once more `after` the decision with this number.
+    pub fn once(action: Action, after: Option<u64>) -> Self {
+        match after {
+            Some(number) => Self::Again(action, number),
+            None => Self::Exactly(action),
+        }
+    }
+
     /// Whether its motion may be signed on a view that may be old. Submitting shows what became of a motion since, but
     /// not that a cancellation has missed a later change, or that a height was counted from an earlier block.
     pub(super) fn can_skip_present(&self) -> bool {
@@ -53,20 +61,26 @@ impl Wish {
 pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {
     let mut chain = chain.clone();
     match wish {
-        Wish::Exactly(call @ Action::Call(_)) => check_repeat(nodes, &chain, call, 0).await?,
-        Wish::Again(call, after) => {
-            check_has_run(nodes, &chain, call, *after).await?;
-            check_repeat(nodes, &chain, call, after + 1).await?;
+        Wish::Exactly(action @ (Action::Call(_) | Action::MemberKeys(_))) => {
+            if let Some(earlier) = last_run(nodes, &chain, action, 0).await? {
+                return plan_repeat(nodes, &chain, earlier).await;
+            }
         }
+        Wish::Again(action, after) => {
+            check_has_run(nodes, &chain, action, *after).await?;
+            if let Some(earlier) = last_run(nodes, &chain, action, after + 1).await? {
+                return plan_repeat(nodes, &chain, earlier).await;
+            }
+        }
+        // Nodes refuse to remove a member twice, so its removal must be found however old it is.
+        Wish::Exactly(Action::RemoveMembers(_)) => recall(nodes, &mut chain, 0).await?,
         Wish::Held(_, seen) => {
             recall(nodes, &mut chain, Seen::since(*seen)).await?;
             Seen::check_held(*seen, &chain.decisions).map_err(Failure::Declined)?;
         }
         _ => {}
     }
-    if let Wish::Exactly(action @ (Action::RemoveMembers(_) | Action::Correct(_))) | Wish::Held(action, _) =
-        wish
-    {
+    if let Wish::Exactly(action @ Action::Correct(_)) | Wish::Held(action, _) = wish {
         let same = chain.motions.iter().filter(|open| open.motion.action == *action);
         let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
         recall(nodes, &mut chain, oldest).await?;
@@ -105,19 +119,40 @@ pub(super) fn is_same(one: &Action, other: &Action) -> bool {
     }
 }
 
-/// Nothing tells a repeated request from one for a second run, so only the operator can say which it is.
-async fn check_repeat(nodes: &Nodes, chain: &Governance, call: &Action, from: u64) -> Result<(), Failure> {
+/// The latest decision, from the number `from` on, that has carried `action` out.
+async fn last_run(
+    nodes: &Nodes,
+    chain: &Governance,
+    action: &Action,
+    from: u64,
+) -> Result<Option<Decision>, Failure> {
     for number in (from..chain.sequence).rev() {
         let decision = decision(nodes, chain, number).await?;
-        let height = decision.height;
-        if has_run(&decision, call) {
-            return Err(Failure::Declined(format!(
-                "this call was decided and ran at height {height}, so nothing more was signed. To run it once \
-                 more, give --again-after {number}"
-            )));
+        if has_run(&decision, action) {
+            return Ok(Some(decision));
         }
     }
-    Ok(())
+    Ok(None)
+}
+
+/// Nothing tells a repeated request from one for a second run. So where a second run would change something, only the
+/// operator can say which it is.
+async fn plan_repeat(nodes: &Nodes, chain: &Governance, earlier: Decision) -> Result<Plan, Failure> {
+    let Decision { number, height, .. } = earlier;
+    let found = match &earlier.motion.action {
+        Action::MemberKeys(set) => {
+            if nodes.member_from(set.member, chain.chain_id, chain.height, 0).await?.keys == set.keys {
+                return Ok(Plan::Done(Tally::decided(earlier, chain.threshold)));
+            }
+            format!(
+                "these keys were set at height {height} and have been changed since, perhaps to revoke one"
+            )
+        }
+        _ => format!("this call was decided and ran at height {height}"),
+    };
+    Err(Failure::Declined(format!(
+        "{found}, so nothing more was signed. To run it once more, give --again-after {number}"
+    )))
 }
 
 fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure> {

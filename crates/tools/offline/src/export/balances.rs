@@ -2,7 +2,7 @@
 
 use super::{CUT_SHORT, unfinished::Pieces, write_privately};
 use crate::{
-    Error,
+    Error, Uncorrected,
     ledger::{
         parallel::in_order,
         scan::{Key, cuts},
@@ -15,7 +15,13 @@ use stepwise_state::Range;
 use stepwise_types::{PublicKey, api::Balances};
 
 /// Writes a line of JSON for each account, or for each that `owner` has. Unless it succeeds, the last line is not JSON.
-pub fn export_balances(state: &State, owner: Option<PublicKey>, file: File) -> Result<(), Error> {
+pub fn export_balances(
+    state: &State,
+    owner: Option<PublicKey>,
+    uncorrected: Uncorrected,
+    file: File,
+) -> Result<(), Error> {
+    uncorrected.check(state)?;
     write_privately(file, |out| write_balances(state, owner, out))
 }
 
@@ -76,7 +82,7 @@ mod tests {
 
         let file = tempfile::tempfile().unwrap();
         file.set_permissions(PermissionsExt::from_mode(0o644)).unwrap();
-        export_balances(snapshot.state(), None, file.try_clone().unwrap()).unwrap();
+        export_balances(snapshot.state(), None, Uncorrected::default(), file.try_clone().unwrap()).unwrap();
         assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     }
 

@@ -1,7 +1,7 @@
 //! What may and may not pass over a correction that has not finished.
 
 use super::*;
-use crate::{Dropped, SuccessorOptions, Uncorrected, fixture::open, from_snapshot, migrate};
+use crate::{Dropped, SuccessorOptions, Uncorrected, export_balances, fixture::open, from_snapshot, migrate};
 use stepwise_types::governance::Upgrade;
 
 fn next_layout(chain: &Chain) -> Action {
@@ -95,6 +95,8 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
     let refusals = [
         from_snapshot(&snapshot, None, &SuccessorOptions::default(), &out).unwrap_err(),
         migrate(&path, &module("marrow-v3"), Default::default(), &out).unwrap_err(),
+        export_balances(snapshot.state(), None, Uncorrected::default(), tempfile::tempfile().unwrap())
+            .unwrap_err(),
     ];
     assert!(refusals.iter().all(|it| it.to_string().contains("is unfinished: 1 of")) && !out.exists());
     Uncorrected { skip_correction: true }.check(snapshot.state()).unwrap();
