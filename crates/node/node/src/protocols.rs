@@ -157,9 +157,9 @@ mod tests {
 
     #[test]
     fn an_advert_is_pinned() {
-        let [second, third, fourth] = [1, 2, 3].map(|row| Protocol::known()[row].fingerprint.0);
+        let [second, third, fourth, fifth] = [1, 2, 3, 4].map(|row| Protocol::known()[row].fingerprint.0);
         let list = [
-            &b"\x04\0\0\0"[..],
+            &b"\x05\0\0\0"[..],
             b"\x01\0\0\0",
             &[0; 32],
             b"\x02\0\0\0",
@@ -168,6 +168,8 @@ mod tests {
             &third,
             b"\x04\0\0\0",
             &fourth,
+            b"\x05\0\0\0",
+            &fifth,
         ]
         .concat();
         assert_eq!(Adverts::own(), [&[0xff; 4], &list[..]].concat());

@@ -34,9 +34,9 @@ fn a_protocol_starts_exactly_at_its_height_in_mid_migration() {
         chain.block(1, &[transfer("a3", "a4", 5)]);
         chain.restart();
     }
-    assert_eq!((version(&chain), chain.phase()), (4, Phase::Migrating));
+    assert_eq!((version(&chain), chain.phase()), (5, Phase::Migrating));
     let protocols = &chain.state.system().protocols;
-    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 4]);
+    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 5]);
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }
@@ -61,7 +61,7 @@ fn a_binary_with_another_draft_stops_at_the_height_and_says_why() {
     let height = schedule(&mut chain, Protocol { fingerprint: Hash([7; 32]), ..Protocol::newest() }, 3);
     chain.idle_until(height - 1);
     let Err(fault @ Fault::Unsupported(_)) = chain.state.draft() else { panic!("the block started") };
-    assert!(fault.to_string().contains("lacks protocol 4 (070707070707): install"), "{fault}");
+    assert!(fault.to_string().contains("lacks protocol 5 (070707070707): install"), "{fault}");
 }
 
 #[test]

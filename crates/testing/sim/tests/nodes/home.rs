@@ -70,10 +70,12 @@ fn the_lock_names_its_holder() {
 fn the_settings_keep_their_format() {
     let peer = "01".repeat(32);
     let text = format!(
-        "api = \"0.0.0.0:1\"\nlisten = \"0.0.0.0:2\"\nupstream = []\narchive = false\nhistory_gib = 3\nthreads = 4\n\n\
+        "api = \"0.0.0.0:1\"\napi_open = false\nlisten = \"0.0.0.0:2\"\nupstream = []\narchive = false\nhistory_gib = 3\nthreads = 4\n\n\
          [peers]\n{peer} = \"bank:5\"\n"
     );
     assert_eq!(toml::to_string(&toml::from_str::<Config>(&text).unwrap()).unwrap(), text);
+    let earlier = text.replace("api_open = false\n", "");
+    assert_eq!(toml::to_string(&toml::from_str::<Config>(&earlier).unwrap()).unwrap(), text);
 }
 
 #[test]
