@@ -40,9 +40,9 @@ def stepwise(*arguments, **options):
     return json.loads(ended.stdout)
 
 
-def released():
-    """Gives the program of the previous release."""
-    return subprocess.check_output([ROOT / "scripts/previous-release"], text=True).strip()
+def released(*version):
+    """Gives the program of the previous release, or of an earlier one."""
+    return subprocess.check_output([ROOT / "scripts/previous-release", *version], text=True).strip()
 
 
 def eventually(what, look):

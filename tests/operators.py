@@ -17,7 +17,7 @@ class Operators(Devnet):
 
     def by_0_6_0(self, *arguments):
         environment = os.environ | {"STEPWISE_NODE": self.apis[0]}
-        return attempt(*arguments, executable=released(), cwd=self.folder, env=environment)
+        return attempt(*arguments, executable=released("0.6.0"), cwd=self.folder, env=environment)
 
     def is_declined(self, arguments):
         """This release drafts no upgrade or correction under protocol 2, but must deal with those that 0.6.0 did."""

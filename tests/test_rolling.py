@@ -1,8 +1,9 @@
-"""A network that 0.6.0 founded takes this binary and its protocol, under load and in mid-migration."""
+"""A network that 0.7.0 founded takes this binary and its protocol, under load and in mid-migration."""
 
 import ipaddress
 import json
 import os
+import shutil
 import signal
 import subprocess
 from contextlib import ExitStack
@@ -12,7 +13,7 @@ from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, rel
 
 
 def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
-    program, first = released(), 3
+    program, first = released(), 4
 
     def old(*arguments):
         return json.loads(subprocess.check_output([program, "--json", *arguments], cwd=tmp_path))
@@ -52,7 +53,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         command += ["--rate=50", "--duration=1h"]
         load = stack.enter_context(subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE))
         stack.callback(load.kill)
-        code = [f"--code={ROOT}/runtimes/released/0.6.0/marrow-v2.wasm", f"--node={urls[0]}"]
+        code = [f"--code={ROOT}/runtimes/dist/marrow-v2.wasm", f"--node={urls[0]}"]
         old("upgrade", "propose", *code, "--height=+40", "--items-per-block=1", "--key=operators")
         old("upgrade", "upload", *code)
         status_when("the migration", lambda status: status["migration"]["phase"] == "migrating")
@@ -96,8 +97,8 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
 
 
 @pytest.mark.parametrize("devnet", [{"options": ["--protocol=3"]}], indirect=True)
-def test_a_validator_goes_back_to_the_release_before_only_without_its_mark(devnet, tmp_path):
-    home, command = devnet.homes[3], [released(), "node", "--home", devnet.homes[3]]
+def test_a_validator_of_0_6_0_is_kept_out_of_its_home_and_refused_by_name(devnet, tmp_path):
+    home, command = devnet.homes[3], [released("0.6.0"), "node", "--home", devnet.homes[3]]
     stop(home)
     # That release does not know the setting.
     (home / "config.toml").write_text((home / "config.toml").read_text().replace("api_open = true\n", ""))
@@ -105,11 +106,17 @@ def test_a_validator_goes_back_to_the_release_before_only_without_its_mark(devne
     assert refused.returncode == 1
     assert "Not a directory" in refused.stderr
 
-    devnet.run("node", "release", "--home", home)
+    shutil.rmtree(home / "consensus")
+    with running(command, tmp_path / "node.log"):
+        log = devnet.homes[0] / "node.log"
+        eventually("the refusal", lambda: "runs a release before 0.7.0" in log.read_text())
+
+
+@pytest.mark.parametrize("devnet", [{"options": ["--protocol=4"]}], indirect=True)
+def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
+    stop(devnet.homes[3])
     for program in [released(), PROGRAM]:
-        with running(
-            [program, *command[1:]], tmp_path / "node.log", env=os.environ | {"STEPWISE_API_OPEN": "true"}
-        ):
+        with running([program, "node", "--home", devnet.homes[3]], tmp_path / "node.log"):
             eventually(
                 "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
             )

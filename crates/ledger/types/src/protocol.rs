@@ -67,7 +67,7 @@ pub struct Rules {
     pub overtakes_new_items: bool,
     /// After an accepted loss, every approval and report of readiness in a block signs the new branch.
     pub binds_branch: bool,
-    /// A rejoining validator counts only peers that have a mark, and so no peer that runs 0.6.0.
+    /// A rejoining validator of 0.7.0 counts only peers that have a mark. Later releases always do.
     pub requires_marks: bool,
     /// An upgrade can be provisional, and motions can return from it or confirm it.
     pub returns: bool,

@@ -43,7 +43,7 @@ pub use network::{Link, Links, Transport, Vet};
 pub use protocol::{
     Committee, Ending, Error, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
-pub use record::{Discard, check_word, unpack};
+pub use record::{Discard, check_word};
 pub use roll_call::Inquiry;
 pub use validator::{Network, Seat, StartingPoint};
 pub use voter::{Status, Voter, Votes};

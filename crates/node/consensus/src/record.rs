@@ -56,18 +56,6 @@ pub async fn for_blocks(context: Context, prefix: &str) -> Context {
     context.with_pack(&format!("{prefix}{PACKED}-blocks"), is_its_own).await.expect("cannot open the blocks")
 }
 
-/// Leaves a stopped validator's votes and blocks in the folders in which 0.6.0 looks for them.
-pub async fn unpack(host: &Host) -> Result<(), Error> {
-    let context = host.context().expect("the host has storage");
-    let refusal = |error: &dyn Display| Error(format!("cannot unpack consensus storage: {error}"));
-    for name in
-        context.partitions().map_err(|error| refusal(&error))?.iter().filter(|name| name.contains(PACKED))
-    {
-        context.unpack(name).await.map_err(|error| refusal(&error))?;
-    }
-    Ok(())
-}
-
 /// What [`crate::Network::discard`] removes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Discard {

@@ -55,8 +55,6 @@ pub struct Seat {
     /// Whether the recovery that begins the term names this process. It then ran before the operators signed, so
     /// no earlier run has voted in the term.
     pub is_named: bool,
-    /// Whether the protocol in force counts no answer of 0.6.0.
-    pub requires_marks: bool,
 }
 
 impl Seat {
@@ -65,15 +63,7 @@ impl Seat {
         let last_height = Arc::new(|| None);
         let founding = *committee.params();
         let params = Arc::new(move || founding);
-        Self {
-            committee,
-            start,
-            last_height,
-            params,
-            kept: Vec::new(),
-            is_named: false,
-            requires_marks: false,
-        }
+        Self { committee, start, last_height, params, kept: Vec::new(), is_named: false }
     }
 }
 
@@ -218,7 +208,7 @@ impl Network {
     /// Consensus keeps only recent blocks. Whenever [`crate::Status::tip`] stays ahead of the node, the node
     /// must fetch blocks itself and call [`Voter::raise_floor`].
     pub async fn vote(&self, app: Arc<dyn App>, seat: Seat) -> Result<Option<Voter>, Error> {
-        let Seat { committee, start, last_height, params, kept, is_named, requires_marks } = seat;
+        let Seat { committee, start, last_height, params, kept, is_named } = seat;
         let term = committee.term().number();
         self.leave();
         self.follow(&committee);
@@ -263,7 +253,7 @@ impl Network {
         // Storage that cannot be opened is a panic, which stops the host and this task with it.
         let Ok((marshal, start)) = marshal.await else { return std::future::pending().await };
         let post = Post { host, committee, index, link, gate, pacer, progress, attendance };
-        let roll_call = RollCall::start(post.clone(), record, requires_marks);
+        let roll_call = RollCall::start(post.clone(), record);
         let mut findings = roll_call.findings.clone();
         // Before that, views would only time out.
         self.host.spawn("simplex start", async move {

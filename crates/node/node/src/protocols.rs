@@ -25,8 +25,8 @@ const MAX_PROTOCOLS: usize = 64;
 const SILENT_PERIODS: u32 = 3;
 
 /// The oldest release that may vote beside this one, and the protocol that it brought.
-const OLDEST_RELEASE: &str = "0.6.0";
-const OLDEST_RELEASES_PROTOCOL: u32 = 3;
+const OLDEST_RELEASE: &str = "0.7.0";
+const OLDEST_RELEASES_PROTOCOL: u32 = 4;
 
 /// Tells peers which protocols this binary has, and remembers what they say.
 pub struct Protocols {

@@ -13,8 +13,7 @@ const FILE: &str = "witness.json";
 /// 0.6.0 needs a folder of this name before it votes, and tells no witness of its votes. So a file takes the folder's
 /// place for as long as a witness may hold the mark.
 const BAR: &str = "consensus/birthmarks";
-const BAR_TEXT: &str =
-    "This file keeps 0.6.0 from voting. To go back to it, first run `stepwise node release`.\n";
+const BAR_TEXT: &str = "This file keeps 0.6.0 from voting, since it keeps no mark.\n";
 
 /// Why a recovery gives a validator no mark. No file can rule that out, since it may have come back with a backup.
 pub const UNRELEASED: &str = "this witness lacks the validator's mark, and another home may still be able to vote with \

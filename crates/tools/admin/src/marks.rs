@@ -4,7 +4,7 @@ use crate::{may_stop::own_node, processes::local_client};
 use anyhow::{Context, Result, anyhow, bail};
 use std::time::{Duration, Instant};
 use stepwise_client::Nodes;
-use stepwise_consensus::{check_word, unpack};
+use stepwise_consensus::check_word;
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
 use stepwise_signer::{Mark, Past, Witness, WitnessError};
@@ -131,18 +131,6 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
         }
         return Ok(None);
     }
-    let lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
-    if lock.is_some() && home.consensus_dir().is_dir() {
-        let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
-        // The mark of a damaged home must be erased all the same.
-        if let Err(error) =
-            spawn_blocking(|| Host::run(config, async |host: Host| unpack(&host).await)).await?
-        {
-            eprintln!(
-                "warning: {error}. Remove {} before 0.6.0 runs on this home",
-                home.consensus_dir().display()
-            );
-        }
-    }
+    let _lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
     Ok(Some(custody.release().await?))
 }

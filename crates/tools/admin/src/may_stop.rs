@@ -1,13 +1,12 @@
 //! Gets leave to stop the node of a home. The node decides, and [`NodeStatus::verdict`] reads its answer.
 
 use anyhow::{Result, ensure};
-use std::time::Duration;
-use stepwise_client::{Client, Nodes};
+use stepwise_client::Client;
 use stepwise_home::{Home, running_pid};
 use stepwise_types::{
     Height, PublicKey, RosterChange,
-    api::{Cause, Condition, LEAVE_SECONDS, Leave, LeaveRequest, NodeStatus, Scheduled},
-    lag::{STALE_BLOCKS, peer_period, stale_after},
+    api::{LEAVE_SECONDS, Leave, LeaveRequest, NodeStatus, Scheduled},
+    lag::stale_after,
     quorum,
 };
 
@@ -36,43 +35,18 @@ pub async fn ask(home: &Home, client: &Client, node: &NodeStatus, dry_run: bool)
     let Some(keys) = home.keys() else { return Ok(node.verdict()) };
     let block_time = crate::blocks::block_time(home, client).await;
     let patient = client.clone().with_timeout(3 * stale_after(block_time));
-    let ask = async |dry_run| match patient
-        .ask_leave(&LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run))
-        .await
-    {
-        Err(error) if error.is(Cause::NotFound) => Ok(Leave::no(format!(
-            "it runs {}, which cannot tell which validators keep up. Update it to 0.6.0 first, by that release's manual",
+    if node.leave.is_none() {
+        return Ok(Leave::no(format!(
+            "it runs {}. Update it to 0.7.0 first, by that release's manual",
             node.version
-        ))),
-        Ok(asked) if asked.condition == Condition::Halted && asked.leave.is_none() => {
-            Ok(Leave::no("its halt has just ended"))
-        }
-        asked => asked.map(|asked| asked.verdict()),
-    };
-    // Only a node of 0.6.0 or earlier shows no verdict of its own.
-    if node.leave.is_none() && node.voters.is_some() {
-        let first = ask(true).await?;
-        if !first.may_stop {
-            return Ok(first);
-        }
-        if outwait_laggards(client, node, block_time).await.is_err() {
-            return Ok(Leave::no("the chain makes too few blocks to show which validators keep up"));
-        }
+        )));
     }
-    let mut leave = ask(dry_run).await?;
+    let request = LeaveRequest::sign(&home.genesis().chain_id(), &keys.identity, dry_run);
+    let mut leave = patient.ask_leave(&request).await?.verdict();
     if leave.may_stop && !dry_run {
         leave.reason += &format!(". Stop it within {LEAVE_SECONDS} s, or ask again");
     }
     Ok(leave)
-}
-
-/// A node of 0.6.0 asks its peers for no progress. It counts one that has stopped applying blocks until that is
-/// [`STALE_BLOCKS`] behind, and has been asked again.
-async fn outwait_laggards(client: &Client, node: &NodeStatus, block_time: Duration) -> Result<()> {
-    let nodes = Nodes::new(vec![client.clone()], 4 * stale_after(block_time))?;
-    nodes.reach(node.applied_height + Height::from(STALE_BLOCKS) + 2).await?;
-    tokio::time::sleep(peer_period(block_time, node.validators) + Duration::from_secs(2)).await;
-    Ok(())
 }
 
 async fn has_gone_on_without(home: &Home, node: &NodeStatus, witness: &Client) -> Result<bool> {

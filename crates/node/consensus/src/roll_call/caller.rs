@@ -2,7 +2,7 @@
 
 use super::{
     replies::{Post, Question},
-    wire::{Call, Message, NONCE_TAG, Nonce, OldReply, Reply},
+    wire::{Call, Message, Nonce, Reply},
 };
 use crate::{
     certificates::{Evidence, is_signed_by, signer},
@@ -56,16 +56,13 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    /// Unless the protocol `requires_marks`, answers of 0.6.0 count.
-    pub fn start(post: Post, record: Record, requires_marks: bool) -> Self {
+    pub fn start(post: Post, record: Record) -> Self {
         let host = post.host.clone();
         let (orders, ordered) = watch::channel(Orders::default());
         let (found, findings) = watch::channel(Findings { began: host.elapsed(), ..Findings::default() });
-        let mut seed: Nonce = host.random();
-        seed[..NONCE_TAG.len()].copy_from_slice(NONCE_TAG);
+        let seed: Nonce = host.random();
         let (heard, stuck, questions) = Default::default();
-        let mut caller =
-            Caller { post, seed, shown: 0, shown_final: 0, heard, stuck, questions, requires_marks, found };
+        let mut caller = Caller { post, seed, shown: 0, shown_final: 0, heard, stuck, questions, found };
         caller.review();
         host.spawn("roll call", caller.run(record, ordered));
         Self { orders, findings }
@@ -98,7 +95,6 @@ struct Caller {
     /// When each peer last said that it is stuck.
     stuck: BTreeMap<usize, Duration>,
     questions: BTreeMap<PublicKey, Question>,
-    requires_marks: bool,
     found: watch::Sender<Findings>,
 }
 
@@ -189,10 +185,9 @@ impl Caller {
             })
         });
         let Some(call) = call else { return };
-        let old = (!self.requires_marks).then_some(Message::OldCall { nonce: call.nonce });
         let is_down = gate.read(|signer| matches!(signer.trouble(), Some(Trouble::Unreachable(_))));
         let excuse = is_down.then_some(Message::WitnessIsDown);
-        for message in excuse.into_iter().chain([Message::Call(call)]).chain(old) {
+        for message in excuse.into_iter().chain([Message::Call(call)]) {
             link.broadcast(encode(&message).into());
         }
         // On a stalled chain nothing else would bring simplex to the latest view.
@@ -268,30 +263,12 @@ impl Caller {
                     self.questions.insert(peer, Question::Call(call));
                 }
             }
-            Ok(Message::OldCall { nonce }) if !nonce.starts_with(NONCE_TAG) => {
-                attendance.abstains(index);
-                attendance.set_remotely_witnessed(index, false);
-                self.questions.insert(peer, Question::OldCall(nonce));
-            }
             Ok(Message::Reply(reply)) => self.take(peer, index, reply),
-            Ok(Message::Checked(reply)) => self.take_old(peer, index, reply, Some(Standing::Informed)),
-            Ok(Message::Restarted(reply)) => self.take_old(peer, index, reply, None),
-            Ok(Message::Doubtful(reply)) => self.take_old(peer, index, reply, Some(Standing::Unmarked)),
-            Ok(Message::LostRecord) => attendance.said(index, Standing::Unmarked),
             Ok(Message::WitnessIsDown) => attendance.lacks_witness(index),
             Ok(Message::Stopped) => attendance.abstains(index),
             Ok(_) => {}
             Err(_) => tracing::debug!(%peer, "ignored a malformed roll call"),
         }
-    }
-
-    /// 0.6.0 keeps no join numbers, so its answer is never void and needs to acknowledge none.
-    fn take_old(&mut self, peer: PublicKey, index: usize, reply: OldReply, standing: Option<Standing>) {
-        let OldReply { nonce, has_record, is_stuck, evidence } = reply;
-        let standing = if has_record && !self.requires_marks { standing } else { Some(Standing::Unmarked) };
-        let answer = standing.map(|standing| Answer { standing, number: u32::MAX, acknowledged: u32::MAX });
-        let joins = Vec::new();
-        self.take(peer, index, Reply { nonce, answer, is_stuck, has_remote_witness: false, joins, evidence });
     }
 
     fn take(&mut self, peer: PublicKey, index: usize, reply: Reply) {

@@ -1,6 +1,6 @@
 //! What a validator tells those that call the roll, and newcomers that inquire.
 
-use super::wire::{Call, JOINS_AT_ONCE, Message, Nonce, OldReply, Reply};
+use super::wire::{Call, JOINS_AT_ONCE, Message, Nonce, Reply};
 use crate::{
     attendance::Attendance, gate::Gate, network::Link, pacer::Pacer, progress::Progress, protocol::Committee,
 };
@@ -26,7 +26,6 @@ pub struct Post {
 /// A message that gets its reply only after a write to the witness.
 pub enum Question {
     Call(Call),
-    OldCall(Nonce),
     Inquiry(Nonce, Height),
 }
 
@@ -65,14 +64,6 @@ impl Post {
                     joins,
                     evidence: evidence(),
                 })
-            }
-            Question::OldCall(nonce) => {
-                let kind = match (is_informed, is_current) {
-                    (true, true) => Message::Checked,
-                    (true, false) => Message::Restarted,
-                    (false, _) => Message::Doubtful,
-                };
-                kind(OldReply { nonce, has_record: is_informed, is_stuck, evidence: evidence() })
             }
             Question::Inquiry(nonce, end) if is_informed && is_current && sight.reach < end => {
                 Message::TermIsOpen { nonce }

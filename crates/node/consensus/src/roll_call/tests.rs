@@ -1,6 +1,6 @@
 //! How often one validator calls the roll. No peer runs, so a large committee is cheap.
 
-use super::wire::{Call, Message, OldReply, Reply};
+use super::wire::{Call, Message, Reply};
 use crate::{Ancestors, App, Network, Seat, StartingPoint, certificates::Evidence, protocol::tests::founded};
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
@@ -76,17 +76,12 @@ fn among_sixty_the_pause_stays_short() {
 #[test]
 fn a_roll_call_and_its_answers_are_pinned() {
     let nonce = [7; 32];
-    assert_eq!(encode(&Message::OldCall { nonce }), [&[0], &nonce[..]].concat());
-    let answer = || {
-        let (certificates, votes) = ([Some(vec![8]), None, None, None], [None, Some(vec![9])]);
-        let evidence = Box::new(Evidence { certificates, votes, tip: None });
-        OldReply { nonce, has_record: true, is_stuck: false, evidence }
-    };
-    let bytes = [&nonce[..], b"\x01\0", b"\x01\x01\0\0\0\x08\0\0\0", b"\0\x01\x01\0\0\0\x09", b"\0"].concat();
-    for (tag, kind) in (1..).zip([Message::Checked, Message::Restarted, Message::Doubtful]) {
-        assert_eq!(encode(&kind(answer())), [&[tag], &bytes[..]].concat());
-    }
-    assert_eq!(encode(&[Message::LostRecord, Message::Stopped]), [4, 5]);
+    let (certificates, votes) = ([Some(vec![8]), None, None, None], [None, Some(vec![9])]);
+    let bytes = [&b"\x01\x01\0\0\0\x08\0\0\0"[..], b"\0\x01\x01\0\0\0\x09", b"\0"].concat();
+    assert_eq!(encode(&Evidence { certificates, votes, tip: None }), bytes);
+    assert_eq!(encode(&Message::Inquiry { nonce, end: 9 }), encode(&(6u8, nonce, 9u64)));
+    assert_eq!(encode(&Message::TermIsOpen { nonce }), encode(&(7u8, nonce)));
+    assert_eq!(encode(&[Message::Stopped, Message::WitnessIsDown]), [5, 10]);
 }
 
 #[test]
@@ -116,8 +111,8 @@ fn a_call_with_a_mark_and_its_reply_are_pinned() {
     assert_eq!(encode(&Message::Reply(reply)), encode(&bytes));
 }
 
-/// Starts one of four validators with no mark, among peers that answer each call of 0.6.0 with `kind`.
-fn standing_among_0_6_0(kind: fn(OldReply) -> Message, has_record: bool, requires_marks: bool) -> Standing {
+/// Starts one of four validators with no mark, among peers that answer each call as 0.6.0 would, with this `tag`.
+fn standing_among_0_6_0(tag: u8, has_record: bool) -> Standing {
     let (keys, genesis) = founded(4);
     let first: Header = borsh::BorshDeserialize::deserialize_reader(&mut std::io::repeat(0)).unwrap();
     sim::run(1, |sim| async move {
@@ -132,20 +127,18 @@ fn standing_among_0_6_0(kind: fn(OldReply) -> Message, has_record: bool, require
             );
         }
         let seat = Seat::new(networks[0].committee().clone(), StartingPoint::Anchor(first));
-        networks[0].vote(Arc::new(Idle), Seat { requires_marks, ..seat }).await.unwrap().unwrap().caught_up();
+        networks[0].vote(Arc::new(Idle), seat).await.unwrap().unwrap().caught_up();
         let mut standing = None;
         for _ in 0..100 {
             sim.host().sleep(Duration::from_millis(50)).await;
             for link in networks[1..].iter().map(|network| &network.roll_call) {
                 while let Some((caller, message)) = link.try_recv() {
-                    match borsh::from_slice(&message).unwrap() {
-                        Message::OldCall { nonce } => {
-                            let reply =
-                                OldReply { nonce, has_record, is_stuck: false, evidence: Box::default() };
-                            link.send(caller, encode(&kind(reply)).into());
-                        }
-                        Message::Call(call) => standing = Some(call.standing),
-                        _ => {}
+                    if let Message::Call(call) = borsh::from_slice(&message).unwrap() {
+                        standing = Some(call.standing);
+                        link.send(
+                            caller,
+                            encode(&(tag, call.nonce, has_record, false, Evidence::default())).into(),
+                        );
                     }
                 }
             }
@@ -155,10 +148,8 @@ fn standing_among_0_6_0(kind: fn(OldReply) -> Message, has_record: bool, require
 }
 
 #[test]
-fn only_checked_answers_of_0_6_0_allow_a_join_and_none_does_under_protocol_4() {
-    assert_eq!(standing_among_0_6_0(Message::Checked, true, false), Standing::Joining);
-    assert_eq!(standing_among_0_6_0(Message::Checked, true, true), Standing::Unmarked);
-    assert_eq!(standing_among_0_6_0(Message::Checked, false, false), Standing::Unmarked);
-    assert_eq!(standing_among_0_6_0(Message::Restarted, true, false), Standing::Unmarked);
-    assert_eq!(standing_among_0_6_0(Message::Doubtful, true, false), Standing::Unmarked);
+fn no_answer_of_0_6_0_allows_a_join() {
+    for (tag, has_record) in [(1, true), (1, false), (2, true), (3, true)] {
+        assert_eq!(standing_among_0_6_0(tag, has_record), Standing::Unmarked);
+    }
 }

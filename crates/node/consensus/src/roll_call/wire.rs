@@ -7,26 +7,16 @@ use stepwise_types::{Height, PublicKey};
 
 pub type Nonce = [u8; 32];
 
-/// Starts the nonce of a validator that keeps a mark. It also calls in the way of 0.6.0, which only 0.6.0 answers.
-pub const NONCE_TAG: &[u8; 8] = b"\xffmarked\xff";
-
 /// The most joins in one reply, at 100 bytes each. The next call brings the rest.
 pub const JOINS_AT_ONCE: usize = 128;
 
+/// The tags below 5 are those of releases that keep no mark, whose calls and answers count for nothing.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Message {
-    /// The call of 0.6.0.
-    OldCall {
-        nonce: Nonce,
-    },
-    /// Its three answers: from a validator that a quorum has answered, that has just restarted, or whose disk may be old.
-    Checked(OldReply),
-    Restarted(OldReply),
-    Doubtful(OldReply),
-    /// From a validator of 0.6.0 whose record does not cover the present view.
-    LostRecord,
     /// From a validator that has stopped signing.
-    Stopped,
+    Stopped = 5,
     /// From a newcomer, which expects the term to end at this height.
     Inquiry {
         nonce: Nonce,
@@ -64,13 +54,5 @@ pub struct Reply {
     pub has_remote_witness: bool,
     /// The joins with higher numbers than the call's.
     pub joins: Vec<(PublicKey, Join)>,
-    pub evidence: Box<Evidence>,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct OldReply {
-    pub nonce: Nonce,
-    pub has_record: bool,
-    pub is_stuck: bool,
     pub evidence: Box<Evidence>,
 }

@@ -235,7 +235,6 @@ impl Toy {
             last_height: Arc::new(move || ending.last_height()),
             kept: kept.iter().map(|block| (block.header.hash(), Some(block.clone()))).collect(),
             is_named: committee.term().recoveries > 0 && is_new,
-            requires_marks: false,
         };
         network.vote(toy, seat).await.unwrap()
     }

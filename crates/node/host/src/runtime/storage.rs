@@ -65,11 +65,6 @@ impl Context {
         Ok(self)
     }
 
-    /// Turns the pack in `partition` into plain partitions.
-    pub async fn unpack(&self, partition: &str) -> Result<(), Error> {
-        Pack::unpack(self, partition).await
-    }
-
     /// Opens a file that is in no pack.
     pub(super) async fn open_plain(&self, partition: &str, name: &[u8]) -> Result<(Blob, u64), Error> {
         let (file, size) = match &self.backend {

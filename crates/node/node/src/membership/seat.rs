@@ -132,7 +132,6 @@ impl Seating {
                 params: Arc::new(move || heads.patient_params(&env)),
                 kept: self.files.kept_blocks(tenure),
                 is_named: self.testifier.is_named(tenure),
-                requires_marks: self.life.state().is_some_and(|state| state.system().rules().requires_marks),
             };
             network.vote(Arc::new(app), seat).await.map_err(|error| Error::Fault(error.to_string()))?
         } else {

@@ -42,39 +42,15 @@ pub async fn present(nodes: &Nodes) -> Result<Governance, Error> {
 
 /// The same, of this block or a later one.
 pub(super) async fn present_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
-    let first_served = &Mutex::new(BTreeMap::new());
     let ask = async |nodes: Nodes| {
         let ask = async |client: Client| {
-            let tip = confirmed_tip(&nodes.on_chain(&client), first_served).await?;
+            let tip = nodes.on_chain(&client).ask_tip(MAX_HOPS).await?;
             own_view(&nodes, &client, height.max(tip)).await
         };
         // The witnesses must show one height, or a liar among them could lower it.
         witnessed(&nodes, ask, |view| (view.height, shared(view))).await
     };
     nodes.seconded(None, ask, |_| true).await
-}
-
-/// A node of 0.6.0 cannot ask its peers for a client. But it stops serving once it has not reached their tip for a while.
-async fn confirmed_tip(
-    client: &Client,
-    first_served: &Mutex<BTreeMap<String, Instant>>,
-) -> Result<Height, Error> {
-    match client.ask_tip(MAX_HOPS).await {
-        Err(error) if error.is(Cause::NotFound) => {}
-        tip => return tip,
-    }
-    let (asked, url) = (Instant::now(), client.url());
-    let Status { height, block_time_ms, .. } = client.status().await?;
-    let first =
-        *first_served.lock().expect("it never panics").entry(url.to_owned()).or_insert_with(Instant::now);
-    let needed = tip_lifetime(Duration::from_millis(block_time_ms.min(u32::MAX.into())));
-    if asked.saturating_duration_since(first) <= needed {
-        return Err(not_yet(format!(
-            "{url} runs 0.6.0, and takes {} s to show that it is up to date",
-            needed.as_secs()
-        )));
-    }
-    Ok(height)
 }
 
 async fn witnessed<F, K: PartialEq>(

@@ -94,17 +94,6 @@ impl Pack {
         })
     }
 
-    /// Turns the pack in `partition` back into plain partitions.
-    pub async fn unpack(context: &Context, partition: &str) -> Result<(), Error> {
-        for (plain, files) in Slots::open(context.child("slots"), partition).await?.1 {
-            for (name, content) in files {
-                let (file, _) = context.open_plain(&plain, &name).await?;
-                file.write_at(0, content.read(0, content.size as usize).await?, WriteOptions::SYNC).await?;
-            }
-        }
-        context.remove(partition, None).await
-    }
-
     /// Opens a file, or makes it. All that can be read from it is durable.
     pub async fn file(self: &Arc<Self>, partition: &str, name: &[u8]) -> Result<(Packed, u64), Error> {
         let file = self

@@ -108,14 +108,11 @@ fn files_that_are_synced_together_share_a_frame_and_a_removed_one_can_still_be_r
 }
 
 #[test]
-fn plain_partitions_of_an_earlier_release_move_in_and_out() {
+fn plain_partitions_of_an_earlier_release_move_in() {
     on_disk(0, async |plain| {
         plain.open("old", &[7]).await.unwrap().0.write_at(0, vec![5; 9], WriteOptions::SYNC).await.unwrap();
         drop(packed(plain).await);
         assert_eq!(plain.partitions().unwrap(), ["pack"]);
         assert_eq!(read(&packed(plain).await, "old", 7).await, [5; 9]);
-        plain.unpack("pack").await.unwrap();
-        assert_eq!(plain.partitions().unwrap(), ["old"]);
-        assert_eq!(read(plain, "old", 7).await, [5; 9]);
     });
 }
