@@ -1,10 +1,10 @@
 //! What a node is given at its start, and the terms of its next block.
 
-use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::Storage;
 use stepwise_host::Host;
 use stepwise_types::{Genesis, Hash, Names, Params, PublicKey};
+use tokio::sync::watch;
 
 /// The free space without which a node does not start.
 pub const MIN_FREE_BYTES: u64 = 64 << 20;
@@ -22,16 +22,27 @@ pub struct Env {
     pub storage: Storage,
     pub names: Arc<Names>,
     /// Those of the latest durable state, or the genesis document's until there is one. Only `Life` sets them.
-    pub params: Mutex<Params>,
+    pub params: watch::Sender<Params>,
 }
 
 impl Env {
     pub fn params(&self) -> Params {
-        *self.params.lock()
+        *self.params.borrow()
     }
 
     pub fn block_time(&self) -> Duration {
         self.params().block_time()
+    }
+
+    /// Sleeps for a `time` that was derived from the block time, or until that changes.
+    pub async fn rest(&self, time: Duration) {
+        self.host.timeout(time, self.new_block_time()).await;
+    }
+
+    /// Waits until the block time changes.
+    pub async fn new_block_time(&self) {
+        let before = self.block_time();
+        let _ = self.params.subscribe().wait_for(|params| params.block_time() != before).await;
     }
 
     /// How often the node's loops look for work.

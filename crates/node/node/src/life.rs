@@ -164,7 +164,7 @@ impl Life {
     fn replace_state(&self, state: Option<State>, event: Event) -> Option<State> {
         let mut owned = self.owned.lock();
         if let Some(params) = state.as_ref().map(State::params) {
-            *self.env.params.lock() = *params;
+            self.env.params.send_if_modified(|known| std::mem::replace(known, *params) != *params);
             self.step(&mut owned, Event::BlockTime(params.block_time()));
         }
         let previous = mem::replace(&mut owned.state, state);

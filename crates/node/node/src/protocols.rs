@@ -94,7 +94,7 @@ impl Protocols {
             for peer in due {
                 link.send(peer, Adverts::own().into());
             }
-            self.env.host.sleep(self.env.block_time() / 4).await;
+            self.env.rest(self.env.block_time() / 4).await;
         }
     }
 }

@@ -45,7 +45,7 @@ impl Coverages {
     /// Tells the peers while the upgrade is pending. A large network does that less often.
     pub async fn tell(&self, link: &Link) -> Infallible {
         loop {
-            self.env.host.sleep(self.env.block_time() * (1 + self.life.validators() as u32 / 20)).await;
+            self.env.rest(self.env.block_time() * (1 + self.life.validators() as u32 / 20)).await;
             let pending = self.life.state().and_then(|state| Some(state.system().pending.as_ref()?.sequence));
             if let Some(said) = self.own.lock().filter(|said| Some(said.0) == pending) {
                 link.broadcast(encode(&(TAG, said)).into());

@@ -49,7 +49,10 @@ impl Laggards {
             self.lags.lock().retain(|peer, _| connected.contains(peer));
             due.retain(|peer, at| connected.contains(peer) || *at == Duration::MAX);
             for peer in connected {
-                if due.get(&peer).is_none_or(|at| *at <= self.env.host.elapsed()) {
+                // A time that is over a period away was set while blocks were longer.
+                let now = self.env.host.elapsed();
+                if due.get(&peer).is_none_or(|at| *at <= now || (*at > now + period && *at != Duration::MAX))
+                {
                     due.insert(peer, Duration::MAX);
                     asking.push(async move { (peer, self.ask_lag(exchange, peer, period).await) });
                 }
@@ -82,7 +85,7 @@ impl Laggards {
         let wait = async {
             let start = height_of(exchange, peer).await?.max(ours);
             loop {
-                self.env.host.sleep(self.env.block_time() / 4).await;
+                self.env.rest(self.env.block_time() / 4).await;
                 if height_of(exchange, peer).await? > start {
                     return Some(());
                 }

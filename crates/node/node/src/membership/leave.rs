@@ -161,9 +161,13 @@ impl Leave {
         loop {
             self.answers(&self.candidates()).await;
             let period = peer_period(self.env.block_time(), self.life.validators());
-            self.env.host.sleep(period / 50).await;
+            self.env.rest(period / 50).await;
             let rest = if self.standing().may_stop { period } else { period / 5 };
-            self.env.host.timeout(rest, self.news.notified()).await;
+            tokio::select! {
+                biased;
+                () = self.news.notified() => {}
+                () = self.env.rest(rest) => {}
+            }
         }
     }
 

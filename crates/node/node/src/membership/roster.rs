@@ -69,7 +69,7 @@ impl Roster {
             {
                 tracing::warn!(%error, "could not store the validators' addresses");
                 changes.mark_changed();
-                self.env.host.sleep(stale_after(self.env.block_time())).await;
+                self.env.rest(stale_after(self.env.block_time())).await;
             }
         }
     }

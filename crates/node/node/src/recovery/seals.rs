@@ -89,7 +89,7 @@ impl Seals {
         };
         let pass_on = async {
             loop {
-                self.env.host.sleep(self.env.block_time()).await;
+                self.env.rest(self.env.block_time()).await;
                 if let Some(dispute) = self.dispute().await {
                     peers.pass_on(&dispute).await;
                 }
@@ -106,7 +106,7 @@ impl Seals {
         let age = async {
             loop {
                 let held = data.sealed();
-                self.env.host.sleep(self.env.block_time()).await;
+                self.env.rest(self.env.block_time()).await;
                 *aged.lock() = held;
             }
         };

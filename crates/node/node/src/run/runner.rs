@@ -116,7 +116,7 @@ impl Runner {
                 self.life.stop_for(error);
                 write_record(&*self.env.storage.home, halt());
             }
-            self.env.host.sleep(2 * self.env.block_time()).await;
+            self.env.rest(2 * self.env.block_time()).await;
         }
         std::future::pending().await
     }
@@ -128,7 +128,7 @@ impl Runner {
         let compare = async {
             for _ in 1..COMPARISONS {
                 match peers.differences_at(ours.tree(), ours.height(), LISTED_DIFFERENCES).await {
-                    Err(Error::Retry(_)) => self.env.host.sleep(self.env.block_time() / 2).await,
+                    Err(Error::Retry(_)) => self.env.rest(self.env.block_time() / 2).await,
                     result => return result,
                 }
             }

@@ -205,7 +205,7 @@ impl CatchUp {
     async fn watch_terms(&self, data: &Data, peers: &Peers) -> Result<Infallible> {
         loop {
             let before = self.life.height();
-            self.env.host.sleep(2 * self.env.block_time()).await;
+            self.env.rest(2 * self.env.block_time()).await;
             if self.life.height() == before {
                 self.recoveries.hear_of_terms(peers).await?;
                 self.stranded.check(peers).await?;

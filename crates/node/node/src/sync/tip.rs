@@ -130,18 +130,20 @@ impl Tips {
     pub async fn watch(self: &Arc<Self>, peers: &Peers) -> Infallible {
         let peers = &Arc::new(peers.clone());
         *self.peers.lock() = Arc::downgrade(peers);
-        let block_time = self.env.block_time();
-        let period = if self.env.identity.is_some() { tip_period(block_time) } else { block_time };
+        let period = || match self.env.identity {
+            Some(_) => tip_period(self.env.block_time()),
+            None => self.env.block_time(),
+        };
         let (mut asked, mut quiet_since) = (self.env.host.elapsed(), self.env.host.elapsed());
         loop {
-            self.env.host.sleep((asked + period).saturating_sub(self.env.host.elapsed())).await;
+            self.env.rest((asked + period()).saturating_sub(self.env.host.elapsed())).await;
             asked = self.env.host.elapsed();
             while let Err(wait) = self.ask(peers).await {
-                if self.env.host.elapsed() > quiet_since + stale_after(block_time) {
+                if self.env.host.elapsed() > quiet_since + stale_after(self.env.block_time()) {
                     tracing::warn!("waiting: {wait}");
                     quiet_since = self.env.host.elapsed();
                 }
-                self.env.host.sleep(self.life.retry_pause().max(period / 5)).await;
+                self.env.rest(self.life.retry_pause().max(period() / 5)).await;
             }
             quiet_since = self.env.host.elapsed();
         }
@@ -151,7 +153,7 @@ impl Tips {
     pub async fn survey_upstream(&self, peers: &Peers, count: usize) -> Infallible {
         if count > 1 {
             while peers.survey().await.map_err(|error| self.life.stop_for(error)).is_ok() {
-                self.env.host.sleep(self.env.block_time()).await;
+                self.env.rest(self.env.block_time()).await;
             }
         }
         std::future::pending().await

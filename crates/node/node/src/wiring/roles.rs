@@ -122,6 +122,7 @@ async fn validate(
             tokio::select! {
                 biased;
                 _ = is_seated.changed() => {}
+                () = parts.env.new_block_time() => {}
                 result = parts.catch_up.keep_up(&data, contacts.peers, patience) => break result,
             }
         }
