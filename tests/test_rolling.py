@@ -69,9 +69,9 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
                 assert "have not said that they have protocol 5" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
-            # The changelog's step for a home that is to stay open.
-            (home / "config.toml").write_text("api_open = true\n" + (home / "config.toml").read_text())
-            stack.enter_context(running([PROGRAM, "node", "--home", home], tmp_path / f"new{index}.log"))
+            node_command = [PROGRAM, "node", "--home", home]
+            still_open = os.environ | {"STEPWISE_API_OPEN": "true"}
+            stack.enter_context(running(node_command, tmp_path / f"new{index}.log", env=still_open))
             eventually("it to be ready", lambda node=node: fetch(f"{node['api']}/readyz"))
             rolled = status_when("its status", lambda it: it["protocol"] == first, index)["height"]
             status_when("more blocks", lambda it, rolled=rolled: it["height"] > rolled + 4, index)
