@@ -221,6 +221,11 @@ impl Node {
         self.0.leave.lacks_seat()
     }
 
+    /// Notes that this node has just served a validator as its witness, so that the two count as stopping together.
+    pub fn has_witnessed(&self, ward: PublicKey) {
+        self.0.leave.has_witnessed(ward);
+    }
+
     /// Whether the chain can spare this validator, by what the others said last.
     pub fn standing(&self) -> Staying {
         self.0.leave.standing()

@@ -77,8 +77,10 @@ pub fn with_verdict(
     };
     let present = count(false, &|key| absent.has(key));
     let leave = match reason {
-        _ if health.identity.is_none() => Leave::yes("a follower does not vote"),
-        Some(reason) if is_in_question(app, health, absent) => Leave { may_stop, reason },
+        None if health.identity.is_none() => Leave::yes("a follower does not vote"),
+        Some(reason) if health.identity.is_none() || is_in_question(app, health, absent) => {
+            Leave { may_stop, reason }
+        }
         _ if !absent.is_known() => Leave::no("it cannot tell yet who votes"),
         // No block comes, so the validators that are up cannot show that they apply one.
         _ if !may_stop && present.voting < present.quorum => Leave::no(present.to_string()),

@@ -29,6 +29,7 @@ pub struct Desk {
     home: PathBuf,
     memory: Memory,
     is_validator: IsValidator,
+    on_service: Box<dyn Fn(PublicKey) + Send + Sync>,
     custody: Option<Arc<Custody>>,
     /// Opened by the first request, since most nodes are nobody's witness.
     keeper: Mutex<Option<Keeper>>,
@@ -65,9 +66,15 @@ impl Desk {
             home: home.to_owned(),
             memory,
             is_validator: Box::new(is_validator),
+            on_service: Box::new(drop),
             custody,
             keeper: Mutex::default(),
         }
+    }
+
+    /// Has `hear` told of each validator whose mark it stores.
+    pub fn telling(self, hear: impl Fn(PublicKey) + Send + Sync + 'static) -> Self {
+        Self { on_service: Box::new(hear), ..self }
     }
 
     /// Answers the body of a request.
@@ -116,6 +123,7 @@ impl Desk {
                 }
                 challenge = Hash(rand::random());
                 keeper.marks.insert(name, (swap.new.clone(), challenge));
+                swap.new.iter().for_each(|_| (self.on_service)(keep.owner.identity));
                 Outcome::Swapped
             }
         };

@@ -15,12 +15,13 @@ pub fn desk(
     node: &Node,
     custody: Option<Arc<Custody>>,
 ) -> anyhow::Result<stepwise_server::Desk> {
-    let node = node.clone();
+    let (node, told) = (node.clone(), node.clone());
     let desk = Desk::new(home.dir(), Memory::of(home.dir())?, custody, move |chain_id, identity| {
         let is_founder = node.genesis().validators.iter().any(|it| it.identity == identity);
         let has_seat = node.epochs().is_ok_and(|it| it.latest().committee.members().contains(&identity));
         chain_id == node.chain_id() && (is_founder || has_seat)
-    });
+    })
+    .telling(move |ward| told.has_witnessed(ward));
     Ok(Arc::new(move |body| desk.answer(body)))
 }
 

@@ -257,8 +257,8 @@ impl NodeStatus {
     /// Whether the node may stop. The page, the commands and the metrics all show this.
     pub fn verdict(&self) -> Leave {
         match (&self.leave, &self.voters) {
-            _ if self.identity.is_none() => Leave::yes("a follower does not vote"),
             (Some(leave), _) => leave.clone(),
+            _ if self.identity.is_none() => Leave::yes("a follower does not vote"),
             _ if self.condition == Condition::Halted => Leave::yes("it has halted, and does not vote"),
             (_, Some(voters)) => Leave { may_stop: voters.may_stop, reason: voters.to_string() },
             (_, None) => Leave::no("it cannot tell yet who votes"),

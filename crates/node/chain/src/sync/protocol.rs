@@ -132,6 +132,8 @@ pub enum Request {
     StaysAmong(Hash),
     /// The same as [`Request::Show`], for a peer that lacks these recoveries, which lead to the seal's term.
     ShowAfter(Vec<Handover>, Box<Sealed>),
+    /// The validators that stop with the peer, if it has leave and is their witness. The answer is [`Response::Stays`].
+    LeavesWith,
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.

@@ -50,6 +50,7 @@ impl Server {
             | Request::Stays
             | Request::StaysAmong(_)
             | Request::Leaving
+            | Request::LeavesWith
             | Request::ShowAfter(..)
             | Request::Show(_) => Ok(Response::Unavailable),
             Request::FirstCode => Ok(state

@@ -69,6 +69,7 @@ fn requests() {
         (Request::Proposal(stepwise_chain::ProposalPart::Blocks, 2), "0a0102000000"),
         (Request::Stays, "0b"),
         (Request::Leaving, "0d"),
+        (Request::LeavesWith, "10"),
         (Request::StaysAmong(Hash([1; 32])), &format!("0e{}", "01".repeat(32))),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];

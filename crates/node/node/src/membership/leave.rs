@@ -5,6 +5,8 @@
 //!
 //! One function, `judge`, gives every verdict: on the peers' latest answers for display, and on new ones for a leave.
 //!
+//! A validator stops voting when its witness stops. So the *wards* whose marks a node holds leave with it.
+//!
 //! The same goes for the roster and the protocol that a pending change would bring. A change that is authorized only after
 //! the leave cannot count on the validator either, since one that has leave reports ready for neither.
 
@@ -32,7 +34,12 @@ use std::{
 use stepwise_chain::{Request, Response};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_types::{Epoch, Hash, PublicKey, api::LEAVE_SECONDS, lag::peer_period, quorum};
+use stepwise_types::{
+    Epoch, Hash, PublicKey,
+    api::LEAVE_SECONDS,
+    lag::{peer_period, stale_after},
+    quorum,
+};
 use tokio::sync::Notify;
 
 /// The time that a peer has for a question.
@@ -76,6 +83,8 @@ pub struct Leave {
     latest: Mutex<Answers>,
     /// Tells that a peer has got leave.
     news: Notify,
+    /// When this node last served each validator as its witness.
+    witnessed: Mutex<BTreeMap<PublicKey, Duration>>,
 }
 
 impl Leave {
@@ -99,6 +108,7 @@ impl Leave {
             until: Mutex::default(),
             latest: Mutex::default(),
             news: Notify::new(),
+            witnessed: Mutex::default(),
         }
     }
 
@@ -107,11 +117,40 @@ impl Leave {
         self.exchange.get_or_init(|| exchange);
     }
 
+    /// Notes that this node has just served a validator as its witness.
+    pub fn has_witnessed(&self, ward: PublicKey) {
+        self.witnessed.lock().insert(ward, self.env.host.elapsed());
+    }
+
+    /// The running validators whose witness this node is.
+    fn wards(&self) -> Vec<PublicKey> {
+        let (mut witnessed, lately) = (self.witnessed.lock(), stale_after(self.env.block_time()));
+        witnessed.retain(|_, at| self.env.host.elapsed() < *at + lately);
+        witnessed.keys().copied().collect()
+    }
+
+    /// The answer to [`Request::LeavesWith`].
+    pub fn leaves_with(&self) -> Vec<PublicKey> {
+        self.leaving().map(|_| self.wards()).unwrap_or_default()
+    }
+
+    /// The wards of those of these peers that have leave. They do not know of it themselves.
+    async fn leaving_with(&self, peers: impl Iterator<Item = PublicKey>) -> BTreeSet<PublicKey> {
+        let ask = async |peer| {
+            let source = self.exchange.get()?.source(peer);
+            match self.env.host.timeout(PATIENCE, source.ask(Request::LeavesWith)).await?.ok()? {
+                Response::Stays(wards) => Some(wards),
+                _ => None,
+            }
+        };
+        join_all(peers.map(ask)).await.into_iter().flatten().flatten().collect()
+    }
+
     /// Gives [`Self::staying`]. After a yes, this validator has leave to stop for [`LEAVE_SECONDS`], in which no other
     /// counts on it.
     pub async fn ask(&self) -> Staying {
         let _asking = self.asking.lock().await;
-        let until = self.env.host.elapsed() + 3 * PATIENCE + PROGRESS_BLOCKS * self.env.block_time() + LASTS;
+        let until = self.env.host.elapsed() + 4 * PATIENCE + PROGRESS_BLOCKS * self.env.block_time() + LASTS;
         let earlier = std::mem::replace(&mut *self.until.lock(), until);
         let staying = self.staying().await;
         *self.until.lock() = if staying.may_stop { self.env.host.elapsed() + LASTS } else { earlier };
@@ -139,7 +178,11 @@ impl Leave {
 
     /// Asks the other validators whether they stay, and counts only those that then apply another block.
     pub async fn staying(&self) -> Staying {
-        let mut answers = self.answers(&self.candidates()).await;
+        let mut others = self.candidates();
+        let mut answers = self.answers(&others).await;
+        others.retain(|peer| !answers.contains_key(peer));
+        let wards = self.leaving_with(others.into_iter()).await;
+        answers.retain(|peer, _| !wards.contains(peer));
         if let Some(exchange) = self.exchange.get().filter(|_| self.judge(&answers).may_stop) {
             let patience = PATIENCE + PROGRESS_BLOCKS * self.env.block_time();
             let progress = answers.keys().map(|peer| self.laggards.advances(exchange, *peer, patience));
@@ -202,8 +245,25 @@ impl Leave {
         matches!(self.life.serving(), Err(Unavailable::Halted(_)))
     }
 
-    /// Whether the chain can spare this validator, if exactly these peers stay.
+    /// Whether the chain can spare this node and its wards, if these peers say that they stay.
     fn judge(&self, answers: &Answers) -> Staying {
+        let (wards, mut answers) = (self.wards(), answers.clone());
+        answers.retain(|peer, _| !wards.contains(peer));
+        let staying = self.judge_among(&answers);
+        // A yes that counted no voters says nothing about the wards.
+        if wards.is_empty() || staying.may_stop && staying.voters.len() >= quorum(self.life.validators()) {
+            return staying;
+        }
+        let names = Vec::from_iter(wards.iter().map(|ward| self.env.names.of(ward).to_string())).join(", ");
+        let reason = format!(
+            "it is the witness of {names}, which cannot vote without it. First stop each of them with leave of its \
+             own, or give it another witness"
+        );
+        Staying { may_stop: false, reason: Some(reason), ..staying }
+    }
+
+    /// Whether the chain can spare this validator, if exactly these peers stay.
+    fn judge_among(&self, answers: &Answers) -> Staying {
         // It needs the leave all the same, since most halts end by themselves.
         if self.is_halted() {
             let reason = Some("it has halted, and does not vote".to_owned());

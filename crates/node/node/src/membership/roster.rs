@@ -122,9 +122,13 @@ impl Roster {
                 }
                 let has_seat = epoch.has_validator(&keys.identity.public());
                 if let Some((sequence, next)) = change.zip(next).filter(|_| self.life.keeps_up()) {
-                    let may_be_ready = has_seat
-                        || next.has_validator(&keys.identity.public())
-                            && self.stand_by(contacts.network, &mut candidacy, &state, &next).await;
+                    let may_be_ready = match has_seat {
+                        true => self.voting.is_dependable(),
+                        false => {
+                            next.has_validator(&keys.identity.public())
+                                && self.stand_by(contacts.network, &mut candidacy, &state, &next).await
+                        }
+                    };
                     let obstacle = match &obstacle {
                         None if is_awaited(&state, keys) => {
                             self.preparation.roster_obstacle(&state, &next, has_seat).await

@@ -48,6 +48,7 @@ impl Answerer {
         }
         let answer = move |this: &Arc<Self>| match request {
             Request::Stays => Response::Stays(this.leave.stays()),
+            Request::LeavesWith => Response::Stays(this.leave.leaves_with()),
             Request::StaysAmong(hash) => {
                 this.leave.stays_among(hash).map_or(Response::Unavailable, Response::Reach)
             }
