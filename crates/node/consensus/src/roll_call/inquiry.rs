@@ -26,6 +26,13 @@ impl Inquiry {
         &self.committee
     }
 
+    /// Whether more than f validators have shown that their consensus runs. Every quorum has one of them, so they hold
+    /// each block that the term may still need. Each call asks the rest.
+    pub fn has_keepers(&mut self) -> bool {
+        self.is_term_open(Height::MAX);
+        self.assured_by.len() > self.committee.members().len() - self.committee.quorum()
+    }
+
     /// Whether a quorum has ruled out, since the inquiry began, that the term's last block was notarized. Until then,
     /// each call asks the rest.
     pub(crate) fn is_term_open(&mut self, end: Height) -> bool {

@@ -15,8 +15,8 @@ pub struct Cure {
 }
 
 impl Cure {
-    /// Discards nothing until the chain has moved without this validator. The panics may have a cause
-    /// that all validators share, and the chain could never restart if all of them discarded.
+    /// Discards nothing until the chain has moved without this validator, or enough others keep its blocks. The panics
+    /// may have a cause that all validators share, and the chain could never restart if all of them discarded.
     pub async fn cure(&self, network: &Network, data: &Data, failed_runs: u32) -> Result<()> {
         let failed_runs = FailedRuns(failed_runs);
         self.testifier.set_keeps_failing(failed_runs.recovery_wait().is_some());
@@ -34,9 +34,16 @@ impl Cure {
                 self.await_recovery(network, data, wait).await;
             }
         };
+        let dispensable = async {
+            tokio::select! {
+                biased;
+                () = self.see_new_blocks(data) => {}
+                () = self.find_keepers(network, data) => {}
+            }
+        };
         let cured = tokio::select! {
             biased;
-            () = self.see_new_blocks(data) => {
+            () = dispensable => {
                 tracing::warn!(?what, "discarding consensus storage");
                 network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
             }
@@ -44,6 +51,19 @@ impl Cure {
         };
         self.testifier.set_recorded(None);
         cured
+    }
+
+    /// Waits until the validators whose consensus works hold every recent block.
+    async fn find_keepers(&self, network: &Network, data: &Data) {
+        let committee = || data.epochs().latest().committee.clone();
+        self.life.follow_a_while().await;
+        let mut inquiry = network.inquire(&committee());
+        while !inquiry.has_keepers() {
+            self.env.host.sleep(self.life.retry_pause()).await;
+            if committee().id() != inquiry.committee().id() {
+                inquiry = network.inquire(&committee());
+            }
+        }
     }
 
     /// Waits for blocks that were made after this call. Older ones can come at any time, on a stalled chain too.
