@@ -36,14 +36,15 @@ impl Cure {
         };
         let dispensable = async {
             tokio::select! {
-                biased;
-                () = self.see_new_blocks(data) => {}
-                () = self.find_keepers(network, data) => {}
-            }
+                            biased;
+                            () = self.see_new_blocks(data) => what,
+            // Without a mark, only its vote record can bring it back to a stalled chain.
+            () = self.find_keepers(network, data) => if network.has_mark() { what } else { Discard::Blocks },
+                        }
         };
         let cured = tokio::select! {
             biased;
-            () = dispensable => {
+            what = dispensable => {
                 tracing::warn!(?what, "discarding consensus storage");
                 network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
             }
@@ -56,7 +57,6 @@ impl Cure {
     /// Waits until the validators whose consensus works hold every recent block.
     async fn find_keepers(&self, network: &Network, data: &Data) {
         let committee = || data.epochs().latest().committee.clone();
-        self.life.follow_a_while().await;
         let mut inquiry = network.inquire(&committee());
         while !inquiry.has_keepers() {
             self.env.host.sleep(self.life.retry_pause()).await;

@@ -84,3 +84,22 @@ fn a_leader_that_takes_over_from_a_silent_one_holds_every_waiting_payment() {
         cluster.settle(&ALL).await;
     });
 }
+
+#[test]
+fn nodes_serve_without_a_break_after_blocks_get_shorter_or_longer() {
+    for (before, after) in [(60_000, 1000), (1000, 30_000)] {
+        simulate_on(Protocol::newest(), 4, 3, async |cluster| {
+            change(cluster, before).await;
+            cluster.crash(3).await;
+            cluster.start(3).await;
+            cluster.all_vote(&ALL).await;
+            let height = change(cluster, after).await;
+            cluster.reach(height + 1, &ALL).await;
+            for second in 0..120 {
+                cluster.pass(Duration::from_secs(1)).await;
+                let refusals = ALL.map(|index| cluster.node(index).serving().err());
+                assert!(refusals.iter().all(Option::is_none), "after {second} s: {refusals:?}");
+            }
+        });
+    }
+}

@@ -368,3 +368,20 @@ fn ruined_consensus_storage_is_discarded_once_the_chain_moves_without_it() {
         cluster.reach(cluster.height(1).unwrap() + 2, &[1, 2, 3]).await;
     });
 }
+
+#[test]
+fn two_of_four_mend_ruined_consensus_storage_although_the_chain_needs_them() {
+    simulate(16, async |cluster| {
+        cluster.traffic(3, ALL).await;
+        cluster.crash_all(&[2, 3]).await;
+        for site in &mut cluster.sites[2..] {
+            let mut image = site.machine.disk_image();
+            (0..500).for_each(|seed| image.damage(seed));
+            site.machine.restore_disk(&image);
+            site.failed_runs = 4;
+        }
+        cluster.start_all(&[2, 3]).await;
+        cluster.reach(cluster.held(0) + 4, ALL).await;
+        cluster.all_vote(ALL).await;
+    });
+}

@@ -1,0 +1,70 @@
+"""A validator votes only while its witness runs, and whatever counts votes knows that."""
+
+import json
+
+import pytest
+from harness import Devnet, eventually, follower, stop
+from test_witness import Machines, goes_on, node
+
+
+def give_witness(devnet, machines, index, url):
+    home = devnet.homes[index]
+    stop(home)
+    (home / "config.toml").write_text(f'witness = "{url}"\n' + (home / "config.toml").read_text())
+    machines.start(home)
+    goes_on(devnet.apis)
+
+
+def start_follower(devnet, machines):
+    home = devnet.folder / "follower"
+    url = f"http://{follower(devnet, home)}"
+    machines.start(home)
+    eventually("the follower", lambda: node(url).get("condition") == "serving")
+    return home, url
+
+
+def leave(machines, home):
+    ended = machines.node("may-stop", home)
+    verdict = json.loads(ended.stdout)
+    assert verdict["may_stop"] == (ended.returncode == 0)
+    return verdict
+
+
+@pytest.mark.parametrize("kind", ["validator", "follower"])
+def test_a_witness_gets_no_leave_while_the_chain_may_need_its_ward(tmp_path, kind):
+    with Devnet(tmp_path, accounts=50) as devnet, Machines(tmp_path) as machines:
+        home, url = devnet.homes[1], devnet.apis[1]
+        if kind == "follower":
+            home, url = start_follower(devnet, machines)
+        give_witness(devnet, machines, 2, url)
+
+        def is_refused():
+            verdict = leave(machines, home)
+            assert not verdict["may_stop"], verdict
+            return "it is the witness of node2" in verdict["reason"]
+
+        eventually("the refusal", is_refused)
+        eventually("the ward's leave", lambda: leave(machines, devnet.homes[2])["may_stop"])
+        if kind == "follower":
+            stop(devnet.homes[2])
+            eventually("the follower's leave", lambda: leave(machines, home)["may_stop"])
+
+
+def test_a_witnesss_leave_is_also_its_wards(tmp_path):
+    with Devnet(tmp_path, accounts=50, validators=7) as devnet, Machines(tmp_path) as machines:
+        give_witness(devnet, machines, 2, devnet.apis[1])
+        eventually("the witness's leave", lambda: leave(machines, devnet.homes[1])["may_stop"])
+        assert not leave(machines, devnet.homes[3])["may_stop"]
+
+
+def test_a_roster_lapses_if_too_few_of_it_can_reach_their_witness(tmp_path):
+    with Devnet(tmp_path, accounts=50, validators=7) as devnet, Machines(tmp_path) as machines:
+        home, url = start_follower(devnet, machines)
+        for index in (4, 5):
+            give_witness(devnet, machines, index, url)
+        stop(home)
+        eventually("their silence", lambda: not any(node(api)["voting"] for api in devnet.apis[4:6]))
+        removal = f"--remove-validator={node(devnet.apis[6])['identity']}"
+        devnet.run("upgrade", "roster", "--height=+40", removal, "--key=net/operators")
+        ending = eventually("its end", lambda: devnet.run("upgrade", "status")["roster_change"]["ending"])
+        assert ending == "lapsed"
