@@ -41,7 +41,7 @@ impl Node {
         names: Names,
     ) -> Self {
         let (chain_id, names) = (genesis.chain_id(), names.into());
-        let params = genesis.params.into();
+        let params = tokio::sync::watch::Sender::new(genesis.params);
         Self(Arc::new(Parts::new(Env { chain_id, params, host, genesis, identity, storage, names })))
     }
 

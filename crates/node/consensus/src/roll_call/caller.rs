@@ -16,7 +16,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
-use stepwise_signer::{Answer, Sight, Signer, Standing, Trouble};
+use stepwise_signer::{Sight, Signer, Standing, Trouble};
 use stepwise_types::{Height, PublicKey, encode};
 use tokio::sync::watch;
 

@@ -4,16 +4,11 @@ use crate::{
     Client, Error, Nodes,
     nodes::{POLL, not_yet},
 };
-use std::{collections::BTreeMap, sync::Mutex, time::Duration};
 use stepwise_types::{
     Height,
-    api::{
-        Cause, Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled, Status,
-    },
+    api::{Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled},
     governance::Decision,
-    lag::tip_lifetime,
 };
-use tokio::time::Instant;
 
 /// The furthest view that the witnesses share. It may be some seconds old.
 pub async fn view(nodes: &Nodes) -> Result<Governance, Error> {

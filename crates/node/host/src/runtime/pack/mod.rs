@@ -17,7 +17,7 @@ mod slots;
 mod tests;
 
 use super::Context;
-use commonware_runtime::{Blob, Error, IoBuf, Storage, Supervisor, WriteOptions, reschedule};
+use commonware_runtime::{Error, IoBuf, Storage, Supervisor, reschedule};
 use content::{Content, Place};
 use futures::{
     FutureExt,
