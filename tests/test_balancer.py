@@ -63,16 +63,22 @@ def test_a_whole_upgrade_goes_through_the_balancer(shared_devnet, balancer):
     assert run("query", question)["result"]["account"] == "ann"
     run("proof", "get", question, "--chain-id", chain)
     # Each begins at another node.
-    for turn in range(3):
+    for turn in range(6):
         assert run("snapshot", "save", "--chain-id", chain, f"--out=before{turn}")["height"] >= sent["height"]
-    # `status` asks only once, and by now it may be a useless node's turn.
+    # `status` reports a refusal, and by now it may be the stuck follower's turn.
     height = shared_devnet.run("status")["height"] + 90
     run("upgrade", "propose", "--code", code, "--height", height, "--key=net/operators")
     run("upgrade", "upload", "--code", code)
     run("upgrade", "status")
     shared_devnet.await_phase("finished")
-    for _ in range(2):
+    for _ in range(6):
         assert len(run("verify", "--snapshot=before0")["migrations"]) == 1
+
+
+def test_status_gets_a_nodes_answer_whichever_backend_has_its_turn(balancer):
+    ended = [attempt("status", f"--node={balancer}/ledger") for _ in range(10)]
+    refusals = [it.stderr for it in ended if it.returncode]
+    assert len(refusals) == 2 and not any("no answer" in it for it in refusals), refusals
 
 
 def test_a_follower_syncs_through_the_balancer(shared_devnet, balancer, tmp_path):

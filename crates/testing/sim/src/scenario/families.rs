@@ -204,7 +204,7 @@ impl Scenario {
                 &[Witnesses::Local, Witnesses::Local, Witnesses::Remote, Witnesses::Mixed],
             ),
             workloads: vec![
-                Workload::Blocks(12),
+                Workload::Blocks(24),
                 Workload::Roster { changes },
                 Workload::Payments { clients: 2 },
                 Workload::Seals,

@@ -4,6 +4,8 @@ use crate::{
     arguments::Connection,
     output::{Output, postings, status, text},
 };
+use std::time::{Duration, Instant};
+use stepwise_client::Error;
 use stepwise_types::{
     Hash, Height, PublicKey,
     api::{Cursor, FeedRequest},
@@ -65,6 +67,10 @@ impl Feed {
     }
 }
 
+/// How often `status` asks an address that fails at once. A balancer may pass each try to another node.
+const TRIES: usize = 4;
+const AT_ONCE: Duration = Duration::from_secs(5);
+
 #[derive(clap::Args)]
 pub struct Status {
     #[command(flatten)]
@@ -72,12 +78,19 @@ pub struct Status {
 }
 
 impl Status {
-    /// Asks each node once, since a refusal is itself the news that an operator wants.
+    /// Takes each node's first answer, since a refusal is itself the news that an operator wants.
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let nodes = self.connection.for_reading()?;
         let mut clients = nodes.clients().iter().peekable();
         while let Some(client) = clients.next() {
-            match client.status().await {
+            let began = Instant::now();
+            let mut answer = client.status().await;
+            for _ in 1..TRIES {
+                if matches!(answer, Err(Error::Unreachable { .. })) && began.elapsed() < AT_ONCE {
+                    answer = client.status().await;
+                }
+            }
+            match answer {
                 Ok(status) => return output.print(&status, status::status(&status)),
                 Err(error) if clients.peek().is_some() => eprintln!("{}", text::plain(&error.to_string())),
                 Err(error) => {

@@ -48,7 +48,7 @@ fn play(seed: u64) {
 
 #[test]
 fn every_history_means_what_the_model_does() {
-    let seeds = std::env::var("HISTORIES").map_or(8, |count| count.parse().unwrap());
+    let seeds = std::env::var("HISTORIES").map_or(24, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
         play(seed);
