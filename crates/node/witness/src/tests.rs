@@ -205,10 +205,12 @@ async fn no_file_in_a_home_lets_a_recovery_give_a_mark_and_a_word_for_that_serve
         let (machine, elsewhere) = (Machine::new(), Machine::new());
         let home = machine.found();
         advance(&machine.run(&home), 1).await;
-        match trail {
-            "released" => drop(machine.run(&home).release().await.unwrap()),
-            "missing" => fs::remove_file(home.dir().join("witness.json")).unwrap(),
-            _ => {}
+        if trail != "as it was" {
+            let receipt = machine.run(&home).release().await.unwrap();
+            if trail == "missing" {
+                fs::remove_file(home.dir().join("witness.json")).unwrap();
+            }
+            assert!(elsewhere.run(&home).check_receipt(&receipt).await.is_err(), "{trail}");
         }
         let ((running, api), command) = (elsewhere.start(&home).await, elsewhere.run(&home));
         assert!(command.check_receipt("00").await.is_err());

@@ -55,7 +55,7 @@ impl Run {
     }
 
     /// Whether it is off, paused, damaged, or cut from a peer or its witness. No other fault excuses falling behind.
-    pub fn is_away(&self, site: usize) -> bool {
+    pub fn has_outage(&self, site: usize) -> bool {
         self.is_impeded(site)
             && self.active().any(|effect| match effect {
                 Effect::Cut(from, to) => from == site || to == site,
