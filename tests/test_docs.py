@@ -85,10 +85,10 @@ def test_the_index_lists_every_page_and_the_journal_every_entry():
 def test_the_known_issues_are_exactly_the_tests_that_are_expected_to_fail():
     sources = [(ROOT / name).read_text() for name in TRACKED if name.endswith((".rs", ".py"))]
     expected = {name for text in sources for name in re.findall(r"(?:fn |def test_)known_issue_(\w+)", text)}
-    issues = (ROOT / "docs/concepts/known-issues.md").read_text()
+    issues = (ROOT / "README.md").read_text().split("## Known issues")[1]
     rows = [line.rsplit("|", 2)[1] for line in issues.splitlines() if line.startswith("|")]
     assert {name for row in rows for name in re.findall(r"`(\w+)`", row)} == expected
-    assert f"[{len(rows[2:])} bugs are open]" in (ROOT / "README.md").read_text()
+    assert f"\n{len(rows[2:])} bugs are open" in issues
 
 
 def test_planted_mistakes_are_caught():
