@@ -54,24 +54,6 @@ impl Run {
         self.suffers(site, |peer| !self.world.validators().into_iter().all(|other| is_cut(peer, other)))
     }
 
-    /// Whether it is off, paused, damaged, or cut from a peer or its witness. No other fault excuses falling behind.
-    pub fn has_outage(&self, site: usize) -> bool {
-        self.is_impeded(site)
-            && self.active().any(|effect| match effect {
-                Effect::Cut(from, to) => from == site || to == site,
-                Effect::WitnessDown(hit)
-                | Effect::FailingDisk(hit)
-                | Effect::Off(hit)
-                | Effect::Paused(hit)
-                | Effect::Doomed(hit) => hit == site,
-                Effect::Twin
-                | Effect::Congested
-                | Effect::Overloaded(_)
-                | Effect::Skewed(_)
-                | Effect::Slow(_) => false,
-            })
-    }
-
     fn suffers(&self, site: usize, is_missed: impl Fn(usize) -> bool) -> bool {
         self.active().any(|effect| match effect {
             Effect::Twin => false,

@@ -170,7 +170,7 @@ impl Run {
         // Damage does its harm when it is found. The checker of halts demands a cause for each.
         if self.watches[number].is_halted() {
             self.note_fault(number, FaultKind::DataLoss);
-        } else if self.has_outage(number) || !self.cluster.sites[number].machine.is_running() {
+        } else if self.is_impeded(number) || !self.cluster.sites[number].machine.is_running() {
             self.note_fault(number, FaultKind::Outage);
         }
         let watch = &mut self.watches[number];
