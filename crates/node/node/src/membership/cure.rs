@@ -6,6 +6,9 @@ use stepwise_chain::{Data, Error, Result};
 use stepwise_consensus::{Discard, Network};
 use stepwise_lifecycle::{FailedRuns, Suspect};
 
+/// The time that peers have to show that their consensus works.
+const INQUIRY: Duration = Duration::from_secs(2);
+
 /// What a validator does before it joins consensus again, after runs that consensus has ended.
 pub struct Cure {
     pub env: Arc<Env>,
@@ -25,33 +28,43 @@ impl Cure {
             Some(Suspect::Blocks) => Discard::Blocks,
             Some(Suspect::Everything) => Discard::Everything,
         };
+        // Without a mark, only its vote record can bring it back to a stalled chain.
+        let is_replaceable = async || {
+            self.find_keepers(network, data).await;
+            while what == Discard::Everything && !network.has_mark() {
+                self.env.host.sleep(self.env.tick()).await;
+            }
+        };
         let stalled = async {
             while !self.life.status().is_stale(self.env.host.elapsed()) {
                 self.env.host.sleep(self.env.tick()).await;
             }
-            tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
-            if let Some(wait) = failed_runs.recovery_wait() {
-                self.await_recovery(network, data, wait).await;
-            }
-        };
-        let dispensable = async {
+            let give_up = async {
+                self.env.host.sleep(INQUIRY).await;
+                tracing::warn!(
+                    "keeping consensus storage, since the chain does not move without this validator"
+                );
+                if let Some(wait) = failed_runs.recovery_wait() {
+                    self.await_recovery(network, data, wait).await;
+                }
+            };
             tokio::select! {
-                            biased;
-                            () = self.see_new_blocks(data) => what,
-            // Without a mark, only its vote record can bring it back to a stalled chain.
-            () = self.find_keepers(network, data) => if network.has_mark() { what } else { Discard::Blocks },
-                        }
-        };
-        let cured = tokio::select! {
-            biased;
-            what = dispensable => {
-                tracing::warn!(?what, "discarding consensus storage");
-                network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))
+                biased;
+                () = is_replaceable() => true,
+                () = give_up => false,
             }
-            () = stalled => Ok(()),
+        };
+        let may_discard = tokio::select! {
+            biased;
+            () = self.see_new_blocks(data) => true,
+            has_keepers = stalled => has_keepers,
         };
         self.testifier.set_recorded(None);
-        cured
+        if may_discard {
+            tracing::warn!(?what, "discarding consensus storage");
+            network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))?;
+        }
+        Ok(())
     }
 
     /// Waits until the validators whose consensus works hold every recent block.
