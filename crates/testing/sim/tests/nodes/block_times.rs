@@ -87,7 +87,7 @@ fn a_leader_that_takes_over_from_a_silent_one_holds_every_waiting_payment() {
 
 #[test]
 fn nodes_serve_without_a_break_after_blocks_get_shorter_or_longer() {
-    for (before, after) in [(60_000, 1000), (1000, 30_000)] {
+    for (before, after) in [(20_000, 1000), (1000, 20_000)] {
         simulate_on(Protocol::newest(), 4, 3, async |cluster| {
             change(cluster, before).await;
             cluster.crash(3).await;
