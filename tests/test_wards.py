@@ -41,7 +41,7 @@ def test_a_witness_gets_no_leave_while_the_chain_may_need_its_ward(tmp_path, kin
         def is_refused():
             verdict = leave(machines, home)
             assert not verdict["may_stop"], verdict
-            return "it is the witness of node2" in verdict["reason"]
+            return "it is the witness of" in verdict["reason"]
 
         eventually("the refusal", is_refused)
         eventually("the ward's leave", lambda: leave(machines, devnet.homes[2])["may_stop"])

@@ -25,7 +25,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 use stepwise_host::{Host, runtime::Context};
-use stepwise_signer::{MARGIN, MemoryWitness, Sight, Signer, Standing, Witness};
+use stepwise_signer::{MARGIN, MemoryWitness, Signer, Witness};
 use stepwise_types::{Block, Genesis, Hash, Header, Height, PublicKey, Seal};
 
 pub(crate) type Wrap = Box<dyn Fn(Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
@@ -153,7 +153,7 @@ impl Network {
 
     /// Whether its witness has given it its mark.
     pub fn has_mark(&self) -> bool {
-        self.keeper().read(|signer| signer.standing(&Sight::default()) != Standing::Unmarked)
+        self.keeper().read(|signer| signer.has_mark())
     }
 
     /// Removes storage whose damage makes [`Network::vote`] panic. It costs nothing once the chain has been

@@ -29,6 +29,11 @@ impl Signer {
         }
     }
 
+    /// Whether its witness has given it its mark.
+    pub fn has_mark(&self) -> bool {
+        self.custody.claimed().is_some()
+    }
+
     /// Whether a quorum has shown it all that was final when it started, so that the node may serve.
     pub fn is_current(&self) -> bool {
         self.is_current

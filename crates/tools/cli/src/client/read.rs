@@ -4,11 +4,9 @@ use crate::{
     arguments::Connection,
     output::{Output, postings, status, text},
 };
-use std::time::{Duration, Instant};
-use stepwise_client::Error;
 use stepwise_types::{
     Hash, Height, PublicKey,
-    api::{Cursor, FeedRequest},
+    api::{Cause, Cursor, FeedRequest},
 };
 
 #[derive(clap::Args)]
@@ -67,9 +65,8 @@ impl Feed {
     }
 }
 
-/// How often `status` asks an address that fails at once. A balancer may pass each try to another node.
+/// How often `status` asks an address that is busy, as a balancer with a dead node is. The next try may reach another.
 const TRIES: usize = 4;
-const AT_ONCE: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -83,10 +80,9 @@ impl Status {
         let nodes = self.connection.for_reading()?;
         let mut clients = nodes.clients().iter().peekable();
         while let Some(client) = clients.next() {
-            let began = Instant::now();
             let mut answer = client.status().await;
             for _ in 1..TRIES {
-                if matches!(answer, Err(Error::Unreachable { .. })) && began.elapsed() < AT_ONCE {
+                if answer.as_ref().is_err_and(|error| error.is(Cause::Busy)) {
                     answer = client.status().await;
                 }
             }

@@ -6,7 +6,7 @@ use crate::{
 };
 use stepwise_types::{
     Height,
-    api::{Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled},
+    api::{Cause, Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled},
     governance::Decision,
 };
 
@@ -39,7 +39,15 @@ pub async fn present(nodes: &Nodes) -> Result<Governance, Error> {
 pub(super) async fn present_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
     let ask = async |nodes: Nodes| {
         let ask = async |client: Client| {
-            let tip = nodes.on_chain(&client).ask_tip(MAX_HOPS).await?;
+            let tip = nodes.on_chain(&client).ask_tip(MAX_HOPS).await.map_err(|error| {
+                match error.is(Cause::NotFound) {
+                    true => not_yet(format!(
+                        "{} runs a release before 0.7.0, which cannot show that it is up to date",
+                        client.url()
+                    )),
+                    false => error,
+                }
+            })?;
             own_view(&nodes, &client, height.max(tip)).await
         };
         // The witnesses must show one height, or a liar among them could lower it.
