@@ -175,9 +175,10 @@ impl Custody {
 
     /// Fails unless `receipt` is from the witness that this home last used.
     pub async fn check_receipt(&self, receipt: &str) -> Result<(), WitnessError> {
-        let trail = self.state.lock().await.trail.clone();
-        let unknown =
-            "this home has never had a mark, so it can check no receipt. Give --last-witness-is-gone instead";
+        // A copy of a released home may have taken the mark to another witness since.
+        let trail = self.state.lock().await.trail.clone().filter(|trail| !trail.is_released);
+        let unknown = "this home was released or has never had a mark, so no receipt shows where the mark is. Give \
+                       --last-witness-is-gone instead, if that is true";
         trail.ok_or_else(|| unusable(unknown))?.check_receipt(Some(receipt))
     }
 
