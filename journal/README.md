@@ -336,19 +336,28 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [keys-ignore-checkpoint.md](bugs/clients/keys-ignore-checkpoint.md) | `keys list --seen` showed a revoked key |
 | [killed-balances-open-a-mirror.md](bugs/clients/killed-balances-open-a-mirror.md) | The mirror opened on the cut output of a killed `snapshot balances` |
 | [life-refuses-its-repeat-options.md](bugs/clients/life-refuses-its-repeat-options.md) | `tx send --life` refused the options that it had printed |
-| [mirror-hangs-on-dead-database.md](bugs/clients/mirror-hangs-on-dead-database.md) | The mirror hangs in silence when its database's host goes dark, and never fails over (open) |
+| [mirror-hangs-on-dead-database.md](bugs/clients/mirror-hangs-on-dead-database.md) | The mirror hangs in silence when its database's host goes dark, and never fails over |
+| [k44-one-of-two-fakes-a-success.md](bugs/clients/k44-one-of-two-fakes-a-success.md) | With two URLs and one down, the other could fake a success or a page |
+| [gap-on-one-of-two-stalls-mirror.md](bugs/clients/gap-on-one-of-two-stalls-mirror.md) | One follower's gap stalled the mirror, and slow round trips could too (K59) |
+| [mirror-ignores-its-authority.md](bugs/clients/mirror-ignores-its-authority.md) | The mirror ignored `--tls-ca` unless it had a certificate |
+| [k49-forks-share-a-slot.md](bugs/clients/k49-forks-share-a-slot.md) | Two forked Python processes could overwrite the height that one had seen |
+| [k50-final-block-not-found.md](bugs/clients/k50-final-block-not-found.md) | With short blocks a node could answer 404 for a final block |
+| [k52-proof-age-follows-genesis.md](bugs/clients/k52-proof-age-follows-genesis.md) | The default age of a proof followed the block time of the genesis |
+| [k54-damaged-table-of-index.md](bugs/clients/k54-damaged-table-of-index.md) | Damage in the index's tables was never mended, or aborted the node |
+| [k56-parked-account-has-no-statements.md](bugs/clients/k56-parked-account-has-no-statements.md) | An account that was parked when the index began never got statements |
+| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K51, K55, K58; open) |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
-| [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence (open) |
+| [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |
 | [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee loses its reference if a batch's amount equals another party's account id (open) |
-| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other (open) |
+| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other |
 | [other-certificate-says-expired.md](bugs/clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
 | [python-gives-up-behind-a-balancer.md](bugs/clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
 | [python-statements-ignore-min-height.md](bugs/clients/python-statements-ignore-min-height.md) | Python's statements said that a confirmed payment had not run |
 | [resigned-long-lived-pays-twice.md](bugs/clients/resigned-long-lived-pays-twice.md) | A long-lived payment that was signed again was paid twice |
 | [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
 | [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
-| [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong (open) |
+| [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
 
 ### Clocks
 

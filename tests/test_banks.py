@@ -301,7 +301,7 @@ def test_a_node_without_the_block_says_so_and_the_command_asks_the_next(migratin
             refusal = http.get(f"{api}/v1/feed?from=1", timeout=90)
             assert (refusal.status_code, refusal.json()["type"]) == (410, "urn:stepwise:pruned")
             assert attempt("feed", "--from=1", "--node", api).returncode == 1
-            page = stepwise("feed", "--from=1", "--node", f"{api},{migrating.apis[0]}")
+            page = stepwise("feed", "--from=1", "--trust-either", "--node", f"{api},{migrating.apis[0]}")
             assert page["calls"][0]["id"] == migrating.sent[0]["id"]
         finally:
             process.kill()

@@ -134,7 +134,7 @@ def test_a_node_that_is_behind_gives_no_verdict(net):
         with cut_off(net) as holding:
             net.run("upgrade", "lift", ALL)
             assert net.upgrade("hold", ALL, "--timeout=2s", nodes=holding).returncode == 4
-        assert net.upgrade("hold", ALL, nodes=both).returncode == 0
+        assert net.upgrade("hold", ALL, "--trust-either", nodes=both).returncode == 0
         assert net.chain()["held_calls"]
     net.run("upgrade", "lift", ALL)
     net.run("upgrade", "propose", f"--code={RUNTIMES}/marrow-v2-padded.wasm", "--height=9000", ALL)
@@ -142,7 +142,7 @@ def test_a_node_that_is_behind_gives_no_verdict(net):
         net.run("upgrade", "cancel", ALL)
         net.run("upgrade", "propose", V2, "--height=9000", ALL)
         assert net.upgrade("upload", V2, "--timeout=2s", nodes=behind).returncode == 4
-        assert net.upgrade("upload", V2, nodes=f"{behind},{net.apis[0]}").returncode == 0
+        assert net.upgrade("upload", V2, "--trust-either", nodes=f"{behind},{net.apis[0]}").returncode == 0
     net.run("upgrade", "cancel", ALL)
 
 

@@ -300,9 +300,9 @@ def test_one_liar_of_two_cannot_fake_an_outcome(nodes, key, lie):
 @pytest.mark.parametrize("nodes", [2], indirect=True)
 def test_only_a_success_counts_while_one_of_two_is_down(nodes, key):
     nodes[0].faults[""] = LOST
-    assert send(nodes, key).returncode == 0
+    assert send(nodes, key, "--trust-either").returncode == 0
     nodes[1].faults[ASK] = (200, {"status": "failed", "height": 9, "error": "no"}, {})
-    assert send(nodes, key, "--timeout=2s", *own_nonce(250, "00" * 16)).returncode == 4
+    assert send(nodes, key, "--trust-either", "--timeout=2s", *own_nonce(250, "00" * 16)).returncode == 4
 
 
 @pytest.mark.parametrize(("nodes", "code"), [(2, 4), (3, 0)], indirect=["nodes"])
@@ -312,6 +312,42 @@ def test_one_node_cannot_fake_the_feed(nodes, code):
     nodes[0].faults["GET /v1/feed"] = (200, page, {})
     ended = attempt("feed", "--from=1", named(nodes), "--timeout=3s")
     assert (ended.returncode, "forged" in ended.stdout) == (code, False), ended.stderr
+
+
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_one_of_two_cannot_fake_a_success_or_a_page_while_the_other_is_down(nodes, key):
+    nodes[0].faults[""], nodes[1].cut_off = LOST, True
+    nodes[1].faults[ASK] = (200, {"status": "succeeded", "height": 200}, {})
+    assert send(nodes, key, "--timeout=5s", *own_nonce(250, "00" * 16)).returncode == 4
+    assert attempt("feed", "--from=1", "--chain-id", CHAIN_ID, named(nodes), "--timeout=3s").returncode == 4
+
+
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_pages_of_different_lengths_give_what_they_share(nodes):
+    nodes[0].height, nodes[1].advances = 17, True
+    ended = attempt(
+        "--json", "feed", "--from=5", "--chain-id", CHAIN_ID, named(nodes), f"--timeout={HANG_SECONDS // 10}s"
+    )
+    assert json.loads(ended.stdout).get("next") == "18.0"
+    nodes[0].first_block = nodes[1].first_block = 9
+    assert "stepwise:pruned" in attempt("--json", "feed", "--from=1", named(nodes)).stdout
+
+
+def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment(nodes, key):
+    start, life = (
+        Key(SEED).sign(CALL, CHAIN_ID, 900, starts=5).nonce[:16],
+        ["--starts=5", *own_nonce(900, "22" * 16)],
+    )
+    for ended in (attempt("tx", "sign", CALL, "--key", key, *life), send(nodes, key, "--timeout=20s", *life)):
+        assert ended.returncode != 0 and start in ended.stderr
+    assert not nodes[0].asked(SEND)
+
+
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_one_nodes_list_of_withdrawn_certificates_does_not_end_a_read(nodes):
+    for node, code in zip(nodes, (0, 1)):
+        node.faults[""] = problem(403, "forbidden")
+        assert attempt("query", "{}", named(nodes)).returncode == code
 
 
 def test_no_password_is_printed(nodes):

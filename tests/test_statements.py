@@ -1,5 +1,6 @@
 """A bank's day: statements, searches and a mirror in PostgreSQL, through crashes and rules that none of them knows."""
 
+import argparse
 import csv
 import io
 import json
@@ -7,6 +8,7 @@ import os
 import random
 import shutil
 import signal
+import ssl
 import subprocess
 import sys
 import time
@@ -33,6 +35,7 @@ from harness import (
 from mock_chain import MockNode
 from postgres import Postgres
 from stepwise_client import Balances, Client, Key, Pruned, Refused
+from stepwise_mirror import __main__ as program
 from stepwise_mirror.database import storable
 
 GIANT = "DE77100000000000000000"
@@ -185,7 +188,8 @@ def test_a_mirror_refuses_an_opening_that_is_malformed_or_lacks_an_account(net):
     assert "is of the whole ledger" in mirror(net, database, "init", "--chain-id", net.chain, *one).stderr
     assert "init" in mirror(net, database, "run").stderr
 
-    (net.folder / "short.jsonl").write_text(first)
+    end = json.loads((net.folder / "genesis.jsonl").read_text().splitlines()[-1])["end"]
+    (net.folder / "short.jsonl").write_text(json.dumps(json.loads(first) | {"end": end | {"accounts": 1}}))
     database = new_mirror(net, "--balances=short.jsonl")
     assert "lack the money" in mirror(net, database, "run").stderr
     assert rows(database, "SELECT count(*) FROM stepwise.calls") == [(0,)]
@@ -295,3 +299,45 @@ def test_a_long_lived_call_is_not_signed_again_without_its_start(net):
     assert Key.load(key).sign(call, net.chain, 900, starts=5).nonce[:16] == nonce[:16]
     assert "second payment" in attempt(*signing, "--nonce", nonce).stderr
     assert stepwise(*signing, "--nonce", nonce, "--starts=5")["nonce"] == nonce
+
+
+def refusal_of(net, lines):
+    (net.folder / "unfit.jsonl").write_text("".join(lines))
+    return mirror(
+        net, net.postgres.new_database(), "init", "--chain-id", net.chain, "--balances=unfit.jsonl"
+    ).stderr
+
+
+def test_a_mirror_refuses_balances_that_have_lost_a_whole_line(net):
+    lines = (net.folder / "genesis-whole.jsonl").read_text().splitlines(keepends=True)
+    for rest in (lines[:-1], lines[1:]):
+        assert "lost or gained lines" in refusal_of(net, rest)
+
+
+def test_a_mirror_refuses_the_balances_of_another_genesis(net):
+    net.run("genesis", "generate", "--profile=standin", "--accounts=30", "--seed=99", "--out=rehearsal")
+    saved(net, "rehearsal")
+    database = new_mirror(net, "--balances=rehearsal.jsonl")
+    assert "another genesis" in mirror(net, database, "run", "--until=1").stderr
+
+
+def test_a_mirror_outlasts_a_twin_that_is_paused_in_a_copy(net):
+    database = new_mirror(net, "--balances=genesis-whole.jsonl")
+    with closing(psycopg.connect(database)) as twin:
+        twin.execute("SELECT * FROM stepwise.progress FOR UPDATE")
+        twin.pgconn.exec_(b"COPY stepwise.calls FROM STDIN")
+        assert mirrored(net, database) == saved(net, "end")
+
+
+def test_a_mirror_limits_its_wait_for_a_dark_database_unless_told_otherwise(net):
+    database = net.postgres.new_database() + " keepalives_idle=77"
+    with program.connect(argparse.Namespace(database=database)) as connection:
+        limits = connection.info.get_parameters()
+    assert (limits.get("tcp_user_timeout"), limits["keepalives_idle"]) == ("30000", "77")
+
+
+def test_a_mirror_reads_its_authority_though_it_has_no_certificate(tmp_path):
+    (authority := tmp_path / "ca.crt").write_text("not a certificate")
+    options = argparse.Namespace(node=None, tls_cert=None, tls_key=None, tls_ca=authority, trust_either=False)
+    with pytest.raises(ssl.SSLError):
+        program.nodes(options, "11" * 32)

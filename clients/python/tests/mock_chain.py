@@ -86,7 +86,7 @@ class MockNode(ThreadingHTTPServer):
             case ["query"]:
                 return 200, {"height": self.height, "result": self.row}, {}
             case ["feed"] if (start := int(parameters["from"].split(".")[0])) >= self.first_block:
-                end = max(start, self.height + 1)
+                end = max(start, min(self.height, int(parameters.get("until", self.height))) + 1)
                 page = {"calls": [], "next": f"{end}.0", "complete_height": end - 1, "height": self.height}
                 return 200, page, {}
         return problem(410, "pruned")

@@ -2,6 +2,7 @@
 
 import json
 import multiprocessing
+import os
 import pickle
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -85,7 +86,7 @@ def test_a_read_is_no_older_than_a_payment_that_a_forked_process_settled(nodes):
 def test_another_payments_outcome_is_not_taken(nodes):
     failed = {"id": payment().id, "status": "failed", "height": 200, "error": "insufficient funds"}
     nodes[0].faults["GET /v1/transactions/"] = (200, failed, {})
-    assert connect(nodes).settle(payment()) == Succeeded(200)
+    assert connect(nodes, trust_either=True).settle(payment()) == Succeeded(200)
 
 
 def test_a_refusal_can_be_passed_between_processes():
@@ -153,7 +154,7 @@ def test_a_queued_payment_is_watched_before_the_same_bytes_go_elsewhere(nodes):
 
 def test_a_payment_leaves_a_node_that_is_cut_off(nodes):
     nodes[0].cut_off = True
-    assert connect(nodes).settle(payment(), timeout=20) == Succeeded(200)
+    assert connect(nodes, trust_either=True).settle(payment(), timeout=20) == Succeeded(200)
     assert [len(node.asked(SEND)) for node in nodes] == [1, 1]
 
 
@@ -244,7 +245,7 @@ def test_the_blocks_decide_a_forgotten_payment(nodes, ran_at, first_blocks, outc
     nodes[0].ran[sent.id] = ran_at
     for node, first_block in zip(nodes, first_blocks):
         node.forgetful, node.first_block = True, first_block
-    assert connect(nodes).settle(sent) == outcome
+    assert connect(nodes, trust_either=len(set(first_blocks)) > 1).settle(sent) == outcome
 
 
 @pytest.mark.parametrize("nodes", [4], indirect=True)
@@ -406,7 +407,7 @@ def test_the_feed_passes_a_call_that_does_not_parse(nodes, text):
 
 def test_the_feed_skips_nothing(nodes):
     nodes[0].first_block, nodes[1].first_block = 100, 50
-    assert connect(nodes).feed(50).caught_up
+    assert connect(nodes, trust_either=True).feed(50).caught_up
     with pytest.raises(Pruned):
         connect(nodes).feed(49)
 
@@ -493,7 +494,7 @@ def test_only_a_success_counts_while_one_of_two_is_down(nodes, said, outcome):
     nodes[0].faults["GET /v1/transactions"] = (200, {"status": said, "height": 200, "error": "no"}, {})
     nodes[1].faults[""] = LOST
     seconds = HANG_SECONDS if outcome is Succeeded else 1
-    assert isinstance(connect(nodes).settle(payment(), timeout=seconds), outcome)
+    assert isinstance(connect(nodes, trust_either=True).settle(payment(), timeout=seconds), outcome)
 
 
 @pytest.mark.parametrize("nodes", [2, 3], indirect=True)
@@ -571,8 +572,80 @@ def test_one_410_does_not_rule_out_a_balancer(nodes):
     assert client.feed(5).caught_up and client.statements.balance("ann").height == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K44: the client checks no seal")
-def test_known_issue_one_of_two_cannot_fake_a_success_while_the_other_is_down(nodes):
+def test_one_of_two_cannot_fake_a_success_while_the_other_is_down(nodes):
     nodes[0].cut_off, nodes[1].faults[""] = True, LOST
     nodes[0].faults["GET /v1/transactions"] = (200, {"status": "succeeded", "height": 200}, {})
-    assert isinstance(connect(nodes).settle(payment(), timeout=HANG_SECONDS), Unknown)
+    assert isinstance(connect(nodes).settle(payment(), timeout=10), Unknown)
+
+
+def test_one_of_two_cannot_fake_a_page_that_the_other_cannot_give(nodes):
+    nodes[1].first_block = 100
+    with pytest.raises(Pruned, match="trust_either"):
+        connect(nodes).feed(5)
+    nodes[1].faults[""] = LOST
+    with pytest.raises(Unavailable, match="trust_either"):
+        connect(nodes, timeout=3).feed(5)
+
+
+def test_pages_of_different_lengths_give_what_they_share(nodes):
+    nodes[0].height = 17
+    assert connect(nodes).feed(5).next == "18.0"
+
+
+def test_one_nodes_list_of_withdrawn_certificates_does_not_end_a_read(nodes):
+    nodes[0].faults = {path: problem(403, "forbidden") for path in (QUERY, "GET /v1/feed")}
+    assert connect(nodes).account("ann").value
+    with pytest.raises(Unavailable):
+        connect(nodes, timeout=1).feed(5)
+    nodes[1].faults = nodes[0].faults
+    with pytest.raises(Refused):
+        connect(nodes).account("ann")
+
+
+def test_a_search_that_a_certificate_narrows_denies_only_that_members_payments(nodes):
+    page = {"from": 1, "to": 200, "calls": [], "next": None, "member": KEY.member}
+    nodes[0].faults["GET /v1/payments"] = (200, page, {})
+    statements = connect(nodes[:1]).statements
+    for options in ({}, {"signer": "22" * 32}):
+        with pytest.raises(Refused, match="signer"):
+            statements.payment("ab" * 32, **options)
+    assert statements.payment("ab" * 32, signer=KEY.member) is None
+
+
+def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment():
+    start = KEY.sign("{}", CHAIN_ID, 900, starts=5).nonce[:16]
+    with pytest.raises(ValueError, match=start):
+        KEY.sign("{}", CHAIN_ID, 900, b"invoice 00004711", starts=5)
+    assert KEY.sign("{}", CHAIN_ID, 900, bytes.fromhex(start) + b"00004711", starts=5).is_signed
+
+
+def test_forked_processes_write_to_slots_of_their_own_whatever_their_ids(nodes, monkeypatch):
+    client, parent = connect(nodes, min_height=7), os.getpid()
+    monkeypatch.setattr(os, "getpid", lambda: parent + 2**16)
+    child = multiprocessing.get_context("fork").Process(target=client._nodes.saw, args=[9])
+    child.start()
+    child.join(HANG_SECONDS)
+    assert set(client._nodes._seen._slots) == {0, 7, 9}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a nonce looks like any other")
+def test_known_issue_a_long_lived_payment_of_0_7_0_is_not_signed_again_without_its_start():
+    first = KEY.resign(Transaction(CHAIN_ID, KEY.member, 900, "22" * 16, "{}", "", starts=5))
+    with suppress(ValueError):
+        assert KEY.sign("{}", CHAIN_ID, 900, bytes.fromhex(first.nonce)).id == first.id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K45: the client checks no seal")
+@pytest.mark.parametrize("nodes", [4], indirect=True)
+@pytest.mark.parametrize("height", [5, 9000])
+def test_known_issue_one_liar_cannot_replace_the_checkpoint(nodes, height):
+    client = connect(nodes, seen=f"200-{'ab' * 32}-0123")
+    nodes[0].checkpoint = forged = f"{height}-{'cd' * 32}-0123"
+    client.settle(payment())
+    assert client.seen != forged
+
+
+@pytest.mark.xfail(strict=True, raises=Pruned, reason="a page has no proof, so it takes both nodes")
+def test_known_issue_the_feed_passes_a_gap_on_one_of_two_nodes(nodes):
+    nodes[0].first_block = 100
+    assert connect(nodes).feed(5).caught_up

@@ -169,7 +169,9 @@ def test_every_payment_runs_once_through_two_upgrades_and_the_feed_reconciles(tm
             enough = len(bank.outcomes) + 16
             eventually("payments", lambda: len(bank.outcomes) >= enough or any(t.done() for t in traders))
             assert not [trader.result() for trader in traders if trader.done()]
-            books.catch_up(Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2))
+            books.catch_up(
+                Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2, trust_either=True)
+            )
 
         try:
             upgrade_twice(devnet, bank, go_on)

@@ -8,4 +8,4 @@ A model found it, testing 0.7.0 from outside.
 
 **Test.** `test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication`. Only the script cuts the network.
 
-**What remains.** A copy that is paused in the middle of a `COPY` keeps its lock.
+**A copy that is paused in a `COPY`** is not idle, so those limits missed it. The other copy now ends such a session of its own role after 30 s. The test is `test_a_mirror_outlasts_a_twin_that_is_paused_in_a_copy`.

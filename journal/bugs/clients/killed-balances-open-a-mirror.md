@@ -8,4 +8,4 @@ A model found it, testing 0.7.0 from outside.
 
 **Test.** `the_balances_are_private_and_end_with_a_whole_line_only_when_finished`.
 
-**What remains.** A finished file that somebody later cuts at the end of a line still passes.
+**A file that is cut later.** The last line now has a field `end` with the number of accounts, which `init` demands. So it refuses files of 0.7.0 too. The test is `test_a_mirror_refuses_balances_that_have_lost_a_whole_line`.

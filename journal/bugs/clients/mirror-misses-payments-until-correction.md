@@ -8,4 +8,10 @@ A model found it, testing 0.7.0 from outside.
 
 **Test.** `test_a_mirror_stops_at_a_posting_that_shows_money_which_it_has_missed`.
 
-**What remains.** The cause is not fixed: a filtered feed still leaves those payments out, and tells nobody. The mirror notices only at the account's next posting, and only if it has missed more income than spending.
+**The cause's fix.** A feed that is filtered by owner stops with `corrected` at a correction whose wrong and right header differ in whether the member owns the account. The mirror then stops too, unless it read its first page after that correction.
+
+If the present module cannot read the wrong header, the feed stops the account's present owner. Recording owners in postings lost, since it costs an export for every payment.
+
+**Its test.** `test_a_correction_stops_the_readers_of_the_member_whose_account_it_gives_back`.
+
+**What remains.** The member is told at the correction, and not at the upgrade or call that gives its account away.

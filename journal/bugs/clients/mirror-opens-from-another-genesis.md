@@ -1,6 +1,6 @@
-# The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence (open)
+# The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence
 
-**Found** by a model, testing 0.7.0 from outside. It has no fix and no test yet.
+**Found** by a model, testing 0.7.0 from outside.
 
 **Kind:** Wrong. **Promises:** FEED2, MIRR1. **Takes:** a slip: `opening.jsonl` comes from another genesis folder, such as the dress rehearsal's import, or the first chain's after a successor was founded.
 
@@ -9,4 +9,6 @@
 
 **Cause:** `create` in `clients/mirror/src/stepwise_mirror/database.py` drops the block's hash at height 0, and starts from the bare cursor `1`. The lines of `snapshot balances` have nothing else that names their ledger. At any later height the hash in the cursor binds them.
 
-**Fix to try:** put the ledger root in the file, and have `init` or the first `run` compare it with that of the chain's block 0.
+**Fix.** The file's last line has the ledger's root. `init` keeps it in the first cursor, and `run` compares it with the chain's genesis before it stores anything. Comparing in `init` lost, since that works with no node.
+
+**Test.** `test_a_mirror_refuses_the_balances_of_another_genesis`.

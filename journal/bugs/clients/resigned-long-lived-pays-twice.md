@@ -9,3 +9,7 @@ A model found it, testing 0.7.0 from outside.
 **Test.** `test_a_long_lived_payment_is_not_signed_again_without_its_start`, and its twin for the command.
 
 **Cost.** Such a nonce has 8 random bytes, or 4 after an accepted loss, as those of `tx send` have. A nonce that the caller chose, or 0.7.0 made offline, names no start.
+
+**Chosen nonces.** Both clients now refuse to sign a long-lived transaction whose nonce does not name its start, and print the 8 bytes that would. The test is `test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment`.
+
+**What remains.** One that 0.7.0 has signed can be signed again with no start until it expires. Its nonce looks like any other, and the chain keeps only its id.

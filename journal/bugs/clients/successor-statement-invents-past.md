@@ -1,6 +1,6 @@
-# A successor chain gives statements and balances for times before it existed, and they are wrong (open)
+# A successor chain gives statements and balances for times before it existed, and they are wrong
 
-**Found** by a model, testing 0.7.0 from outside. It has no fix and no test yet.
+**Found** by a model, testing 0.7.0 from outside.
 
 **Kind:** Wrong. **Promises:** STMT2 ("a period is answered whole or not at all"), STMT1, B4. **Takes:** plain use after `genesis from-snapshot`. No payment is lost.
 
@@ -15,4 +15,8 @@ An account gets 5,000. The operators then found a successor from a later snapsho
 **Cause:** `last_before` in `crates/node/statements/src/period.rs` maps every time before block 1 to block 0, as if nothing had happened before that. Nothing asks whether the chain is a successor.
 **Elsewhere,** by reading: `payment --reference R --from DAY` and Python's `statements.payment(id)` say that a confirmed payment never ran, just when banks look for payments to make again. A first chain that imported an older system's balances also gives them for any earlier date.
 
-**Fix to try:** give the genesis a time (for a successor, the stamp of the old chain's last block), and answer 410 for a moment before it. Say in the refusal where this chain's statements begin.
+**Fix.** A successor answers 410 for a time before its first block, and for a search with no start that finds nothing. Giving the genesis a time lost, since existing successors have none.
+
+**Test.** `a_successor_says_nothing_of_the_time_before_its_first_block`.
+
+**Cost.** The founding day's statement needs `--from 1`. A first chain still gives its opening balances for any earlier date, since the manual's `--from TODAY` must work on a new one.

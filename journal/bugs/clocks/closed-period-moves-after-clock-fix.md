@@ -8,4 +8,8 @@ A model found it, testing 0.7.0 from outside.
 
 **Test.** `a_period_is_not_over_until_the_nodes_own_clock_has_passed_it`.
 
-**What remains.** If the follower's clock is fast together with the validators', the period can still move.
+**If the follower's clock was fast too.** The index now stores where each time has divided the blocks in an answer. Once corrected stamps would move that place, it refuses the time and names both heights.
+
+Keeping the old place lost, since two followers would then differ in silence. The test is `a_time_that_has_closed_a_period_never_divides_the_blocks_elsewhere`.
+
+**Cost and limit.** The first answer for a time costs a synced write. A follower cannot know what another has answered, so a bank that changes followers must compare `from` with the last `to`.

@@ -8,8 +8,10 @@ import os
 import sys
 import time
 from collections.abc import Iterator
+from typing import BinaryIO
 
 import psycopg
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 from stepwise_client import Balances, Client, FeedPage, Pruned, Refused, Tls, Unavailable
 
 from . import database
@@ -23,6 +25,14 @@ PASSING = (
     psycopg.errors.IdleInTransactionSessionTimeout,
     psycopg.errors.ReadOnlySqlTransaction,  # A standby that has yet to be promoted.
 )
+# Without these, a host that goes dark holds the mirror for as long as TCP tries, which is a quarter of an hour or more.
+CONNECTION_LIMITS = {
+    "connect_timeout": "10",
+    "tcp_user_timeout": "30000",
+    "keepalives_idle": "10",
+    "keepalives_interval": "5",
+    "keepalives_count": "4",
+}
 
 log = logging.getLogger("stepwise-mirror")
 
@@ -40,6 +50,12 @@ def parse_arguments() -> argparse.Namespace:
         common.add_argument(
             f"--{option}", metavar=value, default=os.environ.get(variable), help=f"{text} [{variable}]"
         )
+    common.add_argument(
+        "--trust-either",
+        action="store_true",
+        default=os.environ.get("STEPWISE_TRUST_EITHER") == "true",
+        help="of two nodes, believe one while the other is out of service; only if you run both [STEPWISE_TRUST_EITHER]",
+    )
     parser = argparse.ArgumentParser(prog="stepwise-mirror", description=__doc__)
     commands = parser.add_subparsers(required=True)
     parsers = {
@@ -78,16 +94,34 @@ def run(options: argparse.Namespace) -> None:
         try:
             with connect(options) as connection:
                 connection.execute(database.TIME_LIMITS)
-                client = nodes(options, database.progress(connection).chain_id)
+                connection.execute(database.END_PAUSED_COPIES)
+                now = database.progress(connection)
+                client = nodes(options, now.chain_id)
+                # A correction spoils only the pages that were read before it.
+                sound_until = client.status().height if database.is_new(connection) else 0
                 while True:
                     now = database.progress(connection)
                     if options.until is not None and now.complete_height >= options.until:
                         return
-                    page = read_feed(client, now.owner, now.next, PAGE_CALLS, WAIT_SECONDS)
-                    database.apply(connection, now.next, page)
+                    database.apply(connection, now.next, next_page(client, now, sound_until))
         except PASSING as error:
             log.warning("trying again after this: %s", error)
             time.sleep(REST_SECONDS)
+
+
+def next_page(client: Client, now: database.Progress, sound_until: int) -> FeedPage:
+    cursor = checked_cursor(client, now)
+    try:
+        return read_feed(client, now.owner, cursor, PAGE_CALLS, WAIT_SECONDS)
+    except Refused as refusal:
+        if refusal.type != "urn:stepwise:corrected":
+            raise
+    if now.complete_height >= sound_until:
+        raise database.Unfit(
+            f"the correction in block {now.complete_height + 1} shows that an account may have had the wrong owner,"
+            " and so this mirror the wrong calls. Start a new one once the correction has ended"
+        )
+    return read_feed(client, now.owner, cursor, PAGE_CALLS, 0, sound_until)
 
 
 def rewind(options: argparse.Namespace) -> None:
@@ -95,8 +129,9 @@ def rewind(options: argparse.Namespace) -> None:
     with connect(options) as connection, connection.transaction():
         # A rewind drops the cursor's marks, so this is the nodes' last chance to say which blocks are lost.
         now = database.progress(connection)
+        client = nodes(options, now.chain_id)
         try:
-            read_feed(nodes(options, now.chain_id), now.owner, now.next, limit=1, wait=0)
+            read_feed(client, now.owner, checked_cursor(client, now), limit=1, wait=0)
         except Refused as refusal:
             if (kept := refusal.kept_height) is None:
                 raise
@@ -106,7 +141,7 @@ def rewind(options: argparse.Namespace) -> None:
     log.info("the calls after block %d are now in stepwise.reverted_calls", options.height)
 
 
-def opening(options: argparse.Namespace) -> Iterator[Balances]:
+def opening(options: argparse.Namespace) -> Iterator[Balances | database.Genesis]:
     with open(options.balances or options.accounts, "rb") as file:
         if options.accounts:
             client, height, accounts = nodes(options, options.chain_id), None, json.load(file)
@@ -120,19 +155,50 @@ def opening(options: argparse.Namespace) -> Iterator[Balances]:
                 yield balances
             if height is not None:
                 read_feed(client, options.owner, height + 1, limit=1, wait=0)
-        for number, line in enumerate(file, 1):
-            try:
-                balances = Balances.parse(row := json.loads(line))
-            except (ValueError, LookupError, TypeError):
-                raise ValueError(
-                    f"line {number} of {file.name} is not from `stepwise snapshot balances`"
-                ) from None
-            require_owner(options.owner, row.get("owner"), file.name)
-            yield balances
+        else:
+            yield from saved_balances(options, file)
 
 
-def read_feed(client: Client, owner: str | None, cursor: int | str, limit: int, wait: float) -> FeedPage:
-    page = client.feed(cursor, limit, wait, owner=owner)
+def saved_balances(options: argparse.Namespace, file: BinaryIO) -> Iterator[Balances | database.Genesis]:
+    number, end = 0, {}
+    for number, line in enumerate(file, 1):
+        try:
+            balances = Balances.parse(row := json.loads(line))
+            end = dict(row.get("end", {}))
+        except (ValueError, LookupError, TypeError):
+            raise ValueError(
+                f"line {number} of {file.name} is not from `stepwise snapshot balances`"
+            ) from None
+        require_owner(options.owner, row.get("owner"), file.name)
+        yield balances
+    if end.get("accounts") != number:
+        raise database.Unfit(
+            f"{file.name} has lost or gained lines, or is from 0.7.0; make it again with `stepwise snapshot balances`"
+        )
+    if balances.height == 0:
+        yield database.Genesis(str(end.get("ledger_root")))
+
+
+def checked_cursor(client: Client, now: database.Progress) -> str:
+    cursor, has_root, root = now.next.partition(database.ROOT_FOLLOWS)
+    if has_root and root != client.genesis_root():
+        raise database.Unfit(
+            "the opening balances are of another genesis than this chain's; start a new mirror"
+        )
+    return cursor
+
+
+def read_feed(
+    client: Client,
+    owner: str | None,
+    cursor: int | str,
+    limit: int,
+    wait: float,
+    sound_until: int | None = None,
+) -> FeedPage:
+    page = client.feed(
+        cursor, limit, wait, owner=owner, until=sound_until, past_corrections=bool(sound_until)
+    )
     require_owner(owner, page.owner, "the feed that this certificate gets")
     return page
 
@@ -145,7 +211,15 @@ def require_owner(wanted: str | None, found: str | None, source: str) -> None:
 
 
 def connect(options: argparse.Namespace) -> psycopg.Connection:
-    return psycopg.connect(options.database or "", autocommit=True, client_encoding="UTF8")
+    given = conninfo_to_dict(options.database or "")
+    limits = {
+        name: it
+        for name, it in CONNECTION_LIMITS.items()
+        if name not in given and f"PG{name.upper()}" not in os.environ
+    }
+    return psycopg.connect(
+        make_conninfo(options.database or "", **limits), autocommit=True, client_encoding="UTF8"
+    )
 
 
 def nodes(options: argparse.Namespace, chain_id: str) -> Client:
@@ -153,7 +227,8 @@ def nodes(options: argparse.Namespace, chain_id: str) -> Client:
     return Client(
         (options.node or "http://127.0.0.1:7700").split(","),
         chain_id,
-        tls=Tls(*files) if options.tls_cert else None,
+        tls=Tls(*files) if any(files) else None,
+        trust_either=options.trust_either,
     )
 
 

@@ -36,11 +36,26 @@ TIME_LIMITS = """
     SET idle_in_transaction_session_timeout = '30s'; SET lock_timeout = '10s'; SET tcp_user_timeout = '30s';
     SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4
 """
+# No time limit ends a session that waits for the rest of a COPY.
+END_PAUSED_COPIES = """
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE datname = current_database() AND usename = session_user AND starts_with(query, 'COPY stepwise.')
+    AND state = 'active' AND wait_event = 'ClientRead' AND query_start < now() - interval '30s'
+    AND pid IN (SELECT pid FROM pg_locks WHERE relation = to_regclass('stepwise.progress'))
+"""
+# In the first cursor, before the root that the chain's genesis must have.
+ROOT_FOLLOWS = "@"
 ADVANCE = "UPDATE stepwise.progress SET complete_height = %s, next = %s WHERE next = %s"
 
 
 class Unfit(Exception):
     """The input would make the mirror wrong. Nothing was changed."""
+
+
+class Genesis(NamedTuple):
+    """Follows balances from a genesis folder, which is older than its chain and so does not know the hash of block 0."""
+
+    ledger_root: str
 
 
 class Progress(NamedTuple):
@@ -58,15 +73,20 @@ def storable(text: str) -> str:
     return text.replace("␀", "␀␀").replace("\0", "␀0")
 
 
-def create(database: Connection, chain_id: str, owner: str | None, opening: Iterable[Balances]) -> int:
+def create(
+    database: Connection, chain_id: str, owner: str | None, opening: Iterable[Balances | Genesis]
+) -> int:
     """Makes the tables, with the balances after one block. Gives that block's height."""
     if database.info.parameter_status("server_encoding") != "UTF8":
         raise Unfit("the database's encoding must be UTF8, since an id may be any text")
-    blocks = set()
+    blocks, root = set(), ""
     with database.transaction():
         database.execute(resources.files("stepwise_mirror").joinpath("schema.sql").read_bytes())
         with database.cursor().copy("COPY stepwise.balances FROM STDIN") as rows:
             for account in opening:
+                if isinstance(account, Genesis):
+                    root = ROOT_FOLLOWS + account.ledger_root
+                    continue
                 blocks.add((account.height, account.block_hash))
                 for (asset, bucket), amount in account.amounts.items():
                     rows.write_row((storable(account.account), asset, bucket, amount))
@@ -74,8 +94,9 @@ def create(database: Connection, chain_id: str, owner: str | None, opening: Iter
             raise Unfit(f"the opening balances must all be of one block, and these are of {len(blocks)}")
         database.execute("ALTER TABLE stepwise.balances ADD PRIMARY KEY (account, asset, bucket)")
         [(height, block_hash)] = blocks
-        # A genesis folder is older than its chain, and so does not know the hash of block 0.
-        start = Progress(chain_id, owner, height, height, f"{height + 1}-{block_hash}" if height else "1")
+        start = Progress(
+            chain_id, owner, height, height, f"{height + 1}-{block_hash}" if height else f"1{root}"
+        )
         database.execute("INSERT INTO stepwise.progress VALUES (%s, %s, %s, %s, %s)", start)
     return height
 
@@ -84,6 +105,12 @@ def progress(database: Connection) -> Progress:
     """Reads the cursor, and locks it for the rest of any transaction."""
     [row] = database.execute("SELECT * FROM stepwise.progress FOR UPDATE")
     return Progress(*row)
+
+
+def is_new(database: Connection) -> bool:
+    """Says whether it has stored nothing from the feed."""
+    query = "SELECT complete_height = opening_height AND NOT EXISTS (SELECT FROM stepwise.calls) FROM stepwise.progress"
+    return database.execute(query).fetchone() == (True,)
 
 
 def apply(database: Connection, start: str, page: FeedPage) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import time
 from collections.abc import Callable, Iterator, Sequence
 
@@ -31,7 +32,8 @@ class Client:
     `tls` is for https URLs, and a node's token goes in its URL, as in `http://:TOKEN@127.0.0.1:7700`.
 
     It checks no validator's signature. A payment's outcome and a page of the feed count once `witnesses` nodes agree:
-    by default more than a third of `urls`, and both of two. A read believes the node that answers.
+    by default more than a third of `urls`, and both of two. With `trust_either`, one of two may show a success or a page
+    while the other is out of service, and could fake it. A read believes the node that answers.
     """
 
     def __init__(
@@ -46,6 +48,7 @@ class Client:
         tls: Tls | None = None,
         http: urllib3.PoolManager | None = None,
         witnesses: int | None = None,
+        trust_either: bool = False,
     ) -> None:
         if tls and http:
             raise ValueError("give either tls, or an http pool with its own certificates")
@@ -59,6 +62,7 @@ class Client:
             seen,
             http or urllib3.PoolManager(maxsize=32, ssl_context=tls and tls.context()),
             witnesses,
+            trust_either,
         )
         self.statements = Statements(self._nodes, timeout)
         self.members = Members(self._nodes, self.chain_id, timeout)
@@ -77,6 +81,11 @@ class Client:
         """Gives the chain's state."""
         self._nodes.forget_lost_heights(self._deadline())
         return self._ask_current(Request(STATUS.path), Status.parse, self._deadline())
+
+    def genesis_root(self) -> str:
+        """Gives the root hash of the chain's first accounts."""
+        request, agreeing = Request("/v1/genesis"), self._nodes.witnesses
+        return self._nodes.ask(request, lambda body: str(body["ledger_root"]), self._deadline(), agreeing)
 
     def sign(self, key: Key, call: str, *, life: float | None = None) -> Transaction:
         """Makes a new payment, and sends nothing. Store it, then `settle` it.
@@ -164,12 +173,15 @@ class Client:
         account: str | None = None,
         owner: str | None = None,
         past_corrections: bool = False,
+        until: int | None = None,
     ) -> FeedPage:
         """Gives the finalized calls from a height, or from the `next` of an earlier page.
 
         If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one. `account` or
-        `owner` leaves out the postings of other accounts. Before protocol 4, a correction changes records by no call that
-        the feed lists, so it raises Refused there, unless told to go `past_corrections`.
+        `owner` leaves out the postings of other accounts. The page ends with the block `until` at the latest.
+
+        Unless told to go `past_corrections`, it raises Refused at a correction whose effects the feed does not show: any
+        before protocol 4, or one that changes which accounts the member owns.
         """
         heights = []
         listed: Json = []
@@ -183,13 +195,22 @@ class Client:
                 listed, parsed = body["calls"], [FeedCall.parse(call) for call in body["calls"]]
             return parsed, body["next"], body["complete_height"], body.get("owner")
 
-        asked = {"from": cursor, "limit": limit, "account": account, "owner": owner}
+        def narrowed(pages: list[tuple[list[FeedCall], str, int, str | None]]) -> Request | None:
+            """Honest pages differ in length if a node lags or has a gap."""
+            ends = sorted((complete for _, _, complete, _ in pages), reverse=True)[self._nodes.deciding - 1 :]
+            if not ends or ends[0] < int(re.split(r"\D", str(cursor))[0] or 0):
+                return None
+            return Request(request.path, request.parameters | {"until": ends[0]})
+
+        asked = {"from": cursor, "limit": limit, "account": account, "owner": owner, "until": until}
         request = Request("/v1/feed", {name: it for name, it in asked.items() if it is not None}, wait=wait)
         if past_corrections:
             request.parameters["past_corrections"] = "true"
         self._nodes.forget_lost_heights(self._deadline())
         try:
-            calls, following, complete, owner = self._nodes.concur(request, parse, self._deadline() + wait)
+            calls, following, complete, owner = self._nodes.concur(
+                request, parse, self._deadline() + wait, narrowed
+            )
         except Refused as refusal:
             if refusal.kept_height is not None:
                 self._nodes.gave_up_after(refusal.kept_height, self._deadline())

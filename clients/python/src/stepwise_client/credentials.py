@@ -12,14 +12,15 @@ import urllib3
 class Tls:
     """The PEM files for a node's TLS listener. Without `ca`, the system's authorities are trusted."""
 
-    certificate: str | Path
-    key: str | Path
+    certificate: str | Path | None = None
+    key: str | Path | None = None
     ca: str | Path | None = None
 
     def context(self) -> ssl.SSLContext:
         """Reads them."""
         context = ssl.create_default_context(cafile=self.ca)
-        context.load_cert_chain(self.certificate, self.key)
+        if self.certificate:
+            context.load_cert_chain(self.certificate, self.key)
         return context
 
 

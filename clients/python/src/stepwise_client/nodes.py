@@ -34,6 +34,10 @@ PAUSE_SECONDS = 0.1
 REMEMBERED = 8
 # A balancer may pass each request to another node, so one 410 does not rule its URL out.
 PRUNED_TRIES = 6
+BOTH_DECIDE = (
+    "both of two nodes must agree. To do without one, name a third, or if you run both,"
+    " give trust_either=True (to the mirror, --trust-either): "
+)
 NO_TROUBLE = "it answered its last request"
 
 
@@ -107,6 +111,7 @@ class Nodes:
 
     `witnesses` is how many nodes must agree where one's lie could cost money. Of two nodes that is one by default,
     which could be the liar. So an outcome or a page of the feed takes `deciding` nodes, which is then both.
+    With `trust_either`, one may stand in for the other while that is out of service.
     """
 
     def __init__(
@@ -118,6 +123,7 @@ class Nodes:
         seen: str,
         http: urllib3.PoolManager,
         witnesses: int | None,
+        trust_either: bool,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give a list of URLs, each starting with http:// or https://")
@@ -129,6 +135,7 @@ class Nodes:
         if not 1 <= self.witnesses <= len(self._nodes):
             raise ValueError("witnesses must be from 1 to the number of nodes")
         self.deciding = 2 if witnesses is None and len(self._nodes) == 2 else self.witnesses
+        self._trusts_either = trust_either
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock, self._pid = threading.Lock(), os.getpid()
 
@@ -206,8 +213,9 @@ class Nodes:
                 del not_before[node]
             except Refused as refusal:
                 refused += 1
-                if refused >= self.witnesses:
+                if refused >= self._must_refuse(refusal):
                     raise
+                self.move_on(node)
                 unconfirmed[node] = f"too few nodes confirm its refusal, {refusal}"
                 del not_before[node]
             except _Setback as setback:
@@ -238,29 +246,46 @@ class Nodes:
             if not isinstance(answer, _Setback):
                 yield answer
 
-    def concur(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
-        """Asks again and again for an answer that changes with the blocks, until the deciding nodes have given one."""
+    def concur(
+        self,
+        request: Request,
+        parse: Callable[[Json], T],
+        deadline: float,
+        narrowed: Callable[[list[T]], Request | None] = lambda _: None,
+    ) -> T:
+        """Asks again and again for an answer that changes with the blocks, until the deciding nodes have given one.
+
+        After a round of different answers, `narrowed` may give a request for the part that they should share.
+        """
         said: list[tuple[_Node, T]] = []
         unconfirmed: dict[_Node, str] = {}
         refusing, pruned = set[_Node](), set[_Node]()
         while time.monotonic() < deadline:
+            latest: list[T] = []
             for node, answer in self._round(request, parse, deadline, lambda _: True):
                 unconfirmed.pop(node, None)
                 if isinstance(answer, Refused):
                     refusing.add(node)
-                    if len(refusing) >= self.witnesses:
+                    if len(refusing) >= self._must_refuse(answer):
                         raise answer
                     unconfirmed[node] = f"too few nodes confirm its refusal, {answer}"
                 elif not isinstance(answer, _Setback):
                     unconfirmed[node] = "too few nodes confirm its answer"
+                    latest.append(answer)
                     if (node, answer) not in said:
                         said = [*said[-REMEMBERED * len(self._nodes) :], (node, answer)]
                     if sum(other == answer for _, other in said) >= self.deciding:
                         return answer
                 elif answer.type == PROBLEM + "pruned":
                     pruned.add(node)
-            if len(self._nodes) - len(pruned) < self.witnesses:
+            if len(self._nodes) - len(pruned) < (self.witnesses if self._trusts_either else self.deciding):
                 raise Pruned(self._troubles(unconfirmed))
+            if narrow := narrowed(latest):
+                parts = []
+                for part in self.each(narrow, parse, deadline):
+                    parts.append(part)
+                    if not isinstance(part, Refused) and parts.count(part) >= self.deciding:
+                        return part
             time.sleep(PAUSE_SECONDS)
         raise Unavailable(self._troubles(unconfirmed))
 
@@ -285,7 +310,7 @@ class Nodes:
                     is_pruned |= setback.type == PROBLEM + "pruned"
                     self._set_back(node, setback)
                     yield node, setback
-        if self.deciding > self.witnesses and len(answers) == 1:
+        if self._trusts_either and self.deciding > self.witnesses and len(answers) == 1:
             (answer,), (other,) = answers.values(), set(self._nodes) - set(answers)
             if may_stand_alone(answer) and (is_pruned or self._is_out_of_service(other, deadline)):
                 yield other, answer
@@ -334,6 +359,10 @@ class Nodes:
                 raise Unavailable(self._troubles({}, f"{self.witnesses} nodes must give their height: "))
             time.sleep(min(REST_SECONDS, left))
 
+    def _must_refuse(self, refusal: Refused) -> int:
+        """Each node has its own list of withdrawn certificates, so one's word is not enough where there is another."""
+        return max(self.witnesses, min(len(self._nodes), 2) if refusal.type == PROBLEM + "forbidden" else 1)
+
     def _set_back(self, node: _Node, setback: _Setback) -> None:
         if setback.type not in ABOUT_THE_REQUEST | {PROBLEM + "pruned"}:
             node.rests_until = max(node.rests_until, time.monotonic() + setback.rest)
@@ -345,6 +374,8 @@ class Nodes:
         troubles = {node.url: unconfirmed.get(node, node.trouble) for node in self._nodes}
         if set(troubles.values()) == {NO_TROUBLE}:
             return "the time ran out, and no node has failed"
+        if unconfirmed and self.deciding > self.witnesses and not self._trusts_either:
+            need = BOTH_DECIDE
         return need + "; ".join(f"{url}: {trouble}" for url, trouble in troubles.items())
 
     def _try_node(self, node: _Node, request: Request, parse: Callable[[Json], T], deadline: float) -> T:

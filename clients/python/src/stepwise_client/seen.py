@@ -3,8 +3,11 @@
 import mmap
 import os
 import re
+import tempfile
+import threading
+from contextlib import suppress
 
-SLOTS = 512
+SLOTS = 2048
 SEEN_HEADER = "Stepwise-Seen"
 NOTHING_SEEN = "0"
 _CHECKPOINT = re.compile(r"([0-9]{1,19})(-[0-9a-fA-F]{64}(-([0-9a-fA-F]{2}){1,3000})?)?")
@@ -15,6 +18,47 @@ def checkpoint_height(checkpoint: str) -> int:
     if not (parts := _CHECKPOINT.fullmatch(checkpoint)):
         raise ValueError("a checkpoint is a client's `seen`, or HEIGHT-HASH")
     return int(parts[1])
+
+
+class _Slots:
+    """Gives each process of a family of forks a number that no other living one has: a byte that it locks in a file."""
+
+    def __init__(self) -> None:
+        self._file: int | None = None
+        self._own: int | None = 0
+        self._lock = threading.Lock()
+        if hasattr(os, "register_at_fork"):
+            os.register_at_fork(before=self._open, after_in_child=self._leave_parent)
+
+    def _open(self) -> None:
+        with self._lock:
+            if self._file is None and hasattr(os, "memfd_create"):
+                self._file = os.memfd_create("stepwise-slots")
+            elif self._file is None:
+                self._file, path = tempfile.mkstemp()
+                os.unlink(path)
+
+    def _leave_parent(self) -> None:
+        self._own, self._lock = None, threading.Lock()
+
+    def own(self) -> int:
+        with self._lock:
+            if self._own is None:
+                self._own = self._claim()
+            return self._own
+
+    def _claim(self) -> int:
+        import fcntl  # A system with no forks lacks it.
+
+        assert self._file is not None
+        for slot in range(1, SLOTS):
+            with suppress(BlockingIOError, PermissionError):
+                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, slot)
+                return slot
+        raise OSError(f"at most {SLOTS} forked processes can use clients at once")
+
+
+_slots = _Slots()
 
 
 class SeenHeight:
@@ -30,7 +74,7 @@ class SeenHeight:
 
     def raise_to(self, height: int) -> None:
         """The threads of one process must take turns."""
-        slot = os.getpid() % SLOTS
+        slot = _slots.own()
         self._slots[slot] = max(self._slots[slot], height)
 
     def lower_to(self, height: int) -> None:

@@ -141,6 +141,11 @@ class Key:
                 nonce = binding + nonce[len(binding) :]
         elif nonce[:4] == NONCE_MARK and nonce[:8] != binding:
             raise ValueError("the nonce was made for another chain, member or start, so this would pay twice")
+        elif starts is not None and nonce[:8] != binding:
+            raise ValueError(
+                f"the nonce of a new long-lived payment must begin with {binding.hex()}, which names its start. To repeat"
+                " one that has this nonce, settle or resign its stored copy: another nonce, or no start, would pay twice"
+            )
         if len(chain) != 32 or len(nonce) != 16:
             raise ValueError("a chain id has 32 bytes, and a nonce 16")
         draft = Transaction(chain.hex(), self.member, expires, nonce.hex(), call, signature="", starts=starts)

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from datetime import date
 
 from .answers import FeedCall, Json, T
-from .nodes import Nodes, Request
+from .nodes import PROBLEM, Nodes, Refused, Request
+from .signing import public_key
 
 PAGE_CALLS = 1000
 
@@ -66,15 +67,24 @@ class Statements:
         self._nodes.saw(balances.height)
         return balances
 
-    def payment(self, id: str, start: Moment | None = None) -> FeedCall | None:
-        """Finds a final call. None means that it has not run since `start`, which by default is block 1."""
+    def payment(self, id: str, start: Moment | None = None, *, signer: str | None = None) -> FeedCall | None:
+        """Finds a final call. None means that it has not run since `start`, which by default is block 1.
+
+        A member's certificate hides others' calls. So it then raises Refused sooner than give None, unless that member is
+        the call's `signer`.
+        """
         pages = self._pages("/v1/payments", {"id": id, "from": start})
-        return next((call for _, calls in pages for call in calls), None)
+        found = next((call for _, calls in pages for call in calls), None)
+        for body, _ in pages:
+            if not found and (member := body.get("member")) and member != (signer and public_key(signer)):
+                detail = f"the certificate of {member} shows no such call; if that member signed it, give it as `signer`"
+                raise Refused(PROBLEM + "forbidden", detail)
+        return found
 
     def payments(
         self, reference: str, start: Moment | None = None, end: Moment | None = None
     ) -> list[FeedCall]:
-        """Finds every final call that carries a reference, failed ones too."""
+        """Finds every final call that carries a reference, failed ones too. A member's certificate finds only its own."""
         pages = self._pages("/v1/payments", {"reference": reference, "from": start, "to": end})
         return [call for _, calls in pages for call in calls]
 

@@ -51,7 +51,14 @@ impl Owners<'_> {
         self.of_header(account, &Item::parse(Range::Headers, &key.0, &value)?)
     }
 
-    /// The same for a caller that has the account's stored header.
+    /// The owner in a header's bytes, if the present module can read them.
+    pub fn of_body(&self, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
+        // Bytes of another layout may trap, which must not spoil the instance that is kept.
+        let row = self.state.runtime()?.instance()?.export(account, None, body)?.result;
+        Ok(row.ok().and_then(|row| row_owner(&row)))
+    }
+
+    /// [`Self::of`] for a caller that has the account's stored header.
     pub(crate) fn of_header(&mut self, account: &str, header: &Item<'_>) -> Result<Option<PublicKey>, Fault> {
         let state = self.state;
         let owner = |instance: &mut Instance, body: &[u8]| {

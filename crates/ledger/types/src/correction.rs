@@ -50,6 +50,33 @@ impl CorrectionCall {
     }
 }
 
+/// An account's header, as the wrong and the right conversion made it. One that is absent is empty.
+pub struct CorrectedHeader {
+    /// The account's id.
+    pub account: String,
+    /// What the chain got.
+    pub wrong: Vec<u8>,
+    /// What it should have got.
+    pub right: Vec<u8>,
+}
+
+impl CorrectedHeader {
+    /// Those in the text of a call that `correction prepare` wrote.
+    pub fn all_in(call: &str) -> Vec<Self> {
+        let call: serde_json::Value = serde_json::from_str(call).unwrap_or_default();
+        let records = call["correct"]["records"].as_array().into_iter().flatten();
+        Vec::from_iter(records.filter(|record| record["key"].is_null()).filter_map(|record| {
+            let bytes =
+                |name: &str| record[name].as_str().and_then(|it| hex::decode(it).ok()).unwrap_or_default();
+            Some(Self {
+                account: record["account"].as_str()?.to_owned(),
+                wrong: bytes("wrong"),
+                right: bytes("right"),
+            })
+        }))
+    }
+}
+
 /// How far the latest correction has come.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
 pub struct Correcting {

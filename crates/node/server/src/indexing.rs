@@ -3,7 +3,10 @@
 use crate::App;
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, UNIX_EPOCH},
 };
 use stepwise_node::{Cut, Node, Recovery, Unavailable};
@@ -13,26 +16,38 @@ use tokio::sync::watch;
 
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
 
-/// The index, or why the node has none now. It is sent again after each step.
-pub struct Indexing(watch::Sender<Result<Index, Problem>>);
+pub struct Indexing {
+    /// The index, or why the node has none now. It is sent again after each step.
+    index: watch::Sender<Result<Index, Problem>>,
+    has_failed: AtomicBool,
+}
 
 impl Indexing {
     pub fn new(is_wanted: bool) -> Self {
-        Self(watch::Sender::new(Err(match is_wanted {
+        let index = watch::Sender::new(Err(match is_wanted {
             true => Problem::new(Cause::Syncing, "it is opening its index of statements"),
             false => Problem::new(
                 Cause::Pruned,
                 "it keeps no index of statements; ask a follower that runs with --statements",
             ),
-        })))
+        }));
+        Self { index, has_failed: AtomicBool::new(false) }
     }
 
     pub fn index(&self) -> Result<Index, Problem> {
-        self.0.borrow().clone()
+        self.index.borrow().clone()
     }
 
     pub fn steps(&self) -> watch::Receiver<Result<Index, Problem>> {
-        self.0.subscribe()
+        self.index.subscribe()
+    }
+
+    /// Closes the index after its files have failed, so that the next step checks them. Gives what clients hear meanwhile.
+    pub fn fail(&self, error: String) -> Problem {
+        let problem = Problem::new(Cause::Syncing, error);
+        self.has_failed.store(true, Ordering::SeqCst);
+        _ = self.index.send_replace(Err(problem.clone()));
+        problem
     }
 }
 
@@ -70,7 +85,7 @@ pub async fn follow(app: &Arc<App>, dir: Option<PathBuf>) {
         };
         tracing::error!("statements are not being indexed: {error}");
         if must_reopen {
-            _ = app.indexing.0.send_replace(Err(Problem::new(Cause::Syncing, error)));
+            app.indexing.fail(error);
         }
         tokio::time::sleep(REST_AFTER_FAILURE).await;
     }
@@ -81,8 +96,12 @@ fn step(App { node, indexing, .. }: &App, dir: &Path) -> stepwise_statements::Re
         // A node that catches up prunes too, before the index can tell what it needs.
         history.keep_for_index(0);
     }
-    let index = indexing.index().or_else(|_| Index::open(dir, &node.chain_id()))?;
-    _ = indexing.0.send_replace(Ok(index.clone()));
+    if indexing.index().is_err() {
+        let open = if indexing.has_failed.load(Ordering::SeqCst) { Index::reopen } else { Index::open };
+        _ = indexing.index.send_replace(Ok(open(dir, &node.chain_id())?));
+    }
+    indexing.index.send_modify(|_| ());
+    let index = indexing.index()?;
     let Ok(chain) = chain(node) else { return Ok(false) };
     chain.history.keep_for_index(index.needs_from(&chain)?);
     index.grow(&chain)

@@ -1,7 +1,9 @@
 //! Answers statements, past balances and searches.
 
 use crate::{
-    Bookmark, Chain, Index, Result, refuse,
+    Bookmark, Chain, Index, Result,
+    period::before_founding,
+    refuse,
     runs::{Coverage, Run},
     store::{Movement, Name, Part, Place, RunId, missing},
 };
@@ -114,7 +116,12 @@ impl Index {
                 return Ok(PeriodCalls { next: None, ..page });
             }
         }
-        self.page(&coverage, period, limits, reader, find)
+        let page = self.page(&coverage, period, limits, reader, find)?;
+        let finds_none = page.calls.is_empty() && page.next.is_none() && after.is_none();
+        if finds_none && from.is_none() && chain.is_successor() {
+            return before_founding("has no such call");
+        }
+        Ok(page)
     }
 
     /// Up to `limit` calls of a period that is covered whole. `find` gives a run's first places in a range, in order.

@@ -25,6 +25,11 @@ pub trait Chain {
     /// The time by the node's own clock, in Unix milliseconds.
     fn now_ms(&self) -> u64;
 
+    /// Whether it was founded on another chain's state, whose calls it does not have.
+    fn is_successor(&self) -> bool {
+        false
+    }
+
     /// The recoveries that have given up blocks.
     fn cuts(&self) -> &[Cut];
 
@@ -60,6 +65,10 @@ impl Chain for NodeChain {
 
     fn now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    fn is_successor(&self) -> bool {
+        self.state.genesis_document().params.is_successor()
     }
 
     fn cuts(&self) -> &[Cut] {

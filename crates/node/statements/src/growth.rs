@@ -37,13 +37,20 @@ impl Index {
         let Some(open) = runs.last().filter(|run| !run.is_closed && run.cuts == cuts_of(chain)) else {
             return Ok(chain.has_postings() && self.seed(RunId(runs.len() as u32), chain).map(|()| true)?);
         };
+        // The new code may be the repair that lets another seed read every account.
+        if open.upgrades.last().is_some_and(|height| *height > open.seed) && self.is_flawed(open)? {
+            return self.close(open.clone());
+        }
         if open.last < chain.tip().height {
             return match self.add(open.clone(), open.last + 1, chain)? {
                 Listed::Never => self.close(open.clone()),
                 listed => Ok(listed == Listed::Whole),
             };
         }
-        let believed = self.coverage(chain)?.runs;
+        let mut believed = Vec::new();
+        for run in self.coverage(chain)?.runs {
+            believed.extend((run.id == open.id || !self.is_flawed(&run)?).then_some(run));
+        }
         for Run { id, base, .. } in believed.iter().rev() {
             if *base > 0
                 && !believed.iter().any(|other| other.has_postings_of(*base))
@@ -53,6 +60,11 @@ impl Index {
             }
         }
         Ok(false)
+    }
+
+    /// Whether its seed could not read some account.
+    fn is_flawed(&self, run: &Run) -> Result<bool> {
+        Ok(self.blocks.contains_key(run.id.flaw())?)
     }
 
     /// Adds the postings of a run's base, if it can. A block that cannot be read costs only the periods that need it.
@@ -107,6 +119,7 @@ impl Index {
         chain.balances(&mut |account, totals| {
             if totals.is_none() {
                 batch.insert(&self.series, id.account(account), []);
+                batch.insert(&self.blocks, id.flaw(), []);
             }
             for ((asset, bucket), amount) in totals.into_iter().flatten() {
                 let series = Part::Seed.of(&id.bucket(account, asset.as_bytes(), bucket.as_bytes()));

@@ -10,6 +10,7 @@
 
 mod answers;
 mod chain;
+mod cutoffs;
 mod growth;
 mod period;
 mod runs;

@@ -155,9 +155,21 @@ impl Index {
                 last = last.max(Some(Place::ending(&record.key()?)?.0.min(run.last)));
             }
         }
+        let Some(last) = last else { return coverage.lacks(0) };
         // Only the next block's stamp shows that no other came before the time.
-        last.map_or_else(|| coverage.lacks(0), |last| coverage.at(last + 1).map(|_| last))
+        let next = self.stamp(coverage.at(last + 1)?.id, last + 1)?;
+        if last == 0 && time_ms < next.time_ms && chain.is_successor() {
+            return before_founding("that time is before its first block");
+        }
+        self.hold_cutoff(coverage, time_ms, (last + 1, next.hash)).map(|()| last)
     }
+}
+
+pub fn before_founding<T>(lack: &str) -> Result<T> {
+    let detail = format!(
+        "this chain has replaced another, and {lack}. Start at block 1, and ask a follower of the former chain for what came before"
+    );
+    refuse(Cause::Pruned, detail)
 }
 
 fn still_ahead<T>(chain: &dyn Chain, is_soon: bool) -> Result<T> {

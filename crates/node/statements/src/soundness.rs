@@ -18,10 +18,12 @@ use std::{
     iter::successors,
     path::{Path, PathBuf},
 };
-use stepwise_types::{Hash, Height, encode};
+use stepwise_types::{Hash, Height, api::Cause, encode};
 
 /// No run has this number.
 const MARKS: [u8; 4] = [u8::MAX; 4];
+
+const RETIRED: &str = "retired";
 
 /// A write to a run.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,12 +37,48 @@ impl Index {
     /// Opens or starts the index of a chain, in a folder of its own under `dir`. Files that cannot be opened are moved to a
     /// folder beside it: first the journals, which have only the latest writes, and if that does not help, all.
     pub fn open(dir: &Path, chain_id: &Hash) -> Result<Self> {
-        let folder = &dir.join(format!("v1-{chain_id}"));
-        let open = || Self::open_files(folder).and_then(|index| index.check().map(|()| index));
+        let folder = &folder_of(dir, chain_id);
+        let index = Self::open_or_replace(folder)?;
+        let retired = numbered(folder, RETIRED)
+            .take_while(|it| it.exists())
+            .filter_map(|it| Self::open_checked(&it).ok());
+        Ok(Self { retired: retired.collect(), ..index })
+    }
+
+    /// The same after the files have failed. It reads every record, and if one is damaged it starts a new index.
+    pub fn reopen(dir: &Path, chain_id: &Hash) -> Result<Self> {
+        let (index, folder) = (Self::open(dir, chain_id)?, &folder_of(dir, chain_id));
+        let unread =
+            index.keyspaces().into_iter().flat_map(Keyspace::iter).find_map(|record| record.key().err());
+        let Some(error) = unread.filter(is_damage) else { return Ok(index) };
+        drop(index);
+        let aside = unused_name(folder, RETIRED)?;
+        tracing::error!(%error, ?aside, "the index of statements is damaged, and is made again");
+        fs::rename(folder, aside)?;
+        Self::open(dir, chain_id)
+    }
+
+    /// Puts a question to it, and if it lacks the blocks, to the damaged indexes that it has replaced.
+    pub fn or_retired<T>(&self, mut question: impl FnMut(&Self) -> Result<T>) -> Result<T> {
+        question(self).or_else(|error| match &error {
+            Error::Refused(problem) if problem.is(Cause::Pruned) || problem.is(Cause::NotYet) => {
+                self.retired.iter().find_map(|index| question(index).ok()).ok_or(error)
+            }
+            _ => Err(error),
+        })
+    }
+
+    fn open_checked(folder: &Path) -> Result<Self> {
+        check_lists(folder)?;
+        Self::open_files(folder).and_then(|index| index.check().map(|()| index))
+    }
+
+    fn open_or_replace(folder: &Path) -> Result<Self> {
+        let open = || Self::open_checked(folder);
         for set_aside in [move_journals, |from: &Path, to: &Path| fs::rename(from, to)] {
             match open() {
                 Err(Error::Store(error)) if is_damage(&error) => {
-                    let aside = unused_name(folder)?;
+                    let aside = unused_name(folder, "damaged")?;
                     tracing::error!(%error, ?aside, "the index of statements is damaged, and sets files aside");
                     set_aside(folder, &aside)?;
                 }
@@ -128,6 +166,20 @@ impl Index {
     }
 }
 
+/// The store writes a checksum for each keyspace's list of tables, but never compares it, and aborts at some damage.
+fn check_lists(folder: &Path) -> io::Result<()> {
+    for keyspace in fs::read_dir(folder.join("keyspaces")).into_iter().flatten() {
+        let keyspace = keyspace?.path();
+        let Ok(current) = fs::read(keyspace.join("current")) else { continue };
+        let (number, checksum, _kind): (u64, u128, u8) = borsh::from_slice(&current)?;
+        let list = keyspace.join(format!("v{number}"));
+        if xxhash_rust::xxh3::xxh3_128(&fs::read(&list)?) != checksum {
+            return Err(io::Error::other(format!("{} fails its checksum", list.display())));
+        }
+    }
+    Ok(())
+}
+
 fn mark_key(number: u64) -> Vec<u8> {
     [&MARKS[..], &number.to_be_bytes()].concat()
 }
@@ -144,15 +196,26 @@ fn next_mark(keyspace: &Keyspace) -> Result<u64> {
 fn is_damage(error: &fjall::Error) -> bool {
     match successors(error.source(), |it| (*it).source()).find_map(|it| it.downcast_ref::<io::Error>()) {
         Some(io) => {
-            io.raw_os_error().is_none() || matches!(io.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound)
+            io.raw_os_error().is_none()
+                || matches!(
+                    io.kind(),
+                    ErrorKind::AlreadyExists | ErrorKind::NotFound | ErrorKind::InvalidInput
+                )
         }
         None => !matches!(error, fjall::Error::Locked | fjall::Error::Poisoned),
     }
 }
 
-fn unused_name(folder: &Path) -> io::Result<PathBuf> {
-    let mut names = (1..u32::MAX).map(|number| folder.with_extension(format!("damaged-{number}")));
-    names.find(|name| !name.exists()).ok_or_else(|| ErrorKind::AlreadyExists.into())
+fn folder_of(dir: &Path, chain_id: &Hash) -> PathBuf {
+    dir.join(format!("v1-{chain_id}"))
+}
+
+fn numbered(folder: &Path, kind: &str) -> impl Iterator<Item = PathBuf> {
+    (1..u32::MAX).map(move |number| folder.with_extension(format!("{kind}-{number}")))
+}
+
+fn unused_name(folder: &Path, kind: &str) -> io::Result<PathBuf> {
+    numbered(folder, kind).find(|name| !name.exists()).ok_or_else(|| ErrorKind::AlreadyExists.into())
 }
 
 /// Leaves empty ones in their place.

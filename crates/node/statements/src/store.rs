@@ -1,11 +1,12 @@
 //! The index's files: four keyspaces of a log-structured merge tree.
 //!
-//! Every key but the list of runs and the [marks](crate::soundness) begins with its run's number. Numbers in keys are big-endian, and values are Borsh.
+//! Every key but the list of runs, the [cutoffs](crate::cutoffs) and the [marks](crate::soundness) begins with its run's number. Numbers in keys are big-endian, and values are Borsh.
 //!
 //! | Keyspace | Rest of the key | Value |
 //! |---|---|---|
 //! | `blocks` | 0, height | [`Stamp`] |
 //! | `blocks` | 1, time, height | Nothing. It lists the blocks that no later one is stamped before |
+//! | `blocks` | 2 | Nothing. The seed could not read some account |
 //! | `calls` | [`Place`] | Up to [`CHUNK_CALLS`] calls, from that place on |
 //! | `names` | Digest of an id or a reference, place | Nothing |
 //! | `series` | Digest of the account, asset, 0, bucket, 0, [`Part`], place | [`Movement`] |
@@ -39,6 +40,10 @@ pub struct Index {
     pub(crate) series: Keyspace,
     /// The blocks at which a run could not grow backwards, each with the chain's height from which to try again.
     pub(crate) dead_ends: Arc<Mutex<BTreeMap<Height, Height>>>,
+    /// Held while a cutoff is compared and recorded.
+    pub(crate) cutoffs: Arc<Mutex<()>>,
+    /// Earlier indexes, of which some part cannot be read.
+    pub(crate) retired: Arc<[Self]>,
 }
 
 impl Index {
@@ -61,6 +66,8 @@ impl Index {
             series: series?,
             database,
             dead_ends: Arc::default(),
+            cutoffs: Arc::default(),
+            retired: Arc::default(),
         })
     }
 
@@ -156,6 +163,10 @@ impl RunId {
 
     pub fn time(self, time_ms: u64, height: Height) -> Vec<u8> {
         Place(height, 0).under(&[&self.prefix()[..], &[1], &time_ms.to_be_bytes()].concat())
+    }
+
+    pub fn flaw(self) -> Vec<u8> {
+        [&self.prefix()[..], &[2]].concat()
     }
 
     /// Two names may share this, so a reader compares the call itself.

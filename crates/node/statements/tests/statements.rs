@@ -532,3 +532,176 @@ fn a_keyspace_that_has_lost_a_stretch_of_writes_costs_only_the_blocks_from_there
     };
     assert_eq!(survivors(&ledger, as_of_0_7_0).len(), 8);
 }
+
+#[test]
+fn a_time_that_has_closed_a_period_never_divides_the_blocks_elsewhere() {
+    let (mut ledger, (dir, index)) = (Ledger::new(&accounts(5, 2)), index());
+    for second in [10, 20, 40, 15, 25, 50] {
+        let draft = ledger.state.draft().unwrap();
+        let block = draft.propose(0, second * 1000, Vec::new(), Vec::new(), &|| true).unwrap().block;
+        ledger.finalize(block);
+    }
+    let end = |index: &Index, tip, second: u8| {
+        let chain = node(&ledger, 0, tip);
+        catch_up(index, &chain);
+        statement(index, &chain, request(1, format!("1970-01-01T00:00:{second}Z"))).map(|it| it.page.to)
+    };
+    assert_eq!([30, 35, 27, 30].map(|second| end(&index, 3, second).unwrap()), [2; 4]);
+    drop(index);
+    let index = Index::open(dir.path(), &Hash::default()).unwrap();
+    [27, 30, 35].into_iter().for_each(|second| refused(end(&index, 6, second), Cause::Malformed));
+    assert_eq!(end(&index, 6, 45).unwrap(), 5);
+}
+
+#[test]
+fn a_successor_says_nothing_of_the_time_before_its_first_block() {
+    let mut params = Ledger::new(&accounts(5, 2)).state.genesis_document().params;
+    params.epoch_blocks = 1 << 48;
+    let (mut ledger, (_dir, index)) = (Ledger::with_params(&accounts(5, 2), params), index());
+    let first =
+        ledger.state.draft().unwrap().propose(0, 900, Vec::new(), Vec::new(), &|| true).unwrap().block;
+    ledger.finalize(first);
+    pay(&mut ledger, 12, 3);
+    let chain = whole(&ledger);
+    catch_up(&index, &chain);
+    refused(statement(&index, &chain, request("1970-01-01", 12)), Cause::Pruned);
+    refused(statement(&index, &chain, request(1, "1970-01-01T00:00:00.5Z")), Cause::Pruned);
+    statement(&index, &chain, request("1970-01-01T00:00:30Z", 12)).unwrap();
+    let find = |from| {
+        let request = PaymentsRequest { reference: Some("rent".into()), from, ..Default::default() };
+        index.payments(&chain, &request, &mut |_| Ok(true))
+    };
+    refused(find(None), Cause::Pruned);
+    assert_eq!(find(Some("1".into())).unwrap().calls, []);
+}
+
+#[test]
+fn an_account_that_a_seed_could_not_read_has_statements_after_its_repair() {
+    let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
+    let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    ledger.prepare_code(faulty.code(), Mode::Final);
+    ledger.block(0, &[]);
+    let mut parked = Vec::new();
+    let note = |id: &str, totals: Option<Totals>| {
+        parked.extend(totals.is_none().then(|| id.to_owned()));
+        Ok::<_, Fault>(())
+    };
+    ledger.state.balances(note).unwrap();
+    catch_up(&index, &whole(&ledger));
+    ledger.prepare_code(faulty.repaired().code(), Mode::Final);
+    ledger.sweep();
+    catch_up(&index, &whole(&ledger));
+    let (chain, (_other, later)) = (whole(&ledger), self::index());
+    catch_up(&later, &chain);
+    let asked = StatementRequest { account: parked.remove(0), ..request(1, ledger.state.height()) };
+    assert_eq!(statement(&index, &chain, asked.clone()).unwrap(), statement(&later, &chain, asked).unwrap());
+}
+
+/// Every file under a folder, with what it holds.
+fn files(folder: &std::path::Path) -> BTreeMap<std::path::PathBuf, Option<Vec<u8>>> {
+    let mut found = BTreeMap::new();
+    for path in std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        found.extend(if path.is_dir() { files(&path) } else { BTreeMap::new() });
+        found.insert(path.clone(), std::fs::read(path).ok());
+    }
+    found
+}
+
+/// An index of 60 blocks, of which the first 50 are only in tables, and the rest in a journal.
+fn index_with_tables(ledger: &Ledger) -> TempDir {
+    let dir = TempDir::new().unwrap();
+    let folder = dir.path().join(format!("v1-{}", Hash::default()));
+    for tip in [25, 50, 60] {
+        catch_up(&Index::open(dir.path(), &Hash::default()).unwrap(), &node(ledger, 0, tip));
+        if tip < 60 {
+            let database = fjall::Database::builder(&folder).open().unwrap();
+            for name in ["blocks", "calls", "names", "series"] {
+                database.keyspace(name, Default::default).unwrap().rotate_memtable_and_wait().unwrap();
+            }
+            drop(database);
+            std::fs::write(folder.join("0.jnl"), []).unwrap();
+        }
+    }
+    dir
+}
+
+/// Whether the index answers for a block. Any answer must be that of a sound one.
+fn answers(
+    (index, sound): (&Index, &Index),
+    (ledger, chain): (&Ledger, &NodeChain),
+    height: Height,
+) -> Result<()> {
+    let by_id =
+        PaymentsRequest { id: Some(ledger.history[height as usize - 1].1[0].id), ..Default::default() };
+    let find = |index: &Index| index.payments(chain, &by_id, &mut |_| Ok(true)).map(|it| it.calls);
+    let list = |index: &Index| statement(index, chain, request(height, height));
+    let found = index.or_retired(find).map(|it| assert_eq!(it, find(sound).unwrap()));
+    index.or_retired(list).map(|it| assert_eq!(it, list(sound).unwrap())).and(found)
+}
+
+#[test]
+fn whichever_file_is_damaged_cut_or_lost_the_index_is_right_or_refuses_and_mends_itself() {
+    let (mut ledger, (_dir, sound)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 60, 3);
+    let (chain, dir) = (whole(&ledger), index_with_tables(&ledger));
+    catch_up(&sound, &chain);
+    let saved = files(dir.path());
+    let filled = Vec::from_iter(
+        saved.iter().filter_map(|(path, it)| Some((path, it.as_ref().filter(|it| !it.is_empty())?))),
+    );
+    let seeds = std::env::var("DAMAGE_SEEDS").map_or(12 * filled.len(), |it| it.parse().unwrap());
+    for seed in 0..seeds {
+        // Each block is synced, which a disk would make slow.
+        let copy = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+        let moved = |path: &std::path::Path| copy.path().join(path.strip_prefix(dir.path()).unwrap());
+        for (path, bytes) in &saved {
+            bytes
+                .as_ref()
+                .map_or_else(|| std::fs::create_dir(moved(path)), |it| std::fs::write(moved(path), it))
+                .unwrap();
+        }
+        let (path, bytes) = filled[seed % filled.len()];
+        let dice = usize::from_le_bytes(*Hash::of(&seed.to_le_bytes()).0.first_chunk().unwrap());
+        let (mut bytes, place, kind) = (bytes.clone(), dice / 8 % bytes.len(), seed / filled.len() % 4);
+        println!("seed {seed}: damage of kind {kind} at {place} of {path:?}");
+        bytes[place] ^= 1 << (dice % 8);
+        match kind {
+            0 => std::fs::remove_file(moved(path)),
+            1 => std::fs::write(moved(path), &bytes[..place]),
+            _ => std::fs::write(moved(path), bytes),
+        }
+        .unwrap();
+
+        // As a node does: it serves, and opens the files again once they have failed.
+        let index = Index::open(copy.path(), &Hash::default()).unwrap();
+        (1..=60).for_each(|height| drop(answers((&index, &sound), (&ledger, &chain), height)));
+        while index.grow(&chain).unwrap_or(false) {}
+        drop(index);
+        let index = Index::reopen(copy.path(), &Hash::default()).unwrap();
+        catch_up(&index, &chain);
+        (1..=60).for_each(|height| answers((&index, &sound), (&ledger, &chain), height).unwrap());
+    }
+}
+
+#[test]
+fn damage_that_shows_only_after_opening_costs_only_its_own_blocks_and_is_mended() {
+    let (mut ledger, (_dir, sound)) = (Ledger::new(&accounts(5, 2)), index());
+    pay(&mut ledger, 60, 3);
+    let (chain, pruned, dir) = (whole(&ledger), node(&ledger, 55, 60), index_with_tables(&ledger));
+    catch_up(&sound, &chain);
+    let is_of_calls = |path: &std::path::Path| path.parent().unwrap().ends_with("2/tables");
+    let (path, bytes) = files(dir.path()).into_iter().find(|(path, _)| is_of_calls(path)).unwrap();
+    let mut bytes = bytes.unwrap();
+    let place = bytes.len() / 3;
+    bytes[place] ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let answered = |index: &Index, chain| {
+        catch_up(index, chain);
+        (1..=60).filter(|height| answers((index, &sound), (&ledger, chain), *height).is_ok()).count()
+    };
+    let before = answered(&Index::open(dir.path(), &Hash::default()).unwrap(), &chain);
+    assert!((30..60).contains(&before), "{before}");
+    let index = Index::reopen(dir.path(), &Hash::default()).unwrap();
+    assert_eq!([&pruned, &chain].map(|chain| answered(&index, chain)), [before, 60]);
+}

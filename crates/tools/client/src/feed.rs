@@ -1,7 +1,11 @@
 //! The feed, as the witnesses give it.
 
 use crate::{Client, Error, Nodes};
-use std::time::Duration;
+use std::{
+    collections::BTreeMap,
+    sync::{Mutex, PoisonError},
+    time::Duration,
+};
 use stepwise_types::{
     Hash,
     api::{Cursor, FeedPage, FeedRequest, Issuer},
@@ -14,12 +18,30 @@ impl Nodes {
             Some(named) => named,
             None => self.implied_chain(paging.from).await?,
         };
-        let read = async |client: Client| client.on_chain(chain_id).feed(paging, Duration::ZERO).await;
-        let ask = async |nodes: Self| {
-            nodes.concur(&read, |page| FeedPage { height: 0, ..page.clone() }, false).await
-        };
+        let ask = async |nodes: Self| nodes.equal_pages(chain_id, paging).await;
         let pages = self.seconded(Some(chain_id), ask, |_| true).await?.swap_remove(0);
         Ok(pages.into_iter().max_by_key(|page| page.height).expect("the nodes have concurred"))
+    }
+
+    /// Honest pages differ in length if a node lags or has a gap. So one that goes further than the witnesses' do is read again, cut to theirs.
+    async fn equal_pages(&self, chain_id: Hash, paging: &FeedRequest) -> Result<Vec<Vec<FeedPage>>, Error> {
+        let ends = Mutex::new(BTreeMap::new());
+        let shared_end = |client: &Client, page: &FeedPage| {
+            let mut ends = ends.lock().unwrap_or_else(PoisonError::into_inner);
+            let own = (page.complete_height, page.next.last_read());
+            ends.insert(client.url().to_owned(), own);
+            let mut ends = Vec::from_iter(ends.values().copied());
+            ends.sort_unstable();
+            let end @ (height, _) = ends.into_iter().nth_back(self.witnesses() - 1)?;
+            (end < own && paging.from.height <= height).then_some(height)
+        };
+        let read = async |client: Client| {
+            let client = client.on_chain(chain_id);
+            let page = client.feed(paging, Duration::ZERO).await?;
+            let until @ Some(_) = shared_end(&client, &page) else { return Ok(page) };
+            Ok(client.feed(&FeedRequest { until, ..paging.clone() }, Duration::ZERO).await.unwrap_or(page))
+        };
+        self.concur(&read, |page| FeedPage { height: 0, ..page.clone() }, false).await
     }
 
     /// The nodes' chain, unless the cursor could as well be meant for the chain that it has replaced.

@@ -29,6 +29,7 @@ pub(crate) const SURVEY: Duration = Duration::from_secs(1);
 pub struct Nodes {
     clients: Arc<[Client]>,
     witnesses: usize,
+    pub(crate) trusts_either: bool,
     /// The node that answered last, which is asked first.
     preferred: Arc<AtomicUsize>,
     /// The highest height at which the witnesses have shown governance.
@@ -55,6 +56,7 @@ impl Nodes {
     fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
         Self {
             witnesses: clients.len() / 3 + 1,
+            trusts_either: false,
             clients,
             preferred: Arc::default(),
             governed: Arc::default(),
@@ -62,6 +64,11 @@ impl Nodes {
             patience: Duration::ZERO,
             deadline,
         }
+    }
+
+    /// Of two nodes, one may then show a success or a page of the feed while the other is out of service. It could fake them.
+    pub fn trusting_either(self, trusts_either: bool) -> Self {
+        Self { trusts_either, ..self }
     }
 
     /// The same nodes as if they were made now, with all that is known of them.
@@ -109,7 +116,7 @@ impl Nodes {
             let client = &self.clients[index];
             let error = match timeout_at(self.deadline, attempt(client.clone())).await {
                 Ok(Err(error)) if error.is_retryable() || error.rules_out_node() => error,
-                Ok(Err(error)) if refusals + 1 < self.witnesses() => {
+                Ok(Err(error)) if refusals + 1 < self.must_refuse(&error) => {
                     refusals += 1;
                     error
                 }
@@ -141,6 +148,11 @@ impl Nodes {
             last = Some(error);
             sleep_until(free_at[index]).await;
         }
+    }
+
+    /// Each node has its own list of withdrawn certificates, so one's word is not enough where there is another to ask.
+    fn must_refuse(&self, error: &Error) -> usize {
+        self.witnesses.max(if error.is(Cause::Forbidden) { self.clients.len().min(2) } else { 1 })
     }
 
     pub(crate) fn deadline(&self) -> Instant {

@@ -1,4 +1,4 @@
-//! With two nodes, more than a third is one, which may be the liar. So both decide, unless one is out of service.
+//! With two nodes, more than a third is one, which may be the liar. So both decide, unless the user trusts either.
 
 use crate::{Client, Error, Nodes, witnesses::PAUSE};
 use futures::future::pending;
@@ -10,8 +10,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
 impl Nodes {
-    /// Runs `ask` so that it needs both of two nodes. While one is out of service, the other's answer counts if it
-    /// `may_stand_alone`. Any other number of nodes has its usual witnesses.
+    /// Runs `ask` so that it needs both of two nodes. If either is trusted and one is out of service, the other's answer
+    /// counts if it `may_stand_alone`. Any other number of nodes has its usual witnesses.
     pub(crate) async fn seconded<T, F: Future<Output = Result<T, Error>>>(
         &self,
         chain_id: Option<Hash>,
@@ -19,6 +19,9 @@ impl Nodes {
         may_stand_alone: impl Fn(&T) -> bool,
     ) -> Result<T, Error> {
         let [first, second] = self.clients() else { return ask(self.clone()).await };
+        if !self.trusts_either {
+            return Box::pin(ask(self.needing_all())).await;
+        }
         let alone = async |own: &Client, other: &Client| {
             let other = chain_id.map_or(other.clone(), |id| other.on_chain(id));
             if timeout_at(self.deadline(), out_of_service(other)).await.is_ok()

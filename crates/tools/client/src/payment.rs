@@ -63,12 +63,24 @@ impl MemberKey {
         starts: Option<Height>,
         given: Option<Nonce>,
     ) -> Result<Nonce> {
+        given.iter().try_for_each(|nonce| self.check_names_start(chain_id, starts, *nonce))?;
         ensure!(
             given.is_none_or(|nonce| suits(nonce, chain_id, self, starts)),
             "the nonce was made for another chain, member or start, so this would be a second payment; give those of the first copy"
         );
         Ok(given
             .unwrap_or_else(|| starts.map_or(Nonce(rand::random()), |_| new_nonce(chain_id, self, starts))))
+    }
+
+    /// Nothing could stop a repeat that left the start out, if the nonce did not name it.
+    fn check_names_start(&self, chain_id: &Hash, starts: Option<Height>, nonce: Nonce) -> Result<()> {
+        ensure!(
+            starts.is_none() || nonce.0.starts_with(&NONCE_MARK),
+            "the nonce of a new long-lived payment must begin with {}, which names its start. To repeat one that has this \
+             nonce, send its stored copy with --signed: another nonce, or no start, would make a second payment",
+            hex::encode([NONCE_MARK, binding(chain_id, self, starts)].concat())
+        );
+        Ok(())
     }
 
     /// Signs a transaction of its member. Any earlier signature is replaced, and the id stays.
@@ -101,6 +113,7 @@ impl Order<'_> {
         };
         check_life(starts, expires)?;
         let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
+        key.check_names_start(&tip.chain_id, starts, nonce)?;
         let unsigned = Transaction::unsigned(key.member, expires, nonce, call.to_owned());
         let transaction = key.sign(&tip.chain_id, Transaction { starts, ..unsigned })?;
         if self.nonce.is_none() {

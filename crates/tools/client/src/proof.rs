@@ -16,6 +16,9 @@ use stepwise_types::{
 /// How far a fresh block's stamp may be ahead of the reader's clock.
 const MAX_AHEAD: Duration = Duration::from_secs(10);
 
+/// It does not follow the block time, which may have changed since the genesis and which no proof shows.
+const USUAL_AGE: Duration = Duration::from_secs(120);
+
 /// Why a proven read must not be believed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -52,7 +55,7 @@ impl Verifier {
         self.genesis.chain_id()
     }
 
-    /// Reads with a proof from a block that is at most `max_age` old, by default two minutes or ten block times.
+    /// Reads with a proof from a block that is at most `max_age` old, by default two minutes.
     /// `warn` hears of each node that is passed over for good.
     pub async fn read(
         &self,
@@ -63,7 +66,6 @@ impl Verifier {
         form: Option<ProofForm>,
         warn: impl Fn(&Error),
     ) -> anyhow::Result<ProvenAnswer> {
-        let usual_age = Duration::from_secs(120).max(self.genesis.params.block_time().saturating_mul(10));
         // One honest node is then enough to show that a former set of validators has been removed.
         if nodes.clients().len() > 1 {
             let sources = nodes.clients().iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>);
@@ -75,7 +77,7 @@ impl Verifier {
             let proven = client.proof_as(request, min_height, form, None, self).await;
             proven.as_ref().err().filter(|error| error.rules_out_node()).inspect(|error| warn(error));
             let proven = proven?;
-            check_age(proven.header.time_ms, SystemTime::now(), max_age.unwrap_or(usual_age))?;
+            check_age(proven.header.time_ms, SystemTime::now(), max_age.unwrap_or(USUAL_AGE))?;
             Ok(proven)
         };
         let mut proven = nodes.renewed().retry(attempt).await?;

@@ -91,7 +91,11 @@ impl Nodes {
             asked.extend(rest.map(|rest| ask(index, rest)));
             // A liar can take its word back, but not its witness.
             groups = Some(self.groups(&heard)).filter(|now| !now.is_empty()).unwrap_or(groups);
-            if heard.iter().filter(|node| !node.is_ruled_out()).count() < self.witnesses() {
+            // A refusal too needs its witnesses, so it waits for those that have yet to speak.
+            let ruled_out = heard.iter().filter(|node| node.is_ruled_out()).count();
+            if heard.len() - ruled_out < self.witnesses()
+                && (ruled_out >= self.witnesses() || !heard.iter().any(Heard::is_silent))
+            {
                 break;
             }
         }
@@ -138,7 +142,12 @@ impl Nodes {
     fn too_few(&self, error: Option<Error>) -> Error {
         let cause = error.map_or("they differ".to_owned(), |error| error.to_string());
         let (needed, named) = (self.witnesses(), self.clients().len());
-        not_yet(format!("{needed} of the {named} nodes must give one answer; {cause}"))
+        let advice = if named == 2 {
+            ". To do without one, name a third, or give --trust-either if you run both"
+        } else {
+            ""
+        };
+        not_yet(format!("{needed} of the {named} nodes must give one answer; {cause}{advice}"))
     }
 
     pub(crate) fn witnessed<'a, T: PartialEq>(&self, answers: &'a [T]) -> Option<&'a T> {

@@ -15,12 +15,14 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
+use std::time::Duration;
 use stepwise_chain::{History, Request};
 use stepwise_trust::Relation;
 use stepwise_types::{
     Height, Outcome, Receipts,
     api::{BlockResults, BlockSummary, Cause, Problem, RecentBlock, SealedHeader, Shown, TransactionStatus},
     encode,
+    lag::{stale_after, tip_lifetime},
     limits::EXPIRY_WINDOW,
 };
 
@@ -118,11 +120,27 @@ async fn reach(app: &App, height: Height, Waiting { wait, min_height }: Waiting)
     if let Some(history) = app.until(wait.deadline(), applied).await? {
         return Ok(history);
     }
-    let current = app.node.serving()?.height();
-    let cause = if height.saturating_sub(current) > EXPIRY_WINDOW { Cause::NotFound } else { Cause::NotYet };
+    let (current, lag) = (app.node.serving()?.height(), most_lag(app.node.params().block_time()));
+    let cause = if height.saturating_sub(current) > lag { Cause::NotFound } else { Cause::NotYet };
     Err(Problem::new(cause, format!("the latest block is {current}, not {height}")).into())
+}
+
+/// The blocks that may be final beyond those of a node that serves.
+fn most_lag(block_time: Duration) -> Height {
+    EXPIRY_WINDOW
+        .max((tip_lifetime(block_time) + stale_after(block_time)).div_duration_f64(block_time) as Height)
 }
 
 fn pruned(height: Height) -> Refusal {
     Problem::new(Cause::Pruned, format!("block {height} is older than its history; ask an archive")).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_with_short_blocks_may_be_more_than_a_hundred_behind() {
+        assert_eq!([100, 1000].map(|ms| most_lag(Duration::from_millis(ms))), [350, 100]);
+    }
 }

@@ -15,7 +15,7 @@ use axum::{Extension, Json, extract::State};
 use std::sync::Arc;
 use stepwise_statements::{Error, Index, NodeChain, Reader};
 use stepwise_types::api::{
-    BalanceRequest, Balances, Cause, PaymentsRequest, PeriodCalls, Problem, Statement, StatementRequest,
+    BalanceRequest, Balances, Cause, PaymentsRequest, PeriodCalls, Statement, StatementRequest,
 };
 use tokio::time::timeout_at;
 
@@ -87,7 +87,11 @@ async fn ask<T: Send + 'static>(
         let subject = Subject { account, owner: None, reader: viewer.member() };
         let denial = match Filter::new(subject, &chain.state, &shared.feed_cache)? {
             Ok(_) if is_absent => extract::malformed("no account has this id"),
-            Ok(mut filter) => return question(&index, &chain, &mut |call| Ok(filter.keeps(call)??)),
+            Ok(mut filter) => {
+                return index.or_retired(|index| {
+                    question.clone()(index, &chain, &mut |call| Ok(filter.keeps(call)??))
+                });
+            }
             Err(problem) => problem,
         };
         // The account may be opened in a block of the period that the node has yet to get.
@@ -96,12 +100,11 @@ async fn ask<T: Send + 'static>(
             _ => Err(denial.into()),
         }
     };
+    let shared = app.clone();
     let read = move |index, chain| match answer(index, chain) {
         Ok(answer) => Ok(Ok(answer)),
         Err(Error::Refused(problem)) => Ok(Err(problem)),
-        Err(error @ Error::Store(_)) => {
-            Ok(Err(Problem::new(Cause::Pruned, format!("{error}; ask another node"))))
-        }
+        Err(error @ Error::Store(_)) => Ok(Err(shared.indexing.fail(error.to_string()))),
         Err(Error::Chain(fault)) => Err(fault),
     };
     let (mut steps, deadline) = (app.indexing.steps(), NEXT_BLOCK_WAIT.deadline());

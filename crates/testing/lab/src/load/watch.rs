@@ -288,7 +288,14 @@ async fn record_governance(
 async fn record_taken(session: &Session, client: &Client, height: Height) -> Result<()> {
     let mut from = Cursor { height, index: 0, conversions: None, issuer: Issuer::Client, after: None };
     loop {
-        let request = FeedRequest { from, limit: 1000, account: None, owner: None, past_corrections: true };
+        let request = FeedRequest {
+            from,
+            limit: 1000,
+            account: None,
+            owner: None,
+            until: None,
+            past_corrections: true,
+        };
         let page = client.feed(&request, Duration::ZERO).await?;
         let (taken, later): (Vec<_>, Vec<_>) = (page.calls.into_iter())
             .partition(|it| it.height == height && it.origin == Some(CallOrigin::Conversion));

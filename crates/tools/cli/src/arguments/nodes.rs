@@ -45,15 +45,19 @@ pub struct Connection {
     /// Keep the latest block that a node has shown in this file, and take no answer from a history that lacks it
     #[arg(long, value_name = "FILE", env = "STEPWISE_SEEN", value_parser = |path: &str| Seen::in_file(path.as_ref()))]
     seen: Option<Seen>,
+    /// With two nodes, take a success or a page of the feed from one while the other is out of service. Only if you run both
+    #[arg(long, env = "STEPWISE_TRUST_EITHER")]
+    trust_either: bool,
 }
 
 impl Connection {
     pub fn for_reading(&self) -> Result<Nodes, Error> {
-        NodeUrls { clients: self.clients() }.for_reading(self.timeout)
+        Ok(NodeUrls { clients: self.clients() }.for_reading(self.timeout)?.trusting_either(self.trust_either))
     }
 
     pub fn for_writing(&self) -> Result<Nodes, Error> {
-        Nodes::new(self.clients(), self.timeout.unwrap_or(WRITE_PATIENCE))
+        Ok(Nodes::new(self.clients(), self.timeout.unwrap_or(WRITE_PATIENCE))?
+            .trusting_either(self.trust_either))
     }
 
     fn clients(&self) -> Vec<Client> {

@@ -46,7 +46,7 @@ pub struct Get {
     query: Query,
     /// Refuse a block that is older than this by your clock, since an old answer has a true proof too. One stamped
     /// over 10 s in the future is refused as well
-    /// [default: 2m or 10 block times, whichever is longer]
+    /// [default: 2m]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     max_age: Option<Duration>,
     /// full, compact or signed. A signed answer needs over a third of the validators among the nodes

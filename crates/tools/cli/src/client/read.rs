@@ -46,7 +46,7 @@ pub struct Feed {
     /// Only the calls that post to this member's accounts, or that it signed
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
-    /// Read on through a correction before protocol 4, although the feed does not show what that changes
+    /// Read on through a correction before protocol 4, or of an owner, although the feed does not show what that changes
     #[arg(long)]
     past_corrections: bool,
     #[command(flatten)]
@@ -57,8 +57,9 @@ impl Feed {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let Self { from, limit, account, owner, past_corrections, .. } = self;
         let nodes = self.connection.for_reading()?;
-        let page =
-            nodes.feed(self.chain_id, &FeedRequest { from, limit, account, owner, past_corrections }).await?;
+        let page = nodes
+            .feed(self.chain_id, &FeedRequest { from, limit, account, owner, until: None, past_corrections })
+            .await?;
         let lines = page.calls.iter().map(postings::call);
         let end = format!("next: --from {} (the latest block is {})", page.next, page.height);
         output.print(&page, lines.chain([end]).collect::<String>())

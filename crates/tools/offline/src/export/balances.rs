@@ -46,12 +46,27 @@ fn write_balances(state: &State, owner: Option<PublicKey>, out: &mut dyn Write) 
         Ok(text)
     };
     let (mut out, failed) = (Pieces::new(out), || Error::io("cannot write the balances"));
+    let (mut last, mut accounts) = (Vec::new(), 0);
     let scanned = in_order(0..cuts.len(), work, |text| {
-        text.split_inclusive(|byte| *byte == b'\n').try_for_each(|line| out.add(line)).map_err(failed())
+        for line in text.split_inclusive(|byte| *byte == b'\n') {
+            if accounts > 0 {
+                out.add(&last).map_err(failed())?;
+            }
+            line.clone_into(&mut last);
+            accounts += 1;
+        }
+        Ok(())
     });
-    let last = if scanned.is_ok() { "" } else { CUT_SHORT };
-    let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
+    let last = if scanned.is_ok() { with_end(&last, accounts, state) } else { CUT_SHORT.into() };
+    let finished = out.add(&last).and_then(|()| out.finish());
     scanned.and(finished.map_err(failed()))
+}
+
+/// Adds the field by which a reader knows that it has every line, and of which ledger. A line of its own would pass for an account.
+fn with_end(lines: &[u8], accounts: usize, state: &State) -> Vec<u8> {
+    let end = serde_json::json!({"accounts": accounts, "ledger_root": state.header().ledger_root});
+    let open = lines.strip_suffix(b"}\n");
+    open.map(|open| [open, format!(",\"end\":{end}}}\n").as_bytes()].concat()).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -105,7 +120,8 @@ mod tests {
             let wanted = all.iter().filter(|(its, _)| owner.is_none() || *its == owner);
             let lines = wanted
                 .map(|(_, it)| serde_json::to_string(&Balances { owner, ..it.clone() }).unwrap() + "\n");
-            assert_eq!(String::from_utf8(out).unwrap(), String::from_iter(lines));
+            let whole = with_end(String::from_iter(lines.clone()).as_bytes(), lines.count(), state);
+            assert_eq!(String::from_utf8(out), String::from_utf8(whole));
         }
     }
 }

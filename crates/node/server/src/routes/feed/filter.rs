@@ -4,7 +4,8 @@ use super::Cache;
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
     Hash, PublicKey,
-    api::{Accounts, Cause, FinalCall, Problem, RanCall},
+    api::{Accounts, CallOrigin, Cause, FinalCall, Problem, RanCall},
+    correction::CorrectedHeader,
 };
 
 /// What a request is about.
@@ -63,6 +64,24 @@ impl<'a> Filter<'a> {
         }
         for posting in call.postings.iter().flat_map(|it| it.iter(&call.call).flatten()) {
             if self.wants(posting.account)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a correction among `calls` changes which accounts it lets through, or may do so.
+    pub fn changes_hands(&mut self, calls: &[RanCall]) -> Result<bool, Fault> {
+        let member @ Some(_) = self.owner() else { return Ok(false) };
+        let corrections = calls.iter().filter(|call| call.origin == CallOrigin::Correction);
+        for CorrectedHeader { account, wrong, right } in
+            corrections.flat_map(|it| CorrectedHeader::all_in(&it.call))
+        {
+            let changes = match self.owners.of_body(&account, &wrong)? == member {
+                true => self.owners.of_body(&account, &right)? != member,
+                false => self.wants(&account)?,
+            };
+            if changes {
                 return Ok(true);
             }
         }

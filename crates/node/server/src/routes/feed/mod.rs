@@ -47,7 +47,10 @@ pub struct Paging {
     account: Option<String>,
     /// The same for all accounts that this member owns now, and every call that it signed.
     owner: Option<PublicKey>,
-    /// Read on through blocks before protocol 4 in which a correction changed records. The feed does not show those changes.
+    /// End the page with this block at the latest, so that it can be compared with a shorter one from another node.
+    #[param(value_type = Option<u64>)]
+    until: Option<Height>,
+    /// Read on through a correction whose effects the feed does not show: any before protocol 4, or one that gives an account to or takes it from the `owner`.
     #[serde(default)]
     #[param(value_type = Option<bool>)]
     past_corrections: bool,
@@ -64,7 +67,7 @@ pub struct Paging {
 pub async fn feed(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
-    Parameters(Paging { from, limit, wait, account, owner, past_corrections, min_height }): Parameters<
+    Parameters(Paging { from, limit, wait, account, owner, until, past_corrections, min_height }): Parameters<
         Paging,
     >,
 ) -> Result<impl IntoResponse, Refusal> {
@@ -98,7 +101,9 @@ pub async fn feed(
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
         let page = match Filter::new(subject, state, cache)? {
-            Ok(filter) => Reading { state, history, cache, filter, limit, past_corrections }.page(from)?,
+            Ok(filter) => {
+                Reading { state, history, cache, filter, limit, past_corrections }.page(from, until)?
+            }
             // The account may be opened in a block that the node has yet to get.
             Err(_) if from.height > state.height() => Err(Problem::new(
                 Cause::NotYet,

@@ -1,4 +1,4 @@
-//! Fills one page of the feed. Where it ends depends only on the chain, so that clients can compare nodes.
+//! Fills one page of the feed. Where it ends depends only on the request and the blocks that the node has, so that clients can compare nodes.
 
 use super::{Cache, Filter};
 use crate::{checkpoints, extract};
@@ -50,14 +50,15 @@ impl<E: Into<Error>> From<E> for End {
 }
 
 impl Reading<'_> {
-    pub fn page(mut self, from: Cursor) -> Result<Result<FeedPage, Problem>, Error> {
+    pub fn page(mut self, from: Cursor, until: Option<Height>) -> Result<Result<FeedPage, Problem>, Error> {
         let Self { state, history, .. } = self;
         let hash_at = |cursor: Cursor| checkpoints::hash_at(state, history, cursor.last_read());
         if from.after.is_some() && hash_at(from)?.is_some_and(|own| Some(own) != from.after) {
             return Ok(Err(checkpoints::other_history(from.last_read())));
         }
         let mut page = Page { calls: Vec::new(), next: from, bytes: 0, passed: 0 };
-        while page.next.height <= state.height() && page.next.height - from.height < PAGE_BLOCKS {
+        let last = state.height().min(until.unwrap_or(Height::MAX));
+        while page.next.height <= last && page.next.height - from.height < PAGE_BLOCKS {
             match self.add_block(&mut page) {
                 Ok(()) => {}
                 Err(End::Failed(error)) => return Err(error),
@@ -81,6 +82,9 @@ impl Reading<'_> {
         let listing = cache.block(state, history, &header)?.ok_or_else(|| pruned(history, height))?;
         if listing.hides_correction && !self.past_corrections {
             return Err(corrected(height));
+        }
+        if !self.past_corrections && self.filter.changes_hands(&listing.calls)? {
+            return Err(changed_hands(height));
         }
         let first = self.add_conversions(page, &header)?;
         let Some(rest) = page.next.index.checked_sub(first).and_then(|read| listing.calls.get(read..)) else {
@@ -150,6 +154,15 @@ fn corrected(height: Height) -> End {
     End::Refused(Problem::new(Cause::Corrected, detail))
 }
 
+fn changed_hands(height: Height) -> End {
+    let detail = format!(
+        "a correction in block {height} may give an account back to this member, or take one from it. Pages that were read \
+         since the wrong upgrade then lack calls, or have another member's. Read them again with past_corrections=true, or \
+         start again from balances that are taken after the correction"
+    );
+    End::Refused(Problem::new(Cause::Corrected, detail))
+}
+
 fn pruned(history: &History, height: Height) -> End {
     let held = history.first().map_or("it holds no whole block yet".to_owned(), |first| {
         format!("its unbroken history starts at block {first}")
@@ -183,7 +196,7 @@ mod tests {
             let subject = Subject { account: account.map(str::to_owned), ..Subject::default() };
             let filter = Filter::new(subject, state, cache).unwrap()?;
             let reading = Reading { state, history, cache, filter, limit, past_corrections: false };
-            let page = reading.page(next.parse().unwrap()).unwrap()?;
+            let page = reading.page(next.parse().unwrap(), None).unwrap()?;
             assert!(page.calls.len() <= limit);
             calls.extend(page.calls.into_iter().filter(|call| call.height == height));
             if page.complete_height >= height {
@@ -236,6 +249,14 @@ mod tests {
         chain.prepare_code(faulty.repaired().code(), Mode::Final);
         chain.block(0, &[]);
         assert_eq!(read(&chain, height, 1000, None).unwrap(), read(&sound, height, 1000, None).unwrap());
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: one parked account stops every feed")]
+    fn known_issue_a_parked_account_holds_up_no_other_accounts_feed() {
+        let chain = upgraded(&Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) });
+        read(&chain, chain.state.height(), 1000, Some("nobody"))
+            .expect("known issue: one parked account stops every feed");
     }
 
     #[test]

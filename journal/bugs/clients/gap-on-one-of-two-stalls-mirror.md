@@ -1,0 +1,11 @@
+# One follower's gap stalled the mirror, and slow round trips could too (K59)
+
+A model found it, testing 0.7.0 from outside.
+
+**Cause.** Clients compared whole pages, and honest pages differ in length if a node lags or has a gap.
+
+**Fix.** A request may name its last block with `until`. When pages differ, clients ask again up to the end that enough nodes have reached. Taking the shorter page as it is lost, since nobody would have confirmed its cursor.
+
+**Test.** `test_pages_of_different_lengths_give_what_they_share`, for both clients.
+
+**Cost.** Inside the gap only one of two nodes can answer, which [is no longer believed](k44-one-of-two-fakes-a-success.md) by default. The clients say so, and the script needs `STEPWISE_TRUST_EITHER=true`.
