@@ -44,7 +44,18 @@ pub fn check_follows(
 }
 
 /// The ceiling to propose with a module. In a migration the one in force stays, unless another is `asked` for.
-pub fn ceiling_for(chain: &Governance, manifest: &Manifest, asked: Ceiling) -> Result<Ceiling> {
+pub fn ceiling_for(
+    chain: &Governance,
+    code_hash: Hash,
+    manifest: &Manifest,
+    asked: Ceiling,
+) -> Result<Ceiling> {
+    if asked == Ceiling::default()
+        && manifest.layout == chain.layout
+        && let Some(drafted) = drafted_ceiling(chain, code_hash)?
+    {
+        return Ok(drafted);
+    }
     let Some(present) = chain.migration.ceiling else { return Ok(asked) };
     let ceiling = if asked == Ceiling::default() { present } else { asked };
     ensure!(
@@ -53,6 +64,29 @@ pub fn ceiling_for(chain: &Governance, manifest: &Manifest, asked: Ceiling) -> R
         chain.rules.protocol
     );
     Ok(ceiling)
+}
+
+/// The ceiling with which others have proposed this code. The one in force may have changed or ended since.
+fn drafted_ceiling(chain: &Governance, code_hash: Hash) -> Result<Option<Ceiling>> {
+    let ceiling_of = |action: &Action| match action {
+        Action::Upgrade(terms) if terms.code_hash == code_hash => Some(terms.ceiling),
+        _ => None,
+    };
+    let pending = chain.pending.as_ref().map(|it| it.sequence);
+    let decision = chain.decisions.iter().find(|it| Some(it.number) == pending);
+    if let Some(decided) = decision.and_then(|it| ceiling_of(&it.motion.action)) {
+        return Ok(Some(decided));
+    }
+    let open = chain.motions.iter().filter_map(|open| Some((ceiling_of(&open.motion.action)?, open)));
+    let present = chain.migration.ceiling.unwrap_or_default();
+    match open.max_by_key(|(ceiling, open)| (*ceiling == present, open.approved_by.len())) {
+        Some((ceiling, open)) if ceiling != present && present != Ceiling::default() => bail!(
+            "an open motion for this module has another ceiling than the one in force, so nothing was signed. Join it \
+             with `stepwise upgrade approve --motion {}`, or have every operator name a ceiling",
+            open.hash
+        ),
+        found => Ok(found.map(|(ceiling, _)| ceiling)),
+    }
 }
 
 fn outline(chain: &Governance) -> Chain {

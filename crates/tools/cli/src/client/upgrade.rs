@@ -266,7 +266,8 @@ impl Propose {
             let mode = Mode::forward(self.provisional);
             stepwise_client::governance::check_safe_protocol(chain)?;
             check_follows(chain, running.as_deref(), &manifest, mode)?;
-            let ceiling = stepwise_admin::upgrade::ceiling_for(chain, &manifest, self.ceiling.get())?;
+            let ceiling =
+                stepwise_admin::upgrade::ceiling_for(chain, code_hash, &manifest, self.ceiling.get())?;
             let skip_trial = self.unsafe_skip_trial;
             let terms = |height| Upgrade {
                 ceiling,
@@ -287,6 +288,9 @@ pub struct Return {
     height: Target,
     #[command(flatten)]
     ceiling: CeilingOptions,
+    /// Have validators report ready even if the return changes a field that the upgrade did not declare
+    #[arg(long)]
+    unsafe_skip_trial: bool,
     #[command(flatten)]
     draft: Draft,
 }
@@ -295,7 +299,8 @@ impl Return {
     async fn run(self, output: Output) -> anyhow::Result<()> {
         let choose = |chain: &Governance| {
             let terms = return_terms(chain, self.ceiling.get())?;
-            Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
+            let skip_trial = self.unsafe_skip_trial;
+            Ok(self.height.wish(chain, |height| Action::Upgrade(Upgrade { skip_trial, ..terms(height) })))
         };
         self.draft.wish(output, choose).await
     }
