@@ -1,6 +1,6 @@
 //! Freeing dead bytes at once, for a writer that replaces much of a store on a disk with no room for a second.
 
-use super::{Store, space::Cleaning};
+use super::{Store, segment::file_name, space::Cleaning};
 use crate::Result;
 
 /// What the cleaner copies for each commit.
@@ -24,7 +24,8 @@ impl Store {
     /// Older trees must be dropped first, since they keep their files.
     pub(crate) fn make_room(&self) -> Result<()> {
         while self.is_short_of_room()? {
-            let (leaving, before) = (self.emptiest(self.free_bytes()? / 4 * 3), self.free_bytes()?);
+            let before = self.free_bytes()?;
+            let leaving = self.emptiest(before / 4 * 3, |number| !self.is_linked(number));
             self.empty_segments(&leaving)?;
             if self.free_bytes()? <= before {
                 break;
@@ -37,12 +38,17 @@ impl Store {
     pub fn compact(&self) -> Result<()> {
         while self.disk_bytes() > self.live_bytes() / 5 * 6 {
             let before = self.disk_bytes();
-            self.empty_segments(&self.emptiest(self.free_bytes()? / 4 * 3))?;
+            self.empty_segments(&self.emptiest(self.free_bytes()? / 4 * 3, |_| true))?;
             if self.disk_bytes() >= before {
                 break;
             }
         }
         Ok(())
+    }
+
+    /// Whether another folder has the segment too, so that emptying it would only take room.
+    fn is_linked(&self, number: u32) -> bool {
+        self.shared.disk.open_read_only(&file_name(number)).is_ok_and(|file| file.is_shared())
     }
 
     fn empty_segments(&self, leaving: &[u32]) -> Result<()> {
@@ -61,9 +67,9 @@ impl Store {
 
     /// The emptiest segments whose live records fit in `room`, sorted. Emptying any takes a walk through the whole
     /// trie, so there are none unless that frees a part of the store.
-    fn emptiest(&self, mut room: u64) -> Vec<u32> {
+    fn emptiest(&self, mut room: u64, may_leave: impl Fn(u32) -> bool) -> Vec<u32> {
         let mut segments = Vec::from_iter(self.shared.latest.read().manifest.segments.clone());
-        segments.retain(|(_, usage)| usage.size - usage.live > usage.size / 16);
+        segments.retain(|(number, usage)| usage.size - usage.live > usage.size / 16 && may_leave(*number));
         segments.sort_by_key(|(_, usage)| (u64::from(usage.live) << 20) / u64::from(usage.size));
         segments.retain(|(_, usage)| room.checked_sub(usage.live.into()).map(|left| room = left).is_some());
         segments.sort_by_key(|(number, _)| *number);

@@ -4,7 +4,8 @@ use std::{fs, io, path::Path, sync::Arc};
 
 use proptest::prelude::*;
 use stepwise_state::{
-    Batch, Disk, MemDisk, OsDisk, Pages, Predictor, Range, RootBuilder, Scratch, Store, Tree, Writing,
+    Batch, Disk, DiskFile, DiskLock, Importer, MemDisk, OsDisk, Pages, Predictor, Range, RootBuilder,
+    Scratch, Store, Tree, Writing,
 };
 use stepwise_types::Hash;
 
@@ -126,4 +127,63 @@ proptest! {
         }
         prop_assert_eq!(builder.finish(), tree.roots());
     }
+}
+
+/// A real folder on a device that is short of room.
+struct Cramped(OsDisk);
+
+impl Disk for Cramped {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.create(name)
+    }
+    fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open(name)
+    }
+    fn open_read_only(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.0.open_read_only(name)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+    fn lock(&self) -> io::Result<DiskLock> {
+        self.0.lock()
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(200 << 20)
+    }
+}
+
+#[test]
+fn making_room_copies_no_file_that_another_folder_has_too() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = |name: &str| OsDisk::create_folder(root.path().join(name)).unwrap();
+    let store = Store::create(Arc::new(disk("snapshot"))).unwrap();
+    for step in [1, 8] {
+        let items =
+            (0..4_500_u32).step_by(step).map(|it| (it.to_be_bytes().into(), Some(vec![step as u8; 16_000])));
+        store.commit(&store.latest().0.apply_bulk(Range::Entries, items.collect()).unwrap(), &[]).unwrap();
+    }
+    drop(store);
+    Store::open_read_only(Arc::new(disk("snapshot"))).unwrap().share_with(Arc::new(disk("node"))).unwrap();
+    let store = Store::open(Arc::new(Cramped(disk("node")))).unwrap();
+    let make_room = || {
+        let tree = store.latest().0;
+        let roots = tree.roots();
+        Importer::new(tree, roots).make_room(&store, &[]).unwrap();
+    };
+    let bytes = store.disk_bytes();
+    make_room();
+    assert_eq!(store.shared_bytes().unwrap(), bytes);
+    fs::remove_dir_all(root.path().join("snapshot")).unwrap();
+    make_room();
+    assert!(store.disk_bytes() < bytes);
 }

@@ -1,7 +1,7 @@
 //! What an auditor needs of each migration: the state at H-1, and every block from H through F.
 //!
 //! Each migration gets a snapshot in `ARCHIVE/<H-1>/`, whose history goes on to the first sealed block
-//! at or after F. The node's own history is pruned as usual, and reads fall back on these.
+//! at or after F, or after the end of a correction. The node's own history is pruned as usual, and reads fall back on these.
 
 use crate::{
     Disks, Epochs, Error, Handover, History, Result, Retention,
@@ -24,6 +24,8 @@ pub struct Archive {
     kept: BTreeMap<Height, History>,
     /// Those of the node's own chain, and whether each wants later blocks.
     attached: BTreeMap<Height, bool>,
+    /// The last block in which a correction of each has run, as far as this process has seen.
+    corrected: BTreeMap<Height, Height>,
     /// The latest term that was known when they were compared with the chain.
     reviewed: Option<Term>,
 }
@@ -32,8 +34,8 @@ impl Archive {
     /// Opens the archives in `dir`. Nothing reads them before [`Archive::review`].
     pub fn open(dir: &Path) -> Result<Self> {
         OsDisk::create_folder(dir)?;
-        let mut archive =
-            Self { dir: dir.to_owned(), kept: BTreeMap::new(), attached: BTreeMap::new(), reviewed: None };
+        let (kept, attached, corrected, reviewed) = Default::default();
+        let mut archive = Self { dir: dir.to_owned(), kept, attached, corrected, reviewed };
         for entry in fs::read_dir(dir)? {
             let height = entry?.file_name().to_str().and_then(|name| name.parse().ok());
             if let Some(height) = height.filter(|height| is_finished(&archive.folder(*height))) {
@@ -86,9 +88,21 @@ impl Archive {
             self.review(history, epochs)?;
         }
         if parent.system().layout == child.system().layout {
+            self.follow_correction(parent, child);
             return Ok(());
         }
         self.copy(parent, store, history, epochs)
+    }
+
+    /// Lets a migration's archive grow again, up to `child`, if its correction runs in that block.
+    fn follow_correction(&mut self, parent: &State, child: &State) {
+        let mut corrections = [parent, child].into_iter().filter_map(|it| it.system().latest_correction());
+        let Some(running) = corrections.find(|it| it.is_running()) else { return };
+        let start = running.terms.enactment_height - 1;
+        if let Some(is_growing) = self.attached.get_mut(&start) {
+            // One that has fallen behind lacks a block for good.
+            *is_growing |= self.corrected.insert(start, child.height()) <= self.kept[&start].last();
+        }
     }
 
     /// Copies `parent`, the store's latest commit, unless it is archived.
@@ -119,7 +133,8 @@ impl Archive {
     /// Copies the blocks that the growing archives lack.
     pub fn keep_blocks(&mut self, history: &History) -> Result<()> {
         for (start, is_growing) in self.attached.iter_mut().filter(|(_, is_growing)| **is_growing) {
-            *is_growing = extend(*start, &self.kept[start], history)?;
+            let least = self.corrected.get(start).copied().unwrap_or(start + 1);
+            *is_growing = extend(*start, least, &self.kept[start], history)?;
         }
         Ok(())
     }
@@ -151,12 +166,12 @@ fn belongs(start: Height, kept: &History, history: &History, epochs: &Epochs) ->
     Ok(false)
 }
 
-/// Brings one archive up to date, and says whether it wants later blocks.
-fn extend(start: Height, kept: &History, history: &History) -> Result<bool> {
+/// Brings one archive up to date, at `least` to that height, and says whether it wants later blocks.
+fn extend(start: Height, least: Height, kept: &History, history: &History) -> Result<bool> {
     let mut last = kept.last().unwrap_or(start);
     loop {
         let Some((header, seal, _)) = unless_damaged(start, kept.result(last))? else { return Ok(false) };
-        if last > start && seal.is_some() && !header.migration.phase.is_open() {
+        if last >= least && seal.is_some() && !header.migration.phase.is_open() {
             return Ok(false);
         }
         if history.last().is_none_or(|tip| tip <= last) {
@@ -167,7 +182,7 @@ fn extend(start: Height, kept: &History, history: &History) -> Result<bool> {
             tracing::warn!(
                 start,
                 missing = last,
-                "an archive ends early: a state sync skipped its next block"
+                "an archive ends early: its next block is pruned, or a state sync skipped it"
             );
             return Ok(false);
         };

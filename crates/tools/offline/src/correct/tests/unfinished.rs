@@ -198,3 +198,23 @@ async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
     let audit = verify(&mut chain, Some(finish)).await.unwrap();
     assert!(audit.passed && audit.checked_height == finish && audit.warnings.len() == 1, "{audit}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_ones() {
+    let (mut chain, code) = (Chain::archived(), module("marrow-v2-correction"));
+    chain.is_quiet = true;
+    let enactment_height = chain.authorize(&faulty("wrong"));
+    chain.authorize(&code);
+    let finish = chain.sweep();
+    let (code_hash, root) = (Hash::of(&code), Hash::default());
+    chain.decide(Action::Correct(Correction { enactment_height, code_hash, root, calls: 1 }));
+    (0..20).for_each(|_| chain.block(Vec::new()));
+    chain.decide(Action::StopCorrection);
+    let end = chain.state.height();
+    (0..130).for_each(|_| chain.block(Vec::new()));
+
+    let archive = chain.ledger.root.path().join(format!("archive/{}", enactment_height - 1));
+    let archive = Snapshot::open(archive, crate::runtimes()).unwrap();
+    let holds = |height| archive.history().block(height).unwrap().is_some();
+    assert!((finish..=end).all(holds) && !holds(end + 20));
+}

@@ -394,6 +394,15 @@ fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a joined file keeps its escapes")]
+fn known_issue_a_file_joined_from_an_escaping_and_a_plain_source_is_refused() {
+    let (escaping, plain) = (r"NORTH\\ops,KEY,1,,,", r"SOUTH\ops,KEY,1,,,");
+    assert!(Ledger::import(filled(&format!("{HEADER}{escaping}\n"))).is_err());
+    let joined = Ledger::import(filled(&format!("{HEADER}{escaping}\n{plain}\n")));
+    assert!(joined.is_err(), "known issue: a joined file keeps its escapes");
+}
+
+#[test]
 fn a_file_that_shows_its_quoting_loses_its_quotes_without_doubt() {
     for file in [
         format!("{HEADER}'a','KEY','1',,,\n'a',,,'1','1','urgent'\n"),
