@@ -22,6 +22,8 @@ pub struct Survivor {
     pub has_met_fork: bool,
     /// Whether it is a stopped validator, whose consensus storage may hold later final blocks.
     pub has_unread_votes: bool,
+    /// Whether it is a home whose handovers are too damaged to show its cuts.
+    pub has_unread_handovers: bool,
     /// The word of one that runs.
     pub testimony: Option<Testimony>,
 }
@@ -128,6 +130,10 @@ impl Succession {
                  name it with --node",
                 it.name
             )
+        }));
+        let unplaced = survivors.iter().filter(|it| it.has_unread_handovers);
+        doubts.extend(unplaced.map(|it| {
+            format!("{} has damaged handovers, so it cannot show whether a recovery gave up the snapshot's branch", it.name)
         }));
         let testimonies = Vec::from_iter(survivors.iter().filter_map(|it| it.testimony.clone()));
         let ending = (!testimonies.is_empty()).then(|| Ending::of(&testimonies)).transpose()?;

@@ -322,6 +322,15 @@ fn a_snapshot_of_another_branch_than_a_named_nodes_is_refused() {
 }
 
 #[test]
+fn a_home_with_damaged_handovers_leaves_the_snapshots_branch_in_doubt() {
+    for has_unread_handovers in [false, true] {
+        let home = Survivor { held: 3, has_unread_handovers, ..Survivor::default() };
+        let doubts = Succession::after(&at(8).unwrap(), &[], &[home]).unwrap().doubts;
+        assert_eq!(doubts.iter().any(|it| it.contains("damaged handovers")), has_unread_handovers);
+    }
+}
+
+#[test]
 fn a_recovery_is_not_sent_once_restarts_have_left_it_no_quorum() {
     let mut words = testimonies();
     words.push(Testimony { identity: Some(PublicKey([5; 32])), run: Hash([5; 32]), ..words[4].clone() });

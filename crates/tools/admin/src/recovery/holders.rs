@@ -38,6 +38,7 @@ impl Holder {
             cuts: Some(testimony.cuts.clone()),
             has_met_fork: client.node().await?.reason.is_some_and(|it| it.contains(TWO_HISTORIES)),
             has_unread_votes: false,
+            has_unread_handovers: false,
             testimony: Some(testimony.clone()),
         };
         Ok(Self { survivor, headers: Headers::Node(client.clone()) })

@@ -130,6 +130,7 @@ fn stopped(home: &Path, chain_id: Hash) -> Result<Holder> {
     survivor.has_unread_votes = has_consensus_data(home)?;
     // A home may be named for the very reason that it is too damaged to start.
     survivor.cuts = disks.handovers().ok().and_then(|handovers| cuts_of(&genesis, &handovers).ok());
+    survivor.has_unread_handovers = survivor.cuts.is_none();
     Ok(holder)
 }
 
