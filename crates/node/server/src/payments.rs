@@ -90,10 +90,10 @@ impl Arrivals {
     }
 }
 
-/// A node that is catching up, stale or halted says so itself, and other nodes take the call.
+/// A node that is catching up, stale or halted says so itself, and other nodes take the call. A hold has its own notice.
 fn is_put_off(problem: &Problem) -> bool {
     problem.is_retryable()
-        && ![Cause::Syncing, Cause::Stale, Cause::Halted].into_iter().any(|it| problem.is(it))
+        && ![Cause::Syncing, Cause::Stale, Cause::Halted, Cause::Held].into_iter().any(|it| problem.is(it))
 }
 
 /// Measures after each block that the node serves. It returns only if the node is gone.
@@ -206,7 +206,10 @@ mod tests {
     fn the_sample_is_bounded_and_only_calls_that_are_put_off_count_as_refused() {
         let (payments, id) = (Payments::default(), |index: u32| Hash::of(&index.to_le_bytes()));
         payments.note(&Vec::from_iter((0..1000).map(|index| Ok(id(index)))));
-        payments.note(&[Cause::PoolFull, Cause::Syncing, Cause::BadCall].map(|it| Err(Problem::new(it, ""))));
+        payments.note(
+            &[Cause::PoolFull, Cause::Syncing, Cause::BadCall, Cause::Held]
+                .map(|it| Err(Problem::new(it, ""))),
+        );
         let (arrivals, mut lowest) = (payments.arrivals.lock(), Vec::from_iter((0..1000).map(id)));
         lowest.sort();
         assert_eq!((arrivals.accepted, arrivals.refused), (1000, 1));

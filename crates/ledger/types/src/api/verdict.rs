@@ -41,6 +41,9 @@ pub struct Verdict {
     pub reasons: Vec<VerdictReason>,
 }
 
+const CURE_OR_CANCEL: &str =
+    "Have the cause cured, or withdraw the upgrade with `stepwise upgrade cancel --change upgrade`.";
+
 fn go(detail: impl Into<String>) -> VerdictReason {
     VerdictReason { signal: Signal::Go, detail: detail.into(), next_step: None }
 }
@@ -94,7 +97,9 @@ impl PendingUpgrade {
         let all = self.validators.len().saturating_add(self.unlisted);
         let count = format!("{ready} of {all} validators are ready, and {needed} must be.");
         let call = "Validators report once their trial is complete. Call the operators of those that do not.";
-        if ready < needed {
+        if ready < needed && all - self.blocked().count() < needed {
+            Signal::NoGo.because(count, CURE_OR_CANCEL)
+        } else if ready < needed {
             Signal::NoGo.because(count, call)
         } else if self.down.is_none() {
             let detail = format!("{count} This node cannot tell whether any of them is down.");
@@ -107,8 +112,12 @@ impl PendingUpgrade {
         }
     }
 
+    fn blocked(&self) -> impl Iterator<Item = &super::ValidatorReadiness> {
+        self.validators.iter().filter(|it| it.state() == ReadyState::Blocked)
+    }
+
     fn judge_obstacles(&self) -> Option<VerdictReason> {
-        let mut blocked = self.validators.iter().filter(|it| it.state() == ReadyState::Blocked);
+        let mut blocked = self.blocked();
         let first = blocked.next()?;
         let who = match blocked.count() {
             0 => first.name.clone(),
@@ -116,7 +125,7 @@ impl PendingUpgrade {
         };
         Some(self.caution(
             format!("{who} reports: {}", first.obstacle.as_deref().unwrap_or_default()),
-            "Have the cause cured, or withdraw the upgrade with `stepwise upgrade cancel --change upgrade`.",
+            CURE_OR_CANCEL,
         ))
     }
 
@@ -136,14 +145,18 @@ impl PendingUpgrade {
             let detail = "It skips the validators' trial, so a ready validator has not shown that it works.";
             return vec![self.caution(detail, "Unless that is meant, cancel it and propose it again.")];
         } else if self.terms.mode == Mode::Return {
-            return vec![go("A return needs no full trial.")];
+            return vec![go("A return does not wait for its trial.")];
         }
         // A follower hears of no trial but its own.
         let told = Vec::from_iter(self.validators.iter().filter_map(|it| it.trial));
         let known = told.iter().chain(self.trial.as_ref().map(|own| &own.coverage));
         let Some(&TrialCoverage { calls, blocks, compares, .. }) = known.max_by_key(|it| it.calls) else {
+            if self.blocked().next().is_some() {
+                // No trial begins after the short check has failed.
+                return Vec::new();
+            }
             let detail = "No full trial has begun. A repair during a migration gets none.";
-            return vec![self.caution(detail, "Wait for the trial, or rely on `stepwise rehearse`.")];
+            return vec![self.caution(detail, "For a repair, rely on `stepwise rehearse`. Otherwise wait.")];
         };
         let complete = told.iter().filter(|it| it.complete).count();
         let items = format!("Validators known to have tried every item: {complete}.");
@@ -177,6 +190,10 @@ mod tests {
     use crate::{api::ValidatorReadiness, governance::Upgrade};
 
     fn signal_after(at_least: Option<usize>, change: impl FnOnce(&mut PendingUpgrade)) -> Signal {
+        verdict_after(at_least, change).signal
+    }
+
+    fn verdict_after(at_least: Option<usize>, change: impl FnOnce(&mut PendingUpgrade)) -> Verdict {
         let report = ValidatorReadiness {
             identity: Default::default(),
             name: String::new(),
@@ -202,7 +219,20 @@ mod tests {
             trial: None,
         };
         change(&mut upgrade);
-        upgrade.verdict(at_least).signal
+        upgrade.verdict(at_least)
+    }
+
+    #[test]
+    fn nobody_is_told_to_wait_for_a_module_that_all_have_refused() {
+        let verdict = verdict_after(None, |upgrade| {
+            (upgrade.stage, upgrade.ready) = (Stage::CodeStored, 0);
+            upgrade
+                .validators
+                .iter_mut()
+                .for_each(|it| (it.state, it.trial) = (Some(ReadyState::Blocked), None));
+        });
+        assert_eq!(verdict.signal, Signal::NoGo);
+        assert!(verdict.reasons.iter().all(|it| it.next_step == Some(CURE_OR_CANCEL)), "{verdict:?}");
     }
 
     #[test]

@@ -67,7 +67,14 @@ impl Timeline {
         }
         let proposed = open.iter().find_map(|it| {
             let Action::Upgrade(terms) = it.motion.action else { return None };
-            Some(Course { chain, terms, approvals: it.approved_by.len(), upgrade: None, ended: None })
+            let is_timely = terms.height > chain.height + chain.notice_for(&it.motion.action);
+            is_timely.then_some(Course {
+                chain,
+                terms,
+                approvals: it.approved_by.len(),
+                upgrade: None,
+                ended: None,
+            })
         });
         match chain.ended.as_ref().map(|ended| decided(&ended.upgrade, Some(ended))) {
             Some(last) if !last.is_over => Some(last),
@@ -117,7 +124,10 @@ impl Course<'_> {
             step("Lock-in", self.lock(), lock_height),
             step("Start (H)", start, Some(terms.height)),
             TimelineStep {
-                due_in_ms: migration.and_then(|it| it.seconds_left).map(|it| it.saturating_mul(1000)),
+                due_in_ms: migration
+                    .filter(|it| it.progress.parked == 0)
+                    .and_then(|it| it.seconds_left)
+                    .map(|it| it.saturating_mul(1000)),
                 ..step("Finish (F)", self.finish(), migration.and_then(|it| it.finish_height))
             },
             step("Confirmation", self.confirmation(), self.confirmed_at()),
@@ -172,11 +182,16 @@ impl Course<'_> {
 
     /// This node's full trial, whose findings are about items, or its shadow run, whose findings are about transactions.
     fn trial(&self, is_shadow: bool) -> Standing {
+        if is_shadow && self.terms.mode == Mode::Return && !self.terms.skip_trial {
+            return (Skipped, "A repair or a return has none".into());
+        }
         let Some(Trial { coverage: trial, findings, .. }) = self.upgrade.and_then(|it| it.trial.as_ref())
         else {
             return match self.ended {
                 _ if self.terms.skip_trial => (Failed, "Skipped by the operators".into()),
-                None if !self.terms.gets_full_trial(self.chain.is_migrating()) => {
+                None if self.terms.mode != Mode::Return
+                    && !self.terms.gets_full_trial(self.chain.is_migrating()) =>
+                {
                     (Skipped, "A repair or a return has none".into())
                 }
                 None => (Ahead, String::new()),

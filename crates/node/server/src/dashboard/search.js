@@ -14,9 +14,9 @@ const get = (route, parameters) => ask(`${route}?${new URLSearchParams(parameter
 const verbatim = (value) => element("bdi.verbatim", typeof value === "string" ? value : JSON.stringify(value));
 const outcome = ({ status, error }) => [tag(TONES[status], status), error && [" ", prose(error)]];
 
-function posting({ account, asset, bucket, before, after }) {
+function posting({ account, asset, bucket, before, after, entry }) {
   const change = BigInt(after) - BigInt(before);
-  return element("div", verbatim(account), `: ${change > 0 ? "+" : ""}${count(change)} `, verbatim(`${asset} ${bucket}`));
+  return element("div", verbatim(account), `: ${change > 0 ? "+" : ""}${count(change)} `, verbatim(`${asset} ${bucket}`), entry && " (in an entry, which may itemize another line)");
 }
 
 /** The calls of the blocks `first` to `last`, or why they cannot be had. It counts its requests off `budget.pages`. */
@@ -55,6 +55,7 @@ async function recentPayments(account, height) {
     [more.disabled, more.hidden] = [false, from <= 1 && shown === calls.length];
     fill(view,
       from <= height && element("h3", `Payments in blocks ${count(from)} to ${count(height)}: ${count(calls.length)}`, shown < calls.length && `, of which the latest ${shown}`),
+      element("p.faint", "Failed payments are left out. Search for one by its id."),
       shown > 0 && table([
         ["Block", (call) => `${count(call.height)}, ${clock(call.time_ms)}`],
         ["Change", (call) => call.postings.map(posting)],

@@ -125,6 +125,7 @@ impl Chain<'_> {
                 format!("This node refuses {refused_percent:.0}% of calls, and holds back {held_back}.");
             Kind::PaymentsSlowed.because(format!("{} {own}", words::payments(self.status))).then(
                 match self.status.migration.progress.phase {
+                    _ if self.status.held_calls.is_some() => "Calls that the operators hold wait until `stepwise upgrade lift`.",
                     Phase::Migrating => "Slow the sweep with `stepwise upgrade pace`, or stop it with `stepwise upgrade pause`.",
                     _ => "If all validators vote, members send more than blocks hold. The `pool` in `stepwise --json status` names the busiest.",
                 },
