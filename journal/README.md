@@ -372,6 +372,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [k88-return-is-not-tried.md](bugs/corrections/k88-return-is-not-tried.md) | Validators did not try a return (K88) |
 | [return-garbles-new-owner.md](bugs/corrections/return-garbles-new-owner.md) | A return gave an account to a key that nobody has |
 | [correction-behind-a-lift.md](bugs/corrections/correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [correction-from-given-up-branch.md](bugs/corrections/correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
@@ -442,6 +443,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [relative-height-never-joins.md](bugs/governance/relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
 | [remove-members-typo.md](bugs/governance/remove-members-typo.md) | Removing a key that was no member exited with 0 |
 | [roster-needed-miscounts.md](bugs/governance/roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
+| [same-propose-splits-on-ceiling.md](bugs/governance/same-propose-splits-on-ceiling.md) | The same `upgrade propose` by every operator approved two motions |
 | [short-notice-in-migration.md](bugs/governance/short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
 | [stale-cancel.md](bugs/governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [stale-removal-blocks-removal.md](bugs/governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
@@ -498,6 +500,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [damaged-home-stops-deploy.md](bugs/operations/damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
+| [dashboard-misleads.md](bugs/operations/dashboard-misleads.md) | The dashboard and `upgrade ready` gave false times and wrong advice |
 | [deploy-starts-backups.md](bugs/operations/deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
 | [devnet-recover-accepts-loss.md](bugs/operations/devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
 | [devnet-recover-races.md](bugs/operations/devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
@@ -584,6 +587,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [from-snapshot-ignores-fixed-module.md](bugs/recovery/from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
 | [given-up-epoch.md](bugs/recovery/given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
 | [half-led-home-never-halts.md](bugs/recovery/half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
+| [k73-damaged-handovers-raise-no-doubt.md](bugs/recovery/k73-damaged-handovers-raise-no-doubt.md) | A home with damaged handovers was not compared with a successor's snapshot (K73) |
 | [kept-block-not-spread.md](bugs/recovery/kept-block-not-spread.md) | A recovery spread without its kept block |
 | [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [kept-block-runs-expired-payment.md](bugs/recovery/kept-block-runs-expired-payment.md) | A kept block ran a payment that had expired (K29) |
@@ -683,6 +687,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [founding-on-damaged-genesis.md](bugs/storage/founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
 | [full-archiver-never-resumes.md](bugs/storage/full-archiver-never-resumes.md) | A follower waited for room that only it could make |
 | [gap-fills-disk.md](bugs/storage/gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
+| [k63-archive-lacks-correction.md](bugs/storage/k63-archive-lacks-correction.md) | A migration's archive lacked its correction's blocks (K63) |
+| [k72-making-room-copies-links.md](bugs/storage/k72-making-room-copies-links.md) | A sync that was short of room copied hard-linked files (K72) |
 | [killed-archive-restore-is-refused.md](bugs/storage/killed-archive-restore-is-refused.md) | A killed `restore --archive` could not be run again |
 | [known13-kill-in-short-cut.md](bugs/storage/known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
 | [known29-damaged-blocks-on-all.md](bugs/storage/known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |

@@ -1,7 +1,7 @@
 """A command's ceiling or weight takes effect, or the command refuses."""
 
 import pytest
-from harness import RUNTIMES, Devnet, attempt
+from harness import RUNTIMES, Devnet, attempt, eventually
 
 ALL = "--key=net/operators"
 
@@ -41,3 +41,39 @@ def test_a_block_weight_can_be_set_again_after_the_block_time_has_changed_it(tmp
         assert net.run("upgrade", "status")["block_weight"] > weight
         net.run("upgrade", "block-weight", weight, ALL)
         assert net.run("upgrade", "status")["block_weight"] == weight
+
+
+def test_operators_who_run_one_command_approve_one_motion_though_the_ceiling_changes(tmp_path):
+    with Devnet(tmp_path, accounts=3000) as net:
+        net.lock_in(code("marrow-v2"), "--items-per-block=1")
+        net.await_phase("migrating")
+        propose = [
+            "upgrade",
+            "propose",
+            code("faulty/marrow-v2-logic"),
+            "--height=9000",
+            "--node",
+            net.apis[0],
+        ]
+        motion = net.run(*propose, f"{ALL}/0.key")["motion"]
+        net.run("upgrade", "pace", "--items-per-block=2", ALL)
+        refused = attempt(*propose, f"{ALL}/1.key", cwd=net.folder)
+        assert refused.returncode == 1 and motion in refused.stderr, refused.stderr
+        net.run("upgrade", "pace", "--unlimited", ALL)
+        net.await_phase("finished")
+        tallies = [net.run(*propose, f"{ALL}/{operator}.key") for operator in [1, 2, 3]]
+        assert [it["motion"] for it in tallies] == [motion] * 3 and tallies[-1]["decision"]
+
+
+def test_a_return_that_changes_a_field_needs_the_operators_word(tmp_path):
+    def reports():
+        return net.run("upgrade", "status")["pending"]["validators"]
+
+    with Devnet(tmp_path, accounts=50, options=["--protocol=4"]) as net:
+        net.lock_in(code("faulty/marrow-v2-mirrored"), "--provisional", "--skip-trial")
+        net.await_phase("finished")
+        net.run("upgrade", "return", "--height=9000", ALL)
+        eventually("objections", lambda: all("owner" in (it["obstacle"] or "") for it in reports()))
+        net.run("upgrade", "cancel", ALL)
+        net.run("upgrade", "return", "--height=9000", "--unsafe-skip-trial", ALL)
+        eventually("readiness", lambda: all(it["ready"] for it in reports()))

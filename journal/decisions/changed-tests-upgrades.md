@@ -13,3 +13,5 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | `cli/tests/released`, the export of 0.7.0's snapshot | It expects one more row, with the keys of the member that added one | Every released row must still be there, the new one is pinned, and no other may appear |
 | `vm/tests/check.rs`, the shipped modules | It counts 40 with `faulty/marrow-v2-mirrored`, and `marrow-jobs.wasm` must be named `marrow-jobs-2` | Each sum and name is still exact. `runtime build` refuses the old name, since the module declares changes from it |
 | `offline/src/correct/tests/unfinished.rs` | `snapshot balances` must refuse too | Only a refusal was added |
+| `known_issue_validators_object_to_a_return_that_changes_a_field` | It is an ordinary test, in the crate `trial`, where the fix is | It has the same chain, demands the field and the account, and has two sound controls |
+| `server/src/payments.rs`, the sample | A held call joins the refusals | The expected count is the same |

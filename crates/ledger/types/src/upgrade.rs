@@ -61,8 +61,8 @@ pub struct Ceiling {
 }
 
 impl Upgrade {
-    /// Whether validators try it on every item and on live calls. A repair and a return are urgent, and are meant to
-    /// change outcomes.
+    /// Whether validators try it on every item and on live calls before they report. A repair and a return are urgent,
+    /// and are meant to change outcomes.
     pub fn gets_full_trial(&self, is_migrating: bool) -> bool {
         !self.skip_trial && !is_migrating && self.mode != Mode::Return
     }

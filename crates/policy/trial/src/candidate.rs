@@ -1,5 +1,6 @@
 //! The running code and the pending code, and the conversion between them with its checks.
 
+use crate::undone::Undone;
 use bytes::Bytes;
 use stepwise_engine::{Conversion, Converter, Fault, Inverse, State, Unfolded, item::Item};
 use stepwise_inspect::{Problem, Upgrade, accepts, describe};
@@ -35,6 +36,8 @@ pub struct Candidate {
     pub conversion: Option<Conversion>,
     /// What the author has declared. Absent if either module has no schema.
     pub upgrade: Option<Upgrade>,
+    /// Present for a return, which has no declarations of its own.
+    pub undone: Option<Undone>,
 }
 
 impl Candidate {
@@ -47,12 +50,23 @@ impl Candidate {
                 definers: state.definers()?,
             })
         };
-        let described = |state: &State| {
-            Ok::<_, Fault>(state.code(&state.system().code_hash)?.and_then(|code| describe(&code).ok()?))
+        let undone = Undone::of(state)?;
+        let upgrade = match undone {
+            Some(_) => None,
+            None => declared(state, &state.system().code_hash, &enacted.system().code_hash)?,
         };
-        let upgrade =
-            described(state)?.zip(described(enacted)?).map(|(old, new)| Upgrade::between(&old, &new));
-        Ok(Self { old: code(state)?, new: code(enacted)?, conversion: enacted.conversion()?, upgrade })
+        Ok(Self {
+            old: code(state)?,
+            new: code(enacted)?,
+            conversion: enacted.conversion()?,
+            upgrade,
+            undone,
+        })
+    }
+
+    /// Whether the modules have schemas, by which their records are compared.
+    pub fn compares(&self) -> bool {
+        self.upgrade.is_some() || self.undone.as_ref().is_some_and(Undone::compares)
     }
 
     pub fn folds(&self) -> bool {
@@ -65,7 +79,7 @@ impl Candidate {
 
     /// An author without a schema cannot declare a difference, so it is only shown.
     pub fn finding(&self, place: String, Problem { kind, reason, .. }: Problem) -> TrialFinding {
-        TrialFinding { blocks: kind == FAILS || self.upgrade.is_some(), kind, place, reason }
+        TrialFinding { blocks: kind == FAILS || self.compares(), kind, place, reason }
     }
 
     pub fn worker(&self) -> Result<Worker<'_>, Fault> {
@@ -93,6 +107,12 @@ impl Candidate {
     }
 }
 
+/// What the author of the `new` code has declared, if both modules have a schema.
+pub fn declared(state: &State, old: &Hash, new: &Hash) -> Result<Option<Upgrade>, Fault> {
+    let described = |hash| Ok::<_, Fault>(state.code(hash)?.and_then(|code| describe(&code).ok()?));
+    Ok(described(old)?.zip(described(new)?).map(|(old, new)| Upgrade::between(&old, &new)))
+}
+
 /// Converts on one thread.
 pub struct Worker<'a> {
     pub candidate: &'a Candidate,
@@ -102,6 +122,11 @@ pub struct Worker<'a> {
 }
 
 impl Worker<'_> {
+    /// Counts an item that needs no conversion.
+    pub fn pass_over(&mut self) {
+        self.weight += ITEM_WEIGHT;
+    }
+
     /// Converts items of one account, as a chain would. For a fold they must be its header and all its entries.
     pub fn convert(&mut self, old: &[Stored]) -> Result<Result<Vec<Stored>, Problem>, Fault> {
         self.weight += ITEM_WEIGHT * old.len() as u64;
@@ -164,7 +189,7 @@ pub fn item((key, value): &Stored) -> Result<Item<'_>, Fault> {
     Item::parse(range_of(key), key, value)
 }
 
-fn records(items: &[Stored]) -> Result<Vec<stepwise_inspect::Item<'_>>, Fault> {
+pub fn records(items: &[Stored]) -> Result<Vec<stepwise_inspect::Item<'_>>, Fault> {
     items
         .iter()
         .map(|it| item(it).map(|it| stepwise_inspect::Item { key: it.entry, body: it.body }))

@@ -10,6 +10,7 @@ mod log;
 pub mod notice;
 mod scan;
 mod shadow;
+mod undone;
 
 pub use log::Log;
 
@@ -32,7 +33,7 @@ impl Trial {
     /// Goes on from the `log` of the upgrade that is pending in `state`, which must [have a trial](notice::has_trial).
     pub fn resume(state: &State, mut log: Log) -> Result<Self, Fault> {
         let candidate = Candidate::of(state)?;
-        log.coverage.compares = candidate.upgrade.is_some();
+        log.coverage.compares = candidate.compares();
         let lanes = (0..scan::LANES).map(|_| Lane::default()).collect();
         let mut trial = Self { candidate, log, lanes, shadow: None };
         trial.count_items(state);
@@ -76,7 +77,8 @@ impl Trial {
 
     /// Begins to repeat a finalized block, which follows `parent`. Its `postings` name its scheduled calls.
     pub fn shadow(&mut self, parent: &State, block: Block, postings: &Postings) {
-        self.shadow = Some(Shadow::new(parent, block, postings));
+        // A return is meant to change outcomes.
+        self.shadow = self.candidate.undone.is_none().then(|| Shadow::new(parent, block, postings));
     }
 
     /// Repeats a few hundred more calls of that block.

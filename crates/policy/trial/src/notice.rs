@@ -1,8 +1,8 @@
 //! How a trial fits into an upgrade's notice.
 
-use stepwise_engine::State;
+use stepwise_engine::{Pending, State};
 use stepwise_state::{Range, Totals};
-use stepwise_types::api::TrialCoverage;
+use stepwise_types::{api::TrialCoverage, governance::Mode};
 
 /// This many blocks before the lock height, a validator reports whatever its trial has covered. So a short notice
 /// works, and no load that starves the trial can make an upgrade lapse.
@@ -18,8 +18,15 @@ const SPARE_BLOCKS: u64 = 3;
 const ITEM_NANOSECONDS: u64 = 8_000;
 const BYTE_NANOSECONDS: u64 = 16;
 
-/// Whether an upgrade is pending, with its code, that gets a full trial and a shadow run.
+/// Whether an upgrade is pending, with its code, that gets a full trial.
 pub fn has_trial(state: &State) -> bool {
+    let is_tried_return =
+        |it: &Pending| it.code_stored && it.upgrade.mode == Mode::Return && !it.upgrade.skip_trial;
+    awaits_trial(state) || state.system().pending.as_ref().is_some_and(is_tried_return)
+}
+
+/// Whether reports wait for that trial. A return is urgent, so validators report ready at once, and may object later.
+fn awaits_trial(state: &State) -> bool {
     let system = state.system();
     system.pending.as_ref().is_some_and(|pending| {
         pending.code_stored && pending.upgrade.gets_full_trial(system.open_migration().is_some())
@@ -31,7 +38,7 @@ pub fn is_time_to_report(state: &State, covered: TrialCoverage) -> bool {
     let is_late =
         state.system().pending.as_ref().is_some_and(|it| state.height() + REPORTING_BLOCKS >= it.deadline);
     let has_shadowed = state.system().rules().objections_count || covered.blocks >= SHADOWED_BLOCKS;
-    !has_trial(state) || is_late || covered.complete && has_shadowed
+    !awaits_trial(state) || is_late || covered.complete && has_shadowed
 }
 
 /// About how many blocks of notice a trial of every item needs on so many threads, so that its result still counts.

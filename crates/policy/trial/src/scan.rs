@@ -135,6 +135,9 @@ impl Large {
 
 fn try_items(worker: &mut Worker, id: &str, old: &[Stored], is_whole: bool) -> Result<Vec<Problem>, Fault> {
     let candidate = worker.candidate;
+    if let Some(undone) = &candidate.undone {
+        return undone.try_items(worker, id, old);
+    }
     match worker.convert(old)? {
         Err(failure) => Ok(vec![failure]),
         Ok(new) if candidate.conversion.is_some() => candidate.undeclared(id, [old, &new], is_whole),

@@ -353,3 +353,25 @@ fn the_shadow_repeats_scheduled_calls() {
     trial.shadow_some().unwrap();
     assert_eq!((trial.coverage().calls, trial.log().objection()), (1, None));
 }
+
+#[test]
+fn validators_object_to_a_return_that_changes_a_field() {
+    for (name, objects) in
+        [("faulty/marrow-v2-mirrored", true), ("marrow-v2", false), ("marrow-v2-recoded", false)]
+    {
+        let mut chain = Chain::on_protocol(4, &accounts(50, 50));
+        chain.prepare_as(name, Mode::Provisional);
+        chain.block(0, &[]);
+        let calls = [json!({"open": {"account": "new"}}), place_hold("a0", 99, 1)];
+        chain.block(0, &calls[..if objects { 1 } else { 2 }]);
+        let terms = chain.state.system().provisional().unwrap().terms(chain.state.height() + 60);
+        assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+        assert!(notice::has_trial(&chain.state), "{name}");
+        assert!(notice::is_time_to_report(&chain.state, TrialCoverage::default()), "a return never waits");
+        let mut trial = new_trial(&chain);
+        shadow(&mut trial, &mut chain, &[json!({"open": {"account": "new"}})]);
+        convert_all(&mut trial, &chain);
+        assert_eq!(kinds(&trial), Vec::from_iter(objects.then_some("header.owner")), "{name}");
+        assert_eq!(trial.log().objection().is_some_and(|it| it.contains(r#"account "new""#)), objects);
+    }
+}

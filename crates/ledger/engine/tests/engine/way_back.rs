@@ -369,13 +369,3 @@ fn no_call_writes_an_account_that_would_return_to_another_owner() {
         matches!(open(5), Outcome::Failed(why) if in_words(why.clone()).contains("a return would change"))
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: a return is not tried")]
-fn known_issue_validators_object_to_a_return_that_changes_a_field() {
-    let mut chain = Chain::on_protocol(4, &accounts(2, 0));
-    go_forward(&mut chain, "faulty/marrow-v2-mirrored");
-    assert_eq!(chain.block(0, &[json!({"open": {"account": "new"}})]), [Outcome::Succeeded]);
-    chain.prepare_as("marrow-v1", Mode::Return);
-    assert!(chain.state.trial().unwrap().is_some(), "known issue: a return is not tried");
-}

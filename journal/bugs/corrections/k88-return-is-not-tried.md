@@ -1,0 +1,14 @@
+# Validators did not try a return (K88)
+
+**Found** by a model, testing from outside, with [a conversion and an inverse that share a mistake](return-garbles-new-owner.md).
+
+**Cause.** A return got only the short check, which compares money and no other field.
+
+**Fix.** A return gets the full trial. Each record is taken back, and the pair may differ only as the upgrade's author declared. `upgrade return --unsafe-skip-trial` overrules the validators.
+
+**Way not taken.** The host cannot compare the fields when a call writes them, since declarations are no part of consensus.
+
+**Tests.** `validators_object_to_a_return_that_changes_a_field`, and `test_a_return_that_changes_a_field_needs_the_operators_word` on real processes.
+
+**Cost and limits.** A return is urgent, so validators report ready at once, and object only to what they find before the lock height. They miss a record that is written behind the trial's cursor. Only protocol 5's check of owners covers those.
+A return that undoes an undeclared change of the conversion needs the option too.
