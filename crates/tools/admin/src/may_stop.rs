@@ -21,7 +21,7 @@ pub async fn decide(home: &Home, client: &Client, witness: Option<&Client>) -> R
         }
         Some(witness) => leave.reason += &format!(". {} does not show that it was removed", witness.url()),
         // Several that were removed together still reach each other.
-        None if node.connected_peers + 1 < quorum(node.validators) => {
+        None if node.identity.is_some() && node.connected_peers + 1 < quorum(node.validators) => {
             leave.reason +=
                 ". It reaches no quorum. If it was removed, name a node that knows with --witness URL";
         }
