@@ -165,6 +165,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
 | [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
 | [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
+| [changed-tests-node.md](decisions/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
 
 ## Bugs
 
@@ -358,6 +359,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
 | [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
 | [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
+| [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
 
 ### Clocks
 
@@ -485,6 +487,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [removed-founders-block-sync.md](bugs/membership/removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
 | [smaller-roster-strands-validator.md](bugs/membership/smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
 | [stored-moves-override-peers.md](bugs/membership/stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
+| [may-stop-ignores-witness.md](bugs/membership/may-stop-ignores-witness.md) | `may-stop` allowed the stop of a witness that the chain needed |
+| [validator-that-cannot-vote-counts-as-ready.md](bugs/membership/validator-that-cannot-vote-counts-as-ready.md) | A validator that could not vote reported ready for a roster |
 
 ### Modules
 
@@ -546,6 +550,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [feed-halts-on-failed-operators-call.md](bugs/operations/feed-halts-on-failed-operators-call.md) | Reading a failed operators' call halted every node |
 | [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
 | [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
+| [shorter-blocks-leave-nodes-syncing.md](bugs/operations/shorter-blocks-leave-nodes-syncing.md) | After blocks got shorter, nodes refused clients until they restarted |
 
 ### Pool
 
@@ -666,6 +671,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [power-cut-after-first-vote-denies-loss.md](bugs/restarts/power-cut-after-first-vote-denies-loss.md) | A power cut after a joiner's first vote hid the gap in its record (K22) |
 | [interrupted-vouch-leaves-its-word.md](bugs/restarts/interrupted-vouch-leaves-its-word.md) | An interrupted `node vouch` left its word for the next home (K20) |
 | [word-passes-to-restored-backup.md](bugs/restarts/word-passes-to-restored-backup.md) | A true word passed to a backup that was restored later |
+| [hot-backups-stop-the-chain.md](bugs/restarts/hot-backups-stop-the-chain.md) | Two restored hot backups stopped the chain (also K69, K7) |
+| [k25-peers-without-marks.md](bugs/restarts/k25-peers-without-marks.md) | Peers of 0.6.0 counted without a mark (K25) |
+| [released-home-takes-its-receipt.md](bugs/restarts/released-home-takes-its-receipt.md) | A released home took its own receipt |
 
 ### Storage
 

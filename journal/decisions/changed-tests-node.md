@@ -1,0 +1,18 @@
+# Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored
+
+## Changed
+
+| Test | Change |
+|---|---|
+| Two in `engine/tests/engine/motions.rs`, and `an_advert_is_pinned` | The newest protocol is 5 |
+| `the_settings_keep_their_format` | It has `api_open = false`, and demands that settings without the line mean the same |
+| The roll call's tests | No answer of 0.6.0 counts, under any protocol. Its messages are no longer pinned, and three others are |
+| The pack's test of plain partitions | It lost the way out, with that code |
+| `test_rolling.py`, and the half-updated payday | The previous release is 0.7.0. The way back to 0.6.0 became a refusal by name, and a way back to 0.7.0 |
+| `test_docs.py` | It reads the known issues from the README |
+
+## The 26 that 0.7.0 weakened
+
+- **The balancer** has six saves and six audits again, and `status` goes through it.
+- **The registers' histories** run 24 seeds again, and `disasters` 24 blocks. Its faults still end after 80 block times.
+- **The budget checker's excuses** are not restored. Without those for a wrong clock, a slow or overloaded machine and congestion, one of the 16 seeds of `migrations::a_few_seeds_keep_every_promise` failed: in seed 14 a node spent 878 ms on a block, of which it waited 736 ms for staging. That wait is untraced.
