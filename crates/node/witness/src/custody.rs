@@ -11,13 +11,14 @@ use crate::{
 };
 use futures::future::BoxFuture;
 use std::{
+    collections::BTreeSet,
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
 use stepwise_client::Client;
 use stepwise_home::Home;
 use stepwise_signer::{Mark, Witness, WitnessError};
-use stepwise_types::{Hash, SecretKey};
+use stepwise_types::{Hash, SecretKey, Signature};
 use tokio::sync::Mutex;
 
 /// Keeps a validator's mark in this machine's memory, or at the node that `witness` names in its settings.
@@ -34,6 +35,8 @@ pub struct Custody {
     is_remote: AtomicBool,
     /// Names this process to whoever brings the first mark.
     run: Hash,
+    /// The nonces of the signed words that it has taken.
+    heard: parking_lot::Mutex<BTreeSet<Hash>>,
     /// Whether this process has seen no mark yet. Only then may it take one from elsewhere.
     lacks_mark: AtomicBool,
     state: Mutex<State>,
@@ -87,6 +90,7 @@ impl Custody {
             local: Slot::own(memory, owner),
             is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
+            heard: Default::default(),
             lacks_mark: AtomicBool::new(true),
             state: Mutex::new(State {
                 remote,
@@ -136,6 +140,12 @@ impl Custody {
             _ => Err(unusable(format_args!("{} is another node than this home's", client.url()))),
         };
         let (word, run) = (self.word(saying), greet().await?);
+        // The command then shares the node's witness, and need not share its memory.
+        if self.state.lock().await.remote.is_some() {
+            let nonce = Hash(rand::random());
+            let signature = Claim::Word { saying, run, nonce }.sign(&self.identity);
+            return wire::exchange(client, Ask::Tell { saying, nonce, signature }).await.map(drop);
+        }
         word.give(Some(run)).map_err(unusable)?;
         if greet().await? == run && !word.waits(Some(run)) {
             return Ok(());
@@ -242,6 +252,22 @@ impl Custody {
         self.take_words(Some(self.run));
         let (chain_id, lacks_mark) = (self.owner.chain_id, self.lacks_mark.load(SeqCst));
         (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.identity.clone())
+    }
+
+    /// Takes a word that the validator's key has signed for this run, once.
+    pub(crate) fn hear(
+        &self,
+        saying: Saying,
+        nonce: Hash,
+        signature: &Signature,
+    ) -> Result<(), WitnessError> {
+        if !(Claim::Word { saying, run: self.run, nonce }).is_signed(&self.owner.identity, signature) {
+            return Err(unusable("the node did not take your word, since it has just restarted"));
+        }
+        if self.heard.lock().insert(nonce) {
+            self.word(saying).hear();
+        }
+        Ok(())
     }
 
     /// Takes the first mark, once.

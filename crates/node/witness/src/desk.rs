@@ -90,6 +90,12 @@ impl Desk {
                 return Err(refusal(Cause::BadSignature, "the mark's owner did not sign the request"));
             }
             Ask::Greet => custody()?.greeting(),
+            Ask::Tell { saying, nonce, signature } => {
+                custody()?
+                    .hear(saying, nonce, &signature)
+                    .map_err(|error| refusal(Cause::BadSignature, error))?;
+                custody()?.greeting()
+            }
             Ask::Found(deed) => {
                 custody()?.accept(&deed).map_err(failure)?;
                 custody()?.greeting()

@@ -248,6 +248,22 @@ async fn a_word_that_its_process_did_not_use_passes_to_no_other() {
 }
 
 #[tokio::test]
+async fn with_a_remote_witness_a_word_needs_no_shared_memory_and_cannot_be_replayed() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
+    let desk = |custody| Desk::new(home.dir(), machine.memory(), Some(custody), |_, _| false);
+    let running = machine.run(&home);
+    let (api, address) = serve(desk(running.clone())).await;
+    Machine::new().run(&home).tell(Saying::Released, &api).await.unwrap();
+    assert!(running.unreleased().is_none());
+    advance(&running, 1).await;
+    let word = address.lock().seen.pop().unwrap().0;
+    address.lock().desk.answer(&word).unwrap();
+    assert!(running.unreleased().is_some());
+    assert!(desk(machine.run(&home)).answer(&word).is_err());
+}
+
+#[tokio::test]
 async fn a_home_that_moves_back_erases_the_void_mark_of_its_earlier_stay() {
     let (first, second) = (Machine::new(), Machine::new());
     let home = first.found();

@@ -4,6 +4,7 @@
 //! over a challenge that the witness accepts once, so no write can be replayed, or arrive after a later one.
 
 use crate::{
+    Saying,
     slot::{Owner, Swap},
     unusable,
 };
@@ -26,6 +27,8 @@ pub enum Ask {
     Greet,
     /// It hands that validator its first mark.
     Found(Deed),
+    /// An operator gives a word to one run, with the validator's signature of [`Claim::Word`].
+    Tell { saying: Saying, nonce: Hash, signature: Signature },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -78,6 +81,7 @@ pub enum Claim<'a> {
     Reply { request: Hash, answer: &'a Answer },
     Notary(PublicKey),
     Unused { owner: Owner, run: Hash },
+    Word { saying: Saying, run: Hash, nonce: Hash },
 }
 
 impl Claim<'_> {

@@ -13,7 +13,7 @@ use stepwise_home::CONSENSUS_FOLDER;
 use stepwise_types::Hash;
 
 /// What an operator can say of a validator.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
 pub enum Saying {
     /// This home is its latest.
     Latest,
@@ -52,8 +52,13 @@ impl Word {
     /// Moves it into this process, if it [waits](Self::waits).
     pub fn take(&self, run: Option<Hash>) {
         if self.waits(run) && self.erase().is_ok() {
-            self.is_taken.store(true, SeqCst);
+            self.hear();
         }
+    }
+
+    /// Notes that this process has been given it.
+    pub fn hear(&self) {
+        self.is_taken.store(true, SeqCst);
     }
 
     /// Whether this process has taken it, and has yet to use it.
