@@ -160,8 +160,12 @@ impl Draft {
 
     /// Whether a stager has yet to stage the next step. None stages the retry of parked items.
     pub fn waits_for_staging(&self) -> bool {
+        self.next_can_be_staged() && !self.next_is_staged()
+    }
+
+    /// Whether a stager can do the next step's work beforehand. For pacing only.
+    pub fn next_can_be_staged(&self) -> bool {
         self.last().system.open_migration().is_some_and(crate::Migration::can_be_staged)
-            && !self.next_is_staged()
     }
 
     /// Whether new code takes over in this block.

@@ -199,6 +199,7 @@ impl Ahead {
         let (draft, start) = (&mut self.draft, machine.now());
         let (is_awaited, written, unstaged) =
             (draft.is_awaited(), draft.written_bytes(), draft.unstaged_weight());
+        let is_unstageable = !draft.next_can_be_staged();
         draft.step()?;
         let unstaged_weight = draft.unstaged_weight().saturating_sub(unstaged);
         machine.charge(Effort::Step { unstaged_weight });
@@ -206,6 +207,7 @@ impl Ahead {
             time: machine.now().saturating_sub(start),
             bytes: draft.written_bytes().saturating_sub(written),
             is_adopted: unstaged_weight < draft.parent().params().step_weight / 2,
+            is_unstageable,
             is_awaited,
             is_enactment: draft.enacts(),
         });

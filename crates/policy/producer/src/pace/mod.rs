@@ -44,6 +44,9 @@ const AWAITED_PERCENT: u32 = 45;
 /// The percent that staged steps may take in the first block of new code.
 const ENACTMENT_PERCENT: u32 = 25;
 
+/// The percent for steps that nobody can stage. A slower validator that is away offers nothing, yet must run them too.
+const UNSTAGEABLE_PERCENT: u32 = 25;
+
 /// A block that took less than this percent says little about a large one.
 const SMALL_PERCENT: u32 = 25;
 
@@ -306,7 +309,13 @@ impl Pace {
         let is_safe =
             |sum: &Sweep| (!sum.last.is_enactment || is_modest(sum)) && sum.bytes <= self.proven_bytes();
         let leaves_commit = |sum: &Sweep| sum.time + self.bare_commit <= self.share(TARGET_PERCENT);
-        sums(steps).take_while(is_safe).take_while(leaves_commit).map_while(self.room()).collect()
+        let spares_absent = |sum: &Sweep| sum.unstageable <= self.share(UNSTAGEABLE_PERCENT);
+        sums(steps)
+            .take_while(is_safe)
+            .take_while(leaves_commit)
+            .take_while(spares_absent)
+            .map_while(self.room())
+            .collect()
     }
 
     /// Gives the calls that fit beside a sweep, if the sweep itself fits.
@@ -353,6 +362,7 @@ fn sums<'a>(steps: impl Iterator<Item = &'a Step>) -> impl Iterator<Item = Sweep
             steps: sum.steps + 1,
             adopted: sum.adopted + u64::from(step.is_adopted),
             time: sum.time + step.time,
+            unstageable: sum.unstageable + step.time * u32::from(step.is_unstageable),
             bytes: sum.bytes + step.bytes,
             last: *step,
         };
@@ -366,6 +376,8 @@ struct Sweep {
     steps: u32,
     adopted: u64,
     time: Duration,
+    /// The part of that in steps that nobody can stage.
+    unstageable: Duration,
     bytes: u64,
     last: Step,
 }

@@ -11,6 +11,8 @@ pub struct Step {
     pub bytes: u64,
     /// Whether most of it was staged.
     pub is_adopted: bool,
+    /// Whether no validator can stage it, as with a retry of parked items.
+    pub is_unstageable: bool,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,
     /// Whether it is in the first block of new code.

@@ -7,7 +7,7 @@ use model::{BUDGET, Block, Network, Role};
 use std::{fs, ops::RangeInclusive, path::Path, time::Duration};
 use stepwise_producer::{
     Event, Producer,
-    pace::{Measured, Pace, Plan},
+    pace::{Measured, Pace, Plan, Step},
 };
 use stepwise_types::{Genesis, Hash, Params};
 
@@ -432,4 +432,13 @@ fn a_restarted_node_warms_its_caches_before_a_block_that_is_larger_than_it_would
     assert!(producer.needs_warmth(fitting + 1) && !producer.needs_warmth(fitting));
     assert!(producer.handle(Duration::ZERO, Event::Warmed).is_empty());
     assert!(!producer.needs_warmth(fitting + 1));
+}
+
+#[test]
+fn steps_that_nobody_can_stage_leave_room_for_an_absent_validator_at_half_speed() {
+    let pace = Pace::new(&Params::for_devnet(3 * BUDGET, 2));
+    let offer = |is_unstageable| {
+        pace.capacity(&[Step { time: BUDGET / 10, is_unstageable, ..Step::default() }; 7]).steps(0)
+    };
+    assert_eq!([false, true].map(offer), [7, 2]);
 }
