@@ -180,6 +180,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [cleaner-falls-behind.md](bugs/budget/cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
 | [dear-step.md](bugs/budget/dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
 | [half-speed-in-fold.md](bugs/budget/half-speed-in-fold.md) | A validator at half speed overran block H |
+| [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
 | [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
 | [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
 | [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
@@ -670,6 +671,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [move-back-needs-no-release.md](bugs/restarts/move-back-needs-no-release.md) | After a move back, `node vouch` asked for no release |
 | [power-cut-after-first-vote-denies-loss.md](bugs/restarts/power-cut-after-first-vote-denies-loss.md) | A power cut after a joiner's first vote hid the gap in its record (K22) |
 | [interrupted-vouch-leaves-its-word.md](bugs/restarts/interrupted-vouch-leaves-its-word.md) | An interrupted `node vouch` left its word for the next home (K20) |
+| [word-needs-shared-memory.md](bugs/restarts/word-needs-shared-memory.md) | `node vouch` failed unless it shared the memory folder of its node |
 | [word-passes-to-restored-backup.md](bugs/restarts/word-passes-to-restored-backup.md) | A true word passed to a backup that was restored later |
 | [hot-backups-stop-the-chain.md](bugs/restarts/hot-backups-stop-the-chain.md) | Two restored hot backups stopped the chain (also K69, K7) |
 | [k25-peers-without-marks.md](bugs/restarts/k25-peers-without-marks.md) | Peers of 0.6.0 counted without a mark (K25) |
