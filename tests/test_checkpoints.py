@@ -3,10 +3,11 @@
 import json
 import shutil
 import tempfile
+from contextlib import ExitStack
 
 import pytest
 import urllib3
-from harness import HANG_SECONDS, attempt, eventually, fetch, own_ports
+from harness import HANG_SECONDS, attempt, eventually, fetch, frozen, own_ports
 from stepwise_client import Client, Key, Succeeded, Unavailable, calls
 
 ANN = json.dumps({"account": {"account": "ann"}})
@@ -81,3 +82,19 @@ def test_a_file_that_holds_no_checkpoint_is_left_alone(tmp_path):
     (key := tmp_path / "0.key").write_text("ab" * 32)
     ended = attempt("query", ANN, "--seen", key, "--node", f"127.0.0.1:{own_ports(1)[0]}")
     assert (ended.returncode, key.read_text()) == (2, "ab" * 32)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K46: a node does not notice its own short pause"
+)
+def test_known_issue_a_validator_catches_up_after_a_short_pause_before_it_answers(devnet):
+    # A pause that a busy machine makes long is noticed, so there are several.
+    for _ in range(10):
+        paused = devnet.status_when("the validator", bool, node=3)["height"]
+        with ExitStack() as others:
+            with frozen(devnet.pids[3]):
+                final = devnet.status_when("more blocks", lambda it, paused=paused: it["height"] > paused + 4)
+                for pid in devnet.pids[:3]:
+                    others.enter_context(frozen(pid))
+            answer = fetch(f"{devnet.apis[3]}/v1/query", ANN.encode())
+        assert not answer or json.loads(answer)["height"] >= final["height"]

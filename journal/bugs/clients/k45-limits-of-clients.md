@@ -6,7 +6,7 @@ Models found these by reading, but for K46 and K51.
 
 The 409 for a seal that a node cannot verify added no power: a liar could always give a checkpoint with no seal. A node cannot tell a forgery from a seal of validators that it has not heard of, so only the client can close this.
 
-**K46.** A node cannot know of a block that it has not got, short of asking a quorum for every read. It answers at its old height until it is stale, and `min_height` or a checkpoint makes it wait. A suspend was not tried.
+**K46.** A node does not notice its own short pause. It answers at its old height until it is stale, and `min_height` or a checkpoint makes it wait. No fix was tried, and nor was a suspend.
 
 **K47.** A bare height names no chain, so no node can refuse it. Every answer names its chain, which both clients and the mirror check.
 

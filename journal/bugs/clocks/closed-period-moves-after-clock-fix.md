@@ -13,3 +13,5 @@ A model found it, testing 0.7.0 from outside.
 Keeping the old place lost, since two followers would then differ in silence. The test is `a_time_that_has_closed_a_period_never_divides_the_blocks_elsewhere`.
 
 **Cost and limit.** The first answer for a time costs a synced write. A follower cannot know what another has answered, so a bank that changes followers must compare `from` with the last `to`.
+
+The script now has to run `node accept-clock` under the fast clock too, since that command names its own time.
