@@ -105,17 +105,21 @@ impl Earlier {
         self.cache.lock().segment(&*self.disk, last.name(), last.first).ok()?.next().checked_sub(1)
     }
 
-    /// Where the next file of bodies after `height` starts.
+    /// The lowest height above `height` that a file of bodies may hold.
     pub fn next_bodies(&self, height: Height) -> Option<Height> {
-        self.files
-            .lock()
-            .keys()
-            .find(|file| file.kind == Kind::Bodies && file.first > height)
-            .map(|file| file.first)
+        let goes_on = |file: File| match self.cache.lock().segment(&*self.disk, file.name(), file.first) {
+            Ok(segment) => segment.next() > height + 1,
+            Err(error) => !matches!(error, Error::Damaged(_)),
+        };
+        if self.holders(Kind::Bodies, height + 1).into_iter().any(goes_on) {
+            return Some(height + 1);
+        }
+        let files = self.files.lock();
+        files.keys().find(|file| file.kind == Kind::Bodies && file.first > height).map(|file| file.first)
     }
 
-    /// The payload at `height` in the latest run that has one which passes its checksum.
-    pub fn read(&self, kind: Kind, height: Height) -> Result<Option<Vec<u8>>> {
+    /// The file of each run that may hold `height`, with the latest run last.
+    fn holders(&self, kind: Kind, height: Height) -> Vec<File> {
         let lowest = File { first: height.saturating_sub(MAX_RECORDS as u64), run: 0, kind: Kind::Bodies };
         let (files, mut runs) = (self.files.lock(), BTreeSet::new());
         let near = files.range(lowest..=File { first: height, run: u32::MAX, kind }).map(|(file, _)| *file);
@@ -123,7 +127,12 @@ impl Earlier {
             Vec::from_iter(near.rev().filter(|file| file.kind == kind && runs.insert(file.run)));
         drop(files);
         holders.sort_by_key(|file| file.run);
-        for file in holders.into_iter().rev() {
+        holders
+    }
+
+    /// The payload at `height` in the latest run that has one which passes its checksum.
+    pub fn read(&self, kind: Kind, height: Height) -> Result<Option<Vec<u8>>> {
+        for file in self.holders(kind, height).into_iter().rev() {
             let segment = self.cache.lock().segment(&*self.disk, file.name(), file.first);
             match segment.and_then(|segment| segment.read_intact(height)) {
                 Ok(None) | Err(Error::Damaged(_)) => {}

@@ -99,6 +99,8 @@ impl History {
     /// The lowest height above `height` at which a whole block may be held.
     pub(crate) fn next_whole(&self, height: Height) -> Height {
         let present = self.first().unwrap_or(self.heights().end).max(height + 1);
-        self.0.earlier.next_bodies(height).map_or(present, |earlier| earlier.min(present))
+        let within = |it: &Self| Some(it.first()?.max(height + 1)).filter(|next| it.heights().contains(next));
+        let attached = self.0.archives.read().iter().filter_map(within).min();
+        [self.0.earlier.next_bodies(height), attached].into_iter().flatten().fold(present, Height::min)
     }
 }

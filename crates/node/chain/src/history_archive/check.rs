@@ -93,6 +93,16 @@ impl HistoryArchive {
         })
     }
 
+    /// Extends `checked` by the blocks that the archive has gained since, if there are any.
+    pub fn check_further(&self, checked: &CheckedArchive) -> Result<Option<CheckedArchive>> {
+        let CheckedArchive { chain_id, first_height, last_height, files, .. } = *checked;
+        if self.list("")?.iter().all(|span| span.last <= last_height) {
+            return Ok(None);
+        }
+        let further = self.check(chain_id, (Some(last_height + 1), None), &|_, _| {})?;
+        Ok(Some(CheckedArchive { first_height, files: files + further.files, ..further }))
+    }
+
     /// Checks that the last file and its chain file can be opened. Every reader begins with those.
     pub fn check_end(&self) -> Result<()> {
         self.chain(self.last_file()?.index.chain_file).map(drop)

@@ -131,6 +131,15 @@ impl HistoryArchive {
         self.around(height)
     }
 
+    /// The lowest height above `height` in the files that it knows of. It reads nothing.
+    pub(crate) fn next_known(&self, height: Height) -> Option<Height> {
+        let (spans, next) = (self.0.spans.lock(), height + 1);
+        match below(spans.as_ref()?, next) {
+            Some(span) if span.last >= next => Some(next),
+            _ => spans.as_ref()?.range(next..).next().map(|(&first, _)| first),
+        }
+    }
+
     fn open(&self, span: Span) -> Result<Arc<File>> {
         if let Some(file) = self.0.opened.lock().iter().find(|file| file.span == span) {
             return Ok(file.clone());

@@ -2,7 +2,11 @@
 
 use super::{Part, Peers, Request, Response, peers::Miss, recall::Recalled};
 use crate::{Data, Error, Result, history_archive::Run};
-use futures::{FutureExt, StreamExt, TryStreamExt, future::join, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{join, join_all},
+    stream,
+};
 use std::{
     convert::Infallible,
     future::{pending, ready},
@@ -93,20 +97,45 @@ impl Peers {
     }
 
     async fn fill_archive_gap(&self, data: &Data, mut gap: Range<Height>) -> Result<()> {
+        let mut outcome = Ok(());
         while let Some(first) = self.first_held(gap.clone()).await {
             let mut run = Run::default();
             let fetched = self.fetch_run(first..gap.end, &mut run).await;
             // What came before a failure may be pruned by the next try.
             match self.on_data(data, |data| data.archive_run(run)).await? {
                 Some(last) => gap.start = last + 1,
-                None => return fetched,
+                // A peer's run may end in blocks that no seal covers, and others may come after it.
+                None => (gap.start, outcome) = (first + 1, outcome.and(fetched)),
             }
         }
-        Ok(())
+        outcome
     }
 
-    /// The lowest of `heights` from which peers have blocks. Each prunes its oldest first.
+    /// The lowest of `heights` at which a peer has a block.
     async fn first_held(&self, heights: Range<Height>) -> Option<Height> {
+        let found = self.bisect_held(heights.clone()).await;
+        let mut height = heights.start;
+        while height < found.unwrap_or(heights.end) {
+            if self.is_held(height).await {
+                return Some(height);
+            }
+            height = self.next_held(height).await.unwrap_or(heights.end);
+        }
+        found
+    }
+
+    /// The lowest height above `height` at which a peer says that it may have a block.
+    async fn next_held(&self, height: Height) -> Option<Height> {
+        let ask = |peer| self.ask(peer, Request::NextHeld(height));
+        let named = |answer| match answer {
+            Ok(Response::NextHeld(next)) if next > height => Some(next),
+            _ => None,
+        };
+        join_all(self.everyone().into_iter().map(ask)).await.into_iter().filter_map(named).min()
+    }
+
+    /// One of `heights` at which a run of the peers' blocks begins. Peers of 0.7.0 cannot name one.
+    async fn bisect_held(&self, heights: Range<Height>) -> Option<Height> {
         let (mut lacked, mut held) = (heights.start, heights.last()?);
         if self.is_held(lacked).await {
             return Some(lacked);

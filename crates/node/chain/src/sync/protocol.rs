@@ -134,6 +134,8 @@ pub enum Request {
     ShowAfter(Vec<Handover>, Box<Sealed>),
     /// The validators that stop with the peer, if it has leave and is their witness. The answer is [`Response::Stays`].
     LeavesWith,
+    /// The lowest height above this one at which the peer may hold a whole block. A peer of 0.7.0 refuses it.
+    NextHeld(Height),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -176,6 +178,8 @@ pub enum Response {
     /// Answers [`Request::StaysAmong`] with a bit for each of those keys, lowest bit first, which is set for the peer
     /// and for those that it has a link to. It is empty if the peer does not stay.
     Reach(Vec<u8>),
+    /// Answers [`Request::NextHeld`].
+    NextHeld(Height),
 }
 
 impl Request {

@@ -57,7 +57,10 @@ impl Server {
                 .code(&genesis.code_hash)?
                 .map_or(Response::Unavailable, |code| Response::Piece(code.into()))),
             Request::Tip => Ok(Response::Tip(self.data.reached().map(Box::new))),
-            Request::Headers { from: height } | Request::Window(height) | Request::Piece { height, .. }
+            Request::Headers { from: height }
+            | Request::Window(height)
+            | Request::Piece { height, .. }
+            | Request::NextHeld(height)
                 if height > state.height() =>
             {
                 Ok(Response::Behind)
@@ -67,6 +70,10 @@ impl Server {
             }
             Request::Window(height) => Self::window(&history, height),
             Request::Piece { part, height, index } => Self::piece(&history, part, height, index),
+            Request::NextHeld(height) => {
+                let archived = self.data.history_archive().and_then(|it| it.next_known(height));
+                Ok(Response::NextHeld(archived.into_iter().fold(history.next_whole(height), Height::min)))
+            }
             Request::Lease(height) => self.lease(height, now),
             Request::Chunk(height, ref id) => self.chunk(height, id, &Marks::default(), now),
             Request::Changes(height, ref id, ref marks) => self.chunk(height, id, marks, now),

@@ -70,6 +70,7 @@ fn requests() {
         (Request::Stays, "0b"),
         (Request::Leaving, "0d"),
         (Request::LeavesWith, "10"),
+        (Request::NextHeld(7), "110700000000000000"),
         (Request::StaysAmong(Hash([1; 32])), &format!("0e{}", "01".repeat(32))),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
     ];
@@ -96,6 +97,7 @@ fn responses() {
         (Response::Behind, "01".to_owned()),
         (Response::Shown(stepwise_trust::Relation::Forked), "0b04".to_owned()),
         (Response::Pruned, "02".to_owned()),
+        (Response::NextHeld(7), "0d0700000000000000".to_owned()),
         (Response::Reach(vec![5]), "0c0100000005".to_owned()),
         (Response::Stays(vec![Default::default()]), format!("0a01000000{}", "00".repeat(32))),
         (Response::Tip(Some(sealed.into())), format!("0401{header_hex}0100000009")),

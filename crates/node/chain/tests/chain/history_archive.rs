@@ -232,6 +232,43 @@ fn peers_fill_as_much_of_a_gap_as_they_have_and_the_rest_is_counted() {
     assert_serves_every_block(&data);
 }
 
+#[test]
+fn peers_give_the_blocks_between_gaps_of_their_own() {
+    let (data, disk) = archived(&[4]);
+    data.restore(&saved(110).1, false).unwrap();
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    let (upstream, theirs) = archived(&[20, 29, 50, 59, LAST]);
+    for (first, last) in [(1, 20), (30, 50)] {
+        theirs.remove(&format!("{first:020}-{last:020}.blocks")).unwrap();
+    }
+    upstream.survey_archive().unwrap();
+    assert!(fill_from(&data, &upstream).unwrap_err().to_string().contains("blocks 5 to 20"));
+    for (first, last) in [(21, 29), (60, LAST)] {
+        assert_eq!(check_between(&MemObjects::archive(&disk), Some(first), Some(last)), Ok((first, last)));
+    }
+}
+
+#[test]
+fn a_damaged_block_in_a_file_that_was_set_aside_costs_no_later_one() {
+    let (machine, disk) = (Machine::at(100), MemDisk::new());
+    machine.history.replace("installing", b"damaged").unwrap();
+    drop(follower(&machine, &disk));
+    let name = machine.history.list().unwrap().into_iter().find(|it| it.contains("-bodies-")).unwrap();
+    let mut bytes = machine.history.read(&name).unwrap();
+    let (damaged, body) = (1..90)
+        .map(|height| (height, &CHAIN.block(height).0.body))
+        .find(|(_, body)| !body.transactions.is_empty() || !body.governance.is_empty())
+        .unwrap();
+    let body = stepwise_types::encode(body);
+    let at = bytes.windows(body.len()).position(|it| it == body).unwrap();
+    bytes[at] ^= 1;
+    machine.history.replace(&name, &bytes).unwrap();
+    let data = follower(&machine, &disk);
+    assert_eq!(data.history().block(damaged), Ok(None));
+    data.archive_before_restoring(&saved(110).1).unwrap();
+    assert_eq!(check_between(&MemObjects::archive(&disk), Some(damaged + 1), None), Ok((damaged + 1, 100)));
+}
+
 /// Runs the follower's own task for a simulated minute.
 fn run_archiver(data: &Data, upstream: Option<&Data>) {
     simulate(0, async |host| {
