@@ -191,6 +191,40 @@ def test_a_restore_first_fills_the_archive_that_only_a_flag_named(devnet, tmp_pa
         devnet.run(*check)
 
 
+@pytest.mark.parametrize("devnet", [{"block_time": "100ms", "accounts": 20000}], indirect=True)
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_a_restore_from_an_archive_keeps_no_damage_and_runs_the_nodes_own_blocks(
+    devnet, tmp_path, is_damaged
+):
+    chain, api = devnet.run("status")["chain_id"], f"http://{follower(devnet, tmp_path / 'follower')}"
+    restore = ["snapshot", "restore", "genesis", "--home=follower"]
+    (tmp_path / "blocks").mkdir()
+
+    def follow(height):
+        node = [PROGRAM, "node", "--home=follower", "--history-archive=blocks"]
+        with running(node, tmp_path / "log", cwd=tmp_path):
+            eventually("blocks", lambda: fetch(f"{api}/v1/blocks/{height}"))
+
+    def archived():
+        return devnet.run("archive", "check", "blocks", "--chain-id", chain)["last_height"]
+
+    devnet.run(*restore)
+    follow(5)
+    devnet.run(*restore, "--discard-newer")
+    restore.append("--archive=blocks")
+    if is_damaged:
+        devnet.run(*restore)
+        account = b"100000000000012345"
+        files = [it for it in (tmp_path / "follower/state").iterdir() if account in it.read_bytes()]
+        assert files
+        for file in files:
+            file.write_bytes(file.read_bytes().replace(account, bytes(len(account))))
+        assert "--discard-newer replaces it" in attempt(*restore, cwd=tmp_path).stderr
+    else:
+        follow(archived() + 5)
+    assert devnet.run(*restore, "--discard-newer")["archive"]["last_height"] == archived()
+
+
 def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
     nowhere = f"http://127.0.0.1:{own_ports(1)[0]}"
     env = BARE | {"AWS_ENDPOINT_URL": nowhere, "AWS_METADATA_ENDPOINT": nowhere, "AWS_ALLOW_HTTP": "true"}

@@ -2,7 +2,7 @@
 
 use crate::{
     Exit,
-    snapshot::{persevere, storage_as_last_run},
+    snapshot::{persevere, storage_as_last_run, unusable_data},
 };
 use anyhow::Result;
 use std::path::Path;
@@ -10,7 +10,8 @@ use stepwise_chain::{CheckedArchive, Data, Error, HistoryArchive, Peers};
 use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
-use stepwise_types::{Hash, Header, Height};
+use stepwise_state::Range;
+use stepwise_types::{Hash, Height};
 
 /// The archive in a folder, or at `s3://BUCKET/PREFIX`.
 pub fn open(location: &str) -> Result<HistoryArchive> {
@@ -51,8 +52,8 @@ fn as_failed_check(error: Error) -> anyhow::Error {
     }
 }
 
-/// The data of a locked home, if it is sound and stands at one of the `checked` blocks, as after an interrupted
-/// [`replay`].
+/// The data of a locked home, if it stands at one of the `checked` blocks, as after an interrupted [`replay`]. It
+/// takes the place of a checked snapshot, so all of its state is read, and damage is an error.
 pub fn begun_replay(archive: &HistoryArchive, checked: &CheckedArchive, home: &Home) -> Result<Option<Data>> {
     let storage = storage_as_last_run(home)?;
     if stepwise_node::recorded_halt(&*storage.home).is_some() {
@@ -64,12 +65,39 @@ pub fn begun_replay(archive: &HistoryArchive, checked: &CheckedArchive, home: &H
     let heights = checked.first_height..=checked.last_height;
     let Some(state) = data.state().filter(|it| heights.contains(&it.height())) else { return Ok(None) };
     let archived = check(archive, checked.chain_id, (Some(state.height()), Some(state.height())))?;
-    Ok((archived.last_hash == state.header().hash()).then_some(data))
+    if archived.last_hash != state.header().hash() {
+        return Ok(None);
+    }
+    let meter = Meter::of_bytes(
+        "checking the node's state",
+        Range::ALL.iter().map(|it| state.tree().totals(*it).bytes).sum(),
+    );
+    state.tree().check(&|bytes| meter.add(bytes)).map_err(|fault| unusable_data(fault.into()))?;
+    let history = data.history();
+    for height in checked.first_height..=state.height() {
+        history.block(height).and(history.receipts(height)).map_err(unusable_data)?;
+    }
+    Ok(Some(data))
 }
 
-/// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Gives the last header.
-pub async fn replay(archive: &HistoryArchive, checked: &CheckedArchive, data: &Data) -> Result<Header> {
+/// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Then it checks and runs those that
+/// came since, as the node's own do when it is restored. Gives all that was checked.
+pub async fn replay(
+    archive: &HistoryArchive,
+    checked: &CheckedArchive,
+    data: &Data,
+) -> Result<CheckedArchive> {
+    run_blocks(archive, checked.last_height, data).await?;
+    let Some(further) = archive.check_further(checked).map_err(as_failed_check)? else {
+        return Ok(checked.clone());
+    };
+    run_blocks(archive, further.last_height, data).await?;
+    Ok(further)
+}
+
+async fn run_blocks(archive: &HistoryArchive, last: Height, data: &Data) -> Result<()> {
     let peers = Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?;
-    let meter = Meter::replaying(checked.last_height + 1 - checked.first_height);
-    Ok(persevere(async || peers.replay(data, &|_| meter.add(1)).await).await?)
+    let meter = Meter::replaying(last.saturating_sub(data.state().map_or(0, |it| it.height())));
+    persevere(async || peers.replay(data, &|_| meter.add(1)).await).await?;
+    Ok(())
 }

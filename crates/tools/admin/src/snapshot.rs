@@ -1,6 +1,6 @@
 //! Starts a snapshot or a new home on the right history, and restores a snapshot into a home.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::time::Duration;
 use std::{
     fs, io,
@@ -75,11 +75,9 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
             }
             Data::reset(&storage.disks).and_then(|()| open())
         }
-        Err(Error::Damaged(reason)) => {
-            bail!("the node's data is damaged ({reason}): --discard-newer replaces it")
-        }
         opened => opened,
-    }?;
+    }
+    .map_err(unusable_data)?;
     let hint = "nothing was restored (--discard-newer lets a node give up final blocks)";
     let may_lack_blocks = !discard_newer && !data.is_continued_by(snapshot).context(hint)?;
     match data.archive_before_restoring(snapshot) {
@@ -101,6 +99,16 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     // Otherwise the next start would stay halted, or drop the state.
     stepwise_node::remove_record(&*home.storage()?.home)?;
     Ok(data)
+}
+
+/// Why a restore cannot keep a node's data.
+pub(crate) fn unusable_data(error: Error) -> anyhow::Error {
+    match error {
+        Error::Damaged(reason) => {
+            anyhow!("the node's data is damaged ({reason}): --discard-newer replaces it")
+        }
+        error => error.into(),
+    }
 }
 
 /// The home's storage, with the archive that its node last ran with. A flag or a variable may have named that.

@@ -41,19 +41,24 @@ impl Restore {
         let snapshot = if self.link { snapshot.for_links() } else { snapshot.for_copies() };
         let archive = self.archive.as_deref().map(archive::open).transpose()?;
         let (chain_id, next) = (home.genesis().chain_id(), snapshot.state().height() + 1);
-        let checked =
+        let mut checked =
             archive.as_ref().map(|it| archive::check(it, chain_id, (Some(next), None))).transpose()?;
         let begun = match archive.as_ref().zip(checked.as_ref()).filter(|_| !self.discard_newer) {
             Some((archive, checked)) => archive::begun_replay(archive, checked, &home)?,
             None => None,
         };
+        let (summary, dir) = (Summary::of(&snapshot), self.home.display());
+        let kept = begun.as_ref().and_then(|data| data.state()).map(|state| state.height());
+        let mut text = match kept {
+            Some(height) => format!("{summary}\nKept the sound data in {dir}, which was at block {height}."),
+            None => format!("{summary}\nRestored into {dir}."),
+        };
         let restore = || stepwise_admin::snapshot::restore(&home, &snapshot, self.discard_newer);
         let data = begun.map_or_else(restore, Ok)?;
-        let summary = Summary::of(&snapshot);
-        let mut text = format!("{summary}\nRestored into {}.", self.home.display());
-        if let Some((archive, checked)) = archive.as_ref().zip(checked.as_ref()) {
-            let last = archive::replay(archive, checked, &data).await?;
-            text += &format!("\nRan the archive's blocks {next} to {}.", last.height);
+        if let Some((archive, checked)) = archive.as_ref().zip(checked.as_mut()) {
+            *checked = archive::replay(archive, checked, &data).await?;
+            let (first, last) = (kept.map_or(next, |height| height + 1), checked.last_height);
+            text.extend((first <= last).then(|| format!("\nRan the archive's blocks {first} to {last}.")));
         }
         output.print(&Restored { summary, archive: checked }, text)
     }
