@@ -31,16 +31,17 @@ pub enum Halt {
     },
 }
 
-/// Every release's record of a halt over a conflict between sealed blocks has these words.
+/// Every release's record of a halt over a conflict between sealed blocks begins with these words. Further on,
+/// a reason may quote a member's call.
 pub const TWO_HISTORIES: &str = "the validators have sealed two histories";
 
-/// The same for one in which a recovery ends the other history below the node's block.
+/// Follows them if a recovery ends the other history below the node's block.
 pub const GIVEN_UP: &str = "A recovery gave up the branch that this home is on";
 
 impl Halt {
     /// Whether the node's blocks and terms would only lead others astray.
     pub fn is_given_up(&self) -> bool {
-        matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
+        self.is_fork() && matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
     }
 
     /// How much it takes to go on after this halt.
@@ -53,7 +54,7 @@ impl Halt {
 
     /// Whether the node has met a sealed history that lacks one of its own final blocks.
     pub fn is_fork(&self) -> bool {
-        matches!(self, Self::Disagreement { reason, .. } if reason.contains(TWO_HISTORIES))
+        matches!(self, Self::Disagreement { reason, .. } if reason.starts_with(TWO_HISTORIES))
     }
 
     /// The block at which the node halted.
@@ -64,7 +65,7 @@ impl Halt {
 }
 
 fn disagreement(height: Height, finalized_root: &Hash, reason: &str) -> String {
-    match reason.contains(TWO_HISTORIES) {
+    match reason.starts_with(TWO_HISTORIES) {
         true => {
             format!("{reason}. Restore nothing over this home: it may hold the only copy of final payments")
         }

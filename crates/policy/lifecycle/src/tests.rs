@@ -157,7 +157,8 @@ fn an_obstacle_passes_and_a_halt_gives_way_only_to_a_graver_one() {
     let mut node = Node::serving();
     assert_eq!(node.tell(Obstructed(fault(false))), Phase::Halted(fault(false)));
     assert_eq!(node.tell(Cleared), Phase::Serving);
-    let halts = [fault(false), fault(true), disagreement("a root"), disagreement(GIVEN_UP)];
+    let given_up = disagreement(&format!("{TWO_HISTORIES}. {GIVEN_UP}"));
+    let halts = [fault(false), fault(true), disagreement("a root"), given_up];
     for (index, halt) in halts.iter().enumerate() {
         assert_eq!(node.tell(Halted(halt.clone())), Phase::Halted(halt.clone()));
         for event in halts[..index].iter().cloned().map(Halted).chain([Cleared]) {
@@ -193,4 +194,11 @@ fn a_promised_expiry_is_in_reach_of_every_node_that_still_serves() {
         let tip = (0..).take_while(is_near).last().unwrap();
         assert!(may_be_in_reach(tip + 50, 0, block_time) && !may_be_in_reach(tip + 52, 0, block_time));
     }
+}
+
+#[test]
+fn words_that_a_reason_quotes_do_not_make_it_a_fork() {
+    let halt = disagreement(&format!("invalid block: malformed call: {TWO_HISTORIES}. {GIVEN_UP}"));
+    assert!(!halt.is_fork() && !halt.is_given_up());
+    assert!(halt.to_string().starts_with("it cannot reproduce block"));
 }

@@ -271,6 +271,10 @@ impl Ahead {
         }
         let result = match self.execute(block, machine) {
             Ok(executed) => Ok(executed),
+            // Every voter may meet the same in a proposal. If only this one does, it halts once the block is final.
+            Err(ApplyError::Fault(fault @ (Fault::Inconsistent(_) | Fault::Vm(_)))) if !is_final => {
+                Err(Disagreement { reason: fault.to_string(), ours: None, state: None })
+            }
             Err(ApplyError::Fault(fault)) => return Err(fault),
             Err(ref error @ ApplyError::Mismatch { ref ours, .. }) => {
                 let state = is_final.then(|| self.draft.result_of(block).ok()).flatten().map(|it| it.state);
@@ -297,7 +301,7 @@ impl Ahead {
             machine.charge(Effort::Signatures(calls));
             unchecked.all_hold()
         });
-        if !is_signed && !matches!(applied, Err(ApplyError::Fault(_))) {
+        if !is_signed && !matches!(applied, Err(ApplyError::Fault(Fault::Store(_)))) {
             return Err(ApplyError::Invalid("a transaction's signature does not hold".to_owned()));
         }
         Ok(self.account(applied?, Work { signatures, execution, ..Work::default() }, running))

@@ -18,6 +18,7 @@ mod moves;
 mod out_of_sight;
 mod overload;
 mod power_cuts;
+mod proposals;
 mod races;
 mod recoveries;
 mod registers;

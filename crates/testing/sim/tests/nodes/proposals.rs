@@ -1,0 +1,66 @@
+//! Blocks whose calls meet a bug, as every node that runs them would.
+
+use std::{sync::Arc, time::Duration};
+use stepwise_engine::{Fault, Stager, State, item};
+use stepwise_fixtures::ledger::{Chain, RUNTIMES, code, transfer};
+use stepwise_producer::{Answer, Commit, Event, Machine, Offer, Output, Producer, Request};
+use stepwise_state::Range;
+use stepwise_types::Genesis;
+
+struct Idle;
+
+impl Machine for Idle {
+    fn now(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    fn commit(&self, _: Commit<'_>) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+}
+
+/// A chain whose account "odd" has bytes that no release writes, and its producer.
+fn inconsistent() -> (Chain, Producer) {
+    let mut chain = Chain::new(&[]);
+    let unreadable = vec![(item::account_key("odd").0.to_vec(), Some(vec![1]))];
+    let tree = chain.store.empty().apply(Range::Headers, unreadable).unwrap();
+    let genesis = Genesis { ledger_root: tree.ledger_root(), ..chain.state.genesis_document().clone() };
+    chain.state = State::genesis(RUNTIMES.clone(), tree, &genesis, &code("marrow-v1")).unwrap();
+    let mut producer = Producer::new(&genesis, None);
+    producer.settle(&Idle, Event::Start(chain.state.clone(), Stager::new(chain.store.clone())));
+    (chain, producer)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the leader halts")]
+fn known_issue_a_leader_leaves_out_a_call_that_meets_a_bug() {
+    let (mut chain, mut producer) = inconsistent();
+    let (parent, transactions) =
+        (chain.state.header().hash(), vec![chain.sign(&transfer("odd", "other", 1))]);
+    let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
+    let outputs = producer.settle(&Idle, Event::Asked(0, Request::Build(offer)));
+    assert!(!outputs.iter().any(|it| matches!(it, Output::Fault(_))), "known issue: the leader halts");
+}
+
+#[test]
+fn only_a_final_block_halts_a_node_over_inconsistent_state() {
+    let (mut chain, mut producer) = inconsistent();
+    let empty = chain.propose(0, Vec::new(), Vec::new()).block;
+    let mut signed = empty.clone();
+    signed.body.transactions.push(chain.sign(&transfer("odd", "other", 1)));
+    let mut forged = signed.clone();
+    forged.body.transactions[0].signature.0[0] ^= 1;
+    let [empty, signed, forged] = [empty, signed, forged].map(|mut block| {
+        block.header.body_hash = block.body.hash();
+        Arc::new(block)
+    });
+
+    let mut ask = |request| producer.settle(&Idle, Event::Asked(0, request));
+    for (block, words) in [(forged, "signature"), (signed.clone(), "inconsistent state")] {
+        let refuses = |it: &_| matches!(it, Output::Answer(_, Answer::Invalid(why)) if why.contains(words));
+        assert!(ask(Request::Verify(block)).iter().any(refuses), "{words}");
+    }
+    assert!(ask(Request::Verify(empty)).iter().any(|it| matches!(it, Output::Answer(_, Answer::Ran(_)))));
+    let outputs = ask(Request::Commit { block: signed, seal: None, catching_up: false });
+    assert!(outputs.iter().any(|it| matches!(it, Output::Fault(Fault::Inconsistent(_)))));
+}
