@@ -163,6 +163,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
 | [changed-tests-access.md](decisions/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
 | [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
+| [changed-tests-archive.md](decisions/changed-tests-archive.md) | Tests that changed with the fixes to the history archive and to halts |
 | [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
 | [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
 | [changed-tests-node.md](decisions/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
@@ -423,6 +424,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [k14-roster-without-bound.md](bugs/governance/k14-roster-without-bound.md) | A roster could outgrow the store's records |
 | [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
 | [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
 | [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
@@ -512,6 +514,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [devnet-recover-waits-with-no-home.md](bugs/operations/devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
 | [down-signals-other-namespace.md](bugs/operations/down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
 | [false-not-ready.md](bugs/operations/false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
+| [halt-quotes-a-fork.md](bugs/operations/halt-quotes-a-fork.md) | A halt that quoted certain words counted as a fork |
 | [interrupted-at-once.md](bugs/operations/interrupted-at-once.md) | A command that was interrupted at once left its output folder |
 | [known33-handshakes-from-many-addresses.md](bugs/operations/known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
 | [lacks-protocol-aborts-in-migration.md](bugs/operations/lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
@@ -530,6 +533,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [may-stop-never-on-0.4.md](bugs/operations/may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
 | [may-stop-reserves-nothing.md](bugs/operations/may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
 | [program-needs-the-builders-processor.md](bugs/operations/program-needs-the-builders-processor.md) | The program needed its builder's processor |
+| [proposal-halts-voters.md](bugs/operations/proposal-halts-voters.md) | A proposal that met a bug halted every voter |
 | [proxy-refuses-recovery.md](bugs/operations/proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
 | [proxy-spools-bodies.md](bugs/operations/proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
 | [ready-answers-for-another-follower.md](bugs/operations/ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
@@ -685,6 +689,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-damage-halts-follower.md](bugs/storage/archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
 | [archive-disk-unmounted.md](bugs/storage/archive-disk-unmounted.md) | A follower archived beneath a mount point |
 | [archive-serves-lost-branch.md](bugs/storage/archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
+| [archive-skips-after-damaged-block.md](bugs/storage/archive-skips-after-damaged-block.md) | One damaged block kept the rest of its file from the archive |
+| [archive-skips-blocks-between-gaps.md](bugs/storage/archive-skips-blocks-between-gaps.md) | The archive never fetched the blocks between two gaps of its upstream |
 | [archive-stops-at-lost-found.md](bugs/storage/archive-stops-at-lost-found.md) | `lost+found` stopped an archive |
 | [archive-stuck-after-loss.md](bugs/storage/archive-stuck-after-loss.md) | Moving abandoned files away did not restart the archive |
 | [archive-unusable-after-next-upgrade.md](bugs/storage/archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
@@ -705,6 +711,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [nightly-backup-outgrows-disk.md](bugs/storage/nightly-backup-outgrows-disk.md) | Incremental backups grew until they could not be restored |
 | [old-history-damage-wipes-node.md](bugs/storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
 | [replaced-disk-gaps-archive.md](bugs/storage/replaced-disk-gaps-archive.md) | A new disk left a gap in the archive |
+| [restore-archive-keeps-damage.md](bugs/storage/restore-archive-keeps-damage.md) | A restore from an archive said "Restored", and kept a damaged state |
+| [restore-archive-stops-short.md](bugs/storage/restore-archive-stops-short.md) | A restore did not run the blocks that it had just archived |
 | [restore-erases-unarchived-blocks.md](bugs/storage/restore-erases-unarchived-blocks.md) | A restore erased blocks that the archive lacked |
 | [restore-leaves-archive-gap.md](bugs/storage/restore-leaves-archive-gap.md) | A restore left a gap that upstream could fill |
 | [restore-links-backup.md](bugs/storage/restore-links-backup.md) | A restored node shared its files with its backup |

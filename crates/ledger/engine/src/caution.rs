@@ -10,7 +10,7 @@ use crate::{
 };
 use stepwise_state::MAX_VALUE_BYTES;
 use stepwise_types::{
-    encode,
+    Epoch, PublicKey, RosterChange, encode,
     governance::{Action, Approval, Decision, Message, Motion},
     limits::MAX_ERROR_BYTES,
     reason::in_words,
@@ -21,6 +21,12 @@ const OTHER_BYTES: usize = 32 << 10;
 
 /// A validator's key and obstacle.
 const REPORT_BYTES: usize = 40 + MAX_ERROR_BYTES;
+
+/// With more validators, their reports on five changes could outgrow the system record.
+const MAX_VALIDATORS: usize = (MAX_VALUE_BYTES - OTHER_BYTES) / (5 * REPORT_BYTES);
+
+/// Their keys fill half of an epoch's record. The other half holds those validators, with the longest addresses.
+const MAX_OPERATORS: usize = MAX_VALUE_BYTES / 2 / size_of::<PublicKey>();
 
 /// Motions up to this size, such as a hold or a cancellation, have some room to themselves.
 const SMALL_MOTION_BYTES: usize = 256;
@@ -45,10 +51,31 @@ fn check_harm(system: &System, approval: &Approval) -> Result<(), MessageError> 
     if approval.motion.action == Action::Cancel {
         check_cancellation(system, &approval.motion)?;
     }
+    if let Action::Roster(change) = &approval.motion.action {
+        check_roster(&system.epoch, change)?;
+    }
     if !system.rules().guards_corrections {
         system.spares_correction(&approval.motion.action).map_err(|reason| Invalid(in_words(reason)))?;
     }
     if system.rules().bounds_open_motions { Ok(()) } else { check_room(system, approval) }
+}
+
+/// A roster must not outgrow the store's records.
+fn check_roster(epoch: &Epoch, change: &RosterChange) -> Result<(), MessageError> {
+    let check =
+        |kind, most, present, added, removed| match present + added > removed + usize::max(most, present) {
+            true => Err(Invalid(format!("a roster cannot grow beyond {most} {kind}"))),
+            false => Ok(()),
+        };
+    let RosterChange { add_validators, remove_validators, add_operators, remove_operators, .. } = change;
+    check(
+        "validators",
+        MAX_VALIDATORS,
+        epoch.validators.len(),
+        add_validators.len(),
+        remove_validators.len(),
+    )?;
+    check("operators", MAX_OPERATORS, epoch.operators.len(), add_operators.len(), remove_operators.len())
 }
 
 /// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the

@@ -1,8 +1,8 @@
 //! Motions that come late, crowd each other or name what this binary lacks.
 
 use crate::motions::schedule;
-use stepwise_engine::{Ending, Fault, MessageError, Stager, Worked};
-use stepwise_fixtures::ledger::{Chain, accounts, approvals, code, member, operator, validator};
+use stepwise_engine::{Ending, Fault, MessageError, Stager, State, Worked};
+use stepwise_fixtures::ledger::{Chain, RUNTIMES, accounts, approvals, code, member, operator, validator};
 use stepwise_types::{
     Hash, Height, Newcomer, Protocol, PublicKey, RosterChange, SecretKey, Validator,
     governance::{Action, Authorization, ChangeKind, Message, Motion, ProtocolChange, Readiness, Upgrade},
@@ -92,6 +92,47 @@ fn open_motions_never_outgrow_a_record_or_keep_a_hold_out() {
         chain.restart();
         assert_eq!(chain.state.system().ballots.open, []);
     }
+}
+
+#[test]
+fn a_roster_never_outgrows_a_record() {
+    let mut chain = Chain::new(&[]);
+    let seat = |key: &SecretKey| Validator {
+        identity: key.public(),
+        vote_key: key.public().0.into(),
+        possession: vec![],
+    };
+    let (mut genesis, founders) = (chain.state.genesis_document().clone(), keys(0..3466));
+    genesis.validators = founders.iter().map(seat).collect();
+    chain.state =
+        State::genesis(RUNTIMES.clone(), chain.store.empty(), &genesis, &code("marrow-v1")).unwrap();
+    let changing = |added: u32, removed: usize| {
+        let newcomer = |key| Newcomer { validator: seat(&key), address: "bank.example:7701".into() };
+        let add_validators = keys(5000..5000 + added).into_iter().map(newcomer).collect();
+        let remove_validators = founders[..removed].iter().map(SecretKey::public).collect();
+        let change = RosterChange { height: 40, add_validators, remove_validators, ..Default::default() };
+        Message::Approval(chain.motion(Action::Roster(change)).approve(&operator(0)))
+    };
+    for fitting in [changing(1, 0), changing(2, 1)] {
+        chain.state.check_message(&fitting).unwrap().unwrap();
+    }
+    assert!(refusal(&chain, &changing(2, 0)).to_string().contains("beyond 3467 validators"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: compiled modules are never freed")]
+fn known_issue_the_module_of_a_cancelled_upgrade_is_freed() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    // An empty custom section makes it a module that no other test compiles.
+    let module = [&code("marrow-v2")[..], b"\x00\x05\x04once"].concat();
+    let code_hash = Hash::of(&module);
+    let terms = Upgrade { code_hash, height: 20, ..chain.terms("marrow-v2") };
+    authorize(&mut chain, Action::Upgrade(terms));
+    assert_eq!(chain.govern(vec![Message::Upload(module)]), 1);
+    assert_eq!(chain.state.trial().unwrap(), None);
+    authorize(&mut chain, Action::Cancel);
+    chain.idle_until(300);
+    assert!(RUNTIMES.get(&code_hash).is_none(), "known issue: compiled modules are never freed");
 }
 
 #[test]
