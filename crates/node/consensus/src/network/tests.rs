@@ -4,10 +4,18 @@ use stepwise_host::sim;
 
 #[test]
 fn addresses_that_never_finish_their_handshakes_keep_no_validator_out() {
-    [1, 12].into_iter().for_each(validators_get_in_beside);
+    assert_eq!([1, 12].map(|strangers| validators_that_get_in(strangers, false)), [3, 3]);
 }
 
-fn validators_get_in_beside(strangers: usize) {
+#[test]
+#[should_panic(expected = "known issue: a replayed greeting holds a place")]
+fn known_issue_a_replayed_greeting_keeps_no_validator_out() {
+    assert_eq!(validators_that_get_in(12, true), 3, "known issue: a replayed greeting holds a place");
+}
+
+/// Three validators dial while strangers do, who are silent unless they replay a fourth one's greeting.
+fn validators_that_get_in(strangers: usize, replays: bool) -> usize {
+    use commonware_runtime::{Listener as _, Sink as _, Stream as _};
     let (keys, genesis) = founded(60);
     sim::run(1, |sim| async move {
         let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
@@ -18,13 +26,30 @@ fn validators_get_in_beside(strangers: usize) {
             Transport::start(&host, &keys[index], &genesis, listen, &peers, None).await.unwrap().1
         };
         let listener = start(0).await;
+        let mut greeting = Vec::new();
+        if replays {
+            let tap = sim.machine();
+            let (host, mut misled) = (tap.boot(), BTreeMap::clone(&peers));
+            let mut socket = host.context().unwrap().bind(tap.address()).await.unwrap();
+            misled.insert(keys[0].identity.public(), tap.address().to_string());
+            let (caller, listen) = (machines[8].boot(), machines[8].address());
+            Transport::start(&caller, &keys[8], &genesis, listen, &misled, None).await.unwrap();
+            let (_, _sink, mut stream) = socket.accept().await.unwrap();
+            while let Some(Ok(byte)) = host.timeout(Duration::from_secs(1), stream.recv(1)).await {
+                greeting.extend_from_slice(byte.coalesce().as_ref());
+            }
+        }
         // The simulation's addresses are in one subnet up to this number.
         for stranger in std::iter::repeat_with(|| sim.machine()).skip(256).step_by(256).take(strangers) {
-            let (host, target) = (stranger.boot(), machines[0].address());
+            let (host, target, greeting) = (stranger.boot(), machines[0].address(), greeting.clone());
             host.clone().spawn("dial", async move {
                 let mut silent = Vec::new();
                 loop {
-                    silent.extend(host.context().unwrap().dial(target).await);
+                    let mut dialled = host.context().unwrap().dial(target).await;
+                    if replays && let Ok((sink, _)) = &mut dialled {
+                        sink.send(greeting.clone()).await.ok();
+                    }
+                    silent.extend(dialled);
                     host.sleep(Duration::from_millis(1)).await;
                 }
             });
@@ -35,8 +60,8 @@ fn validators_get_in_beside(strangers: usize) {
             start(index).await;
         }
         sim.host().sleep(Duration::from_secs(3)).await;
-        assert_eq!(listener.sync.peers().len(), 3);
-    });
+        listener.sync.peers().len()
+    })
 }
 
 /// A peer that knows only the numbers sends each one on its own channel.

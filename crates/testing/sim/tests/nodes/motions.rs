@@ -71,6 +71,21 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: dead newcomers count as ready")]
+fn known_issue_the_chain_outlasts_newcomers_that_die_just_after_confirming() {
+    simulate_on(Protocol::newest(), 4, 62, async |cluster| {
+        let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
+        let last = cluster.schedule_in(ROLL_CALL_BLOCKS + 14, 0, &new, &[]).await;
+        cluster.reach(last - 8, &[0]).await;
+        assert_eq!(ready_for_roster(cluster), 6);
+        cluster.crash_all(&new).await;
+        cluster.reach(last, &[0]).await;
+        cluster.sim.host().sleep(cluster.genesis.params.block_time() * 30).await;
+        assert!(cluster.height(0) > Some(last), "known issue: dead newcomers count as ready");
+    });
+}
+
 /// Four validators on protocol 2, and two newcomers that lack the newest.
 fn with_older_newcomers(seed: u64, test: impl AsyncFnOnce(&mut Cluster, &[usize]) + Send) {
     simulate_on(Protocol::numbered(2).unwrap(), 4, seed, async |cluster| {
