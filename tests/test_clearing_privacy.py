@@ -31,6 +31,23 @@ def test_no_error_tells_a_right_guess_at_anothers_hold_from_a_wrong_one(net):
     assert {it.error for it in outcomes} == {"the signer does not own the account"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K80: a search ends after 10,000 calls")
+def test_known_issue_a_long_search_does_not_point_at_anothers_payment(net):
+    home, (port,) = net.folder / "searched", own_ports(1)
+    api, url = follower(net, home), f"https://localhost:{port}"
+    net.add_listener(home, port)
+    client, key = net.client("rival"), Key.load(net.folder / "net/keys/1.key")
+    call = json.dumps({"transfer": {"from": "theirs", "to": "theirs", "amount": 0, "reference": "MANY"}})
+    for _ in range(11):
+        payments = [client.sign(key, call, life=HANG_SECONDS) for _ in range(1000)]
+        net.ask("rival", "/v1/transactions", [json.loads(it.to_json()) for it in payments])
+        paid = client.settle(payments[-1])
+    path = f"/v1/payments?reference=MANY&to={paid.height}"
+    with running([PROGRAM, "node", "--home", home, "--statements"], net.folder / "searched.log"):
+        eventually("the index", lambda: fetch(f"http://{api}{path}"))
+        assert not net.ask("bank", path, url=url).json()["next"]
+
+
 def test_a_search_does_not_point_at_anothers_payment_with_the_same_reference(net):
     home, (port,) = net.folder / "indexed", own_ports(1)
     api, url = follower(net, home), f"https://localhost:{port}"

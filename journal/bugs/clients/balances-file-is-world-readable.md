@@ -6,4 +6,4 @@ A model found it, testing 0.7.0 from outside.
 
 **Fix.** The export's writer sets its mode to 600.
 
-**Test.** `the_balances_are_private_and_end_with_a_whole_line_only_when_finished`.
+**Test.** `the_balances_are_private_and_end_with_a_whole_line_only_when_finished`. The script and its control hold.

@@ -1,13 +1,9 @@
-# A payee loses its reference if a batch's amount equals another party's account id (open)
+# A payee lost its reference if a batch's amount equalled another party's account id
 
-**Found** by a model, testing 0.7.0 from outside. It has no fix and no test yet.
+**Found** by a model, testing 0.7.0 from outside. A batch paid 5000 each to the accounts `5000` and `a2`. The owner of `a2` got the excerpt `{}`, and its search by reference found nothing.
 
-**Kind:** Wrong. **Promises:** STMT3, ACC3. **Takes:** plain use under `marrow-v4`, with numeric account ids and a coincidence.
-It has the cause of the known `excerpt-shows-other-legs`, whose note predicts it by reading. It needs no alias, so a fix of aliases alone misses it.
+**Cause.** The excerpt took `amount` for a key that names a party, so the leg seemed to have two counterparties.
 
-A batch pays 5000 each to the accounts `5000` and `a2`. **Got:** a2's owner gets the excerpt `{}`, and its search by reference answers 200 with no call. The statement lacks the reference even without a certificate.
+**Fix and cost.** Those of [excerpt-shows-other-legs](excerpt-shows-other-legs.md).
 
-**Cause:** `Parties::of` in `crates/ledger/types/src/api/excerpt.rs` takes `amount` for a key that names a party, so the leg seems to have two counterparties.
-**Fix to try:** take those keys from the module, and never from values.
-
-**Runs:** 2 of 2. The control holds.
+**Test.** `tests/test_others_business.py` pays 5 to the account `5`.

@@ -6,4 +6,4 @@ A model found it, testing 0.7.0 from outside.
 
 **Fix.** Every cell that is no number is quoted. The guard also looks past spaces, and covers the account's id.
 
-**Test.** `test_a_statement_prints_as_a_table_json_and_csv`. No spreadsheet was run.
+**Test.** `test_a_statement_prints_as_a_table_json_and_csv`. No spreadsheet was run. The script and its control hold.

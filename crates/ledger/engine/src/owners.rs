@@ -4,9 +4,14 @@ use crate::{
     Conversion, Fault, QueryError, State,
     item::{Item, account_key},
     ledger::{Halted, Ledger},
+    records,
 };
+use serde_json::Value;
 use stepwise_state::Range;
-use stepwise_types::{PublicKey, api::row_owner};
+use stepwise_types::{
+    PublicKey,
+    api::{PartyFields, row_owner},
+};
 use stepwise_vm::{Block, Instance, Ledger as _, PlaceRef};
 
 /// Looks up owners in one state.
@@ -44,6 +49,28 @@ impl State {
 }
 
 impl Owners<'_> {
+    /// The fields of a call whose accounts `prepare` names. An earlier module speaks for a signed call that the present
+    /// one no longer takes.
+    pub fn party_fields(&mut self, call: &Value, is_signed: bool) -> Result<PartyFields, Fault> {
+        let ask = |instance: &mut Instance| {
+            PartyFields::find(call, |text| {
+                let places = instance.prepare(text)?.result.ok();
+                Ok::<_, Fault>(places.map(|places| places.iter().map(|it| it.account.to_owned()).collect()))
+            })
+        };
+        if let Some(fields) = ask(&mut self.instance)? {
+            return Ok(fields);
+        }
+        if is_signed {
+            for hash in records::modules(&self.state.tree) {
+                if let Some(fields) = ask(&mut self.state.compiled(&hash?)?.instance()?)? {
+                    return Ok(fields);
+                }
+            }
+        }
+        Ok(PartyFields::default())
+    }
+
     /// See [`State::owner_of`]. An account that cannot be converted yet keeps its old owner.
     pub fn of(&mut self, account: &str) -> Result<Option<PublicKey>, Fault> {
         let key = account_key(account);

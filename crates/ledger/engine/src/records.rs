@@ -228,6 +228,11 @@ pub(crate) fn code(tree: &Tree, hash: &Hash) -> Result<Option<Bytes>, Fault> {
     Ok(tree.get(Range::System, &[CODE, &hash.0].concat())?)
 }
 
+/// The hashes of all modules on chain.
+pub(crate) fn modules(tree: &Tree) -> impl Iterator<Item = Result<Hash, Fault>> {
+    under(tree, CODE, &[]).map(|record| decode(&record?.0))
+}
+
 pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
     under(tree, MEMBER, &[]).map(|record| decode(&record?.0)).collect()
 }

@@ -19,7 +19,7 @@ const FEES: u8 = 8;
 /// When the jobs of `marrow-jobs` begin.
 const CUT_OFF_MS: u64 = 1_767_225_600_000;
 
-fn upgraded(accounts: &[Account], modules: &[&str]) -> Chain {
+pub fn upgraded(accounts: &[Account], modules: &[&str]) -> Chain {
     let mut chain = Chain::on_v2(accounts);
     for module in ["marrow-v3", "marrow-v4"].iter().chain(modules) {
         chain.prepare(module);

@@ -1,6 +1,6 @@
 //! A member's query reads nothing of others.
 
-use serde_json::json;
+use serde_json::{Value, json};
 use stepwise_engine::QueryError;
 use stepwise_fixtures::ledger::*;
 use stepwise_types::Phase;
@@ -44,4 +44,17 @@ fn only_its_owner_reads_a_list_of_accounts_or_a_position() {
             Err(QueryError::Private)
         ));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: K82")]
+fn known_issue_a_member_reads_its_own_account_by_its_new_number() {
+    let chain = crate::due::upgraded(&accounts(3, 0), &["marrow-jobs"]);
+    let query = |name: &Value| json!({"account": {"account": name}}).to_string();
+    let own: Value = serde_json::from_str(&chain.state.query(&query(&json!("a1"))).unwrap()).unwrap();
+    assert!(own["number"].is_string());
+    assert!(
+        chain.state.query_as(Some(member().public()), &query(&own["number"])).is_ok(),
+        "known issue: K82"
+    );
 }

@@ -1,6 +1,6 @@
 //! The part of a call that concerns one account or member, and its references.
 
-use super::FinalCall;
+use super::{FinalCall, PartyFields};
 use serde_json::{Map, Value};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +16,9 @@ pub trait Accounts {
 
     /// Whether the reader has asked for this account.
     fn is_wanted(&mut self, id: &str) -> Result<bool, Self::Error>;
+
+    /// The fields of a call that name accounts, as its module says. A signed call is one that some module can read.
+    fn party_fields(&mut self, call: &Value, is_signed: bool) -> Result<PartyFields, Self::Error>;
 
     /// The ids that a text has stood for as an alias, oldest first.
     fn behind(&mut self, text: &str) -> Result<Vec<String>, Self::Error>;
@@ -48,8 +51,10 @@ impl FinalCall {
         }
         let mut call = serde_json::from_str(&self.call).unwrap_or_default();
         let own = postings.iter().map(|it| it.account.as_str()).collect();
-        let parties = Parties::of(&call, own, &others, accounts)?;
-        let text = if parties.prune(&mut call, false) { call.to_string() } else { "{}".to_owned() };
+        let fields = accounts.party_fields(&call, self.signer.is_some())?;
+        let parties = Parties::of(&call, fields, own, &others, accounts)?;
+        let text =
+            if parties.prune(&mut call, &mut Vec::new(), false) { call.to_string() } else { "{}".to_owned() };
         self.references = references(&text);
         if self.excerpt {
             (self.call, self.nonce) = (text, None);
@@ -64,51 +69,62 @@ struct Parties<'a> {
     own: BTreeSet<&'a str>,
     /// The account that it posted to for each alias in it.
     aliases: BTreeMap<String, String>,
-    /// The keys under which it names accounts. Any text there is a party, even one that has no posting by that name.
-    keys: BTreeSet<String>,
+    /// Any text in these is a party, even one that has no posting by that name.
+    fields: PartyFields,
+    /// The accounts that it posted to, and that none of those fields names.
+    undeclared: BTreeSet<&'a str>,
 }
 
 impl<'a> Parties<'a> {
-    /// An amount or a currency may equal an id. So the keys are taken from the objects that name no more than a payer
-    /// and a payee, if there are any.
     fn of<A: Accounts>(
         call: &Value,
+        fields: PartyFields,
         own: BTreeSet<&'a str>,
-        others: &BTreeSet<String>,
+        others: &'a BTreeSet<String>,
         accounts: &mut A,
     ) -> Result<Self, A::Error> {
-        let (objects, is_posted) = (objects(call), |id: &str| own.contains(id) || others.contains(id));
-        let all_texts = BTreeSet::from_iter(objects.iter().flat_map(|it| texts(it)).map(|(_, text)| text));
-        let mut aliases = BTreeMap::new();
-        for text in all_texts.into_iter().filter(|text| !is_posted(text)) {
-            let id = accounts.behind(text)?.into_iter().find(|id| is_posted(id));
-            aliases.extend(id.map(|id| (text.to_owned(), id)));
+        let posted = BTreeSet::from_iter(others.iter().map(String::as_str).chain(own.iter().copied()));
+        let (mut aliases, mut undeclared) = (BTreeMap::new(), posted.clone());
+        for name in fields.names_in(call) {
+            if !posted.contains(name) {
+                let id = accounts.behind(name)?.into_iter().find(|id| posted.contains(id.as_str()));
+                aliases.extend(id.map(|id| (name.to_owned(), id)));
+            }
+            undeclared.remove(aliases.get(name).map_or(name, String::as_str));
         }
-        let [mut plain, mut crowded] = [BTreeSet::new(), BTreeSet::new()];
-        for fields in objects {
-            let posted =
-                Vec::from_iter(texts(fields).filter(|(_, it)| is_posted(it) || aliases.contains_key(*it)));
-            let keys = if posted.len() <= 2 { &mut plain } else { &mut crowded };
-            keys.extend(posted.into_iter().map(|(key, _)| key.clone()));
-        }
-        Ok(Self { own, aliases, keys: if plain.is_empty() { crowded } else { plain } })
+        Ok(Self { own, aliases, fields, undeclared })
     }
 
-    /// Keeps the plain fields of each object that names an own account and at most one other, which is the counterparty.
-    /// A reference outside any list concerns all parties. It says whether anything is left.
-    fn prune(&self, value: &mut Value, is_listed: bool) -> bool {
+    /// Whether an object names an own account and at most one other, which is the counterparty. An undeclared account
+    /// counts wherever its id stands, but never opens an element of a list, which may be another's leg.
+    fn is_own(&self, object: &Map<String, Value>, path: &[String], is_listed: bool) -> bool {
+        let named = texts(object).filter_map(|(key, text)| match self.fields.contains(path, key) {
+            true => Some(self.aliases.get(text).map_or(text, String::as_str)),
+            false => {
+                (self.undeclared.contains(text) && !(is_listed && self.own.contains(text))).then_some(text)
+            }
+        });
+        let (own, others): (BTreeSet<_>, BTreeSet<_>) = named.partition(|it| self.own.contains(it));
+        !own.is_empty() && others.len() < 2
+    }
+
+    /// Keeps the plain fields of each own object. A reference outside any list concerns all parties. It says whether
+    /// anything is left.
+    fn prune(&self, value: &mut Value, path: &mut Vec<String>, is_listed: bool) -> bool {
         match value {
             Value::Array(items) => {
-                items.retain_mut(|item| self.prune(item, true));
+                items.retain_mut(|item| self.prune(item, path, true));
                 !items.is_empty()
             }
             Value::Object(fields) => {
-                let named = texts(fields).filter(|(key, _)| self.keys.contains(*key));
-                let named = named.map(|(_, text)| self.aliases.get(text).map_or(text, String::as_str));
-                let (own, others): (BTreeSet<_>, BTreeSet<_>) = named.partition(|it| self.own.contains(it));
-                let is_whole = !own.is_empty() && others.len() < 2;
+                let is_whole = self.is_own(fields, path, is_listed);
                 fields.retain(|key, field| match field {
-                    Value::Array(_) | Value::Object(_) => self.prune(field, is_listed),
+                    Value::Array(_) | Value::Object(_) => {
+                        path.push(key.clone());
+                        let is_left = self.prune(field, path, is_listed);
+                        path.pop();
+                        is_left
+                    }
                     _ => is_whole || key == REFERENCE && !is_listed,
                 });
                 !fields.is_empty()
@@ -163,6 +179,16 @@ mod tests {
 
         fn is_wanted(&mut self, id: &str) -> Result<bool, Self::Error> {
             Ok(id == "mine")
+        }
+
+        fn party_fields(&mut self, call: &Value, _: bool) -> Result<PartyFields, Self::Error> {
+            let named = |call: &str| {
+                let call = serde_json::from_str(call).unwrap();
+                let fields = objects(&call).into_iter().flat_map(texts);
+                let named = fields.filter(|(key, _)| ["from", "to", "a"].contains(&key.as_str()));
+                Ok(Some(named.map(|(_, id)| id.to_owned()).collect()))
+            };
+            PartyFields::find(call, named).map(Option::unwrap)
         }
 
         fn behind(&mut self, text: &str) -> Result<Vec<String>, Self::Error> {
@@ -229,6 +255,19 @@ mod tests {
             let other = json!({"from": "payer", "to": to, "currency": "mine", "reference": "theirs"});
             let seen = seen_by(PublicKey([7; 32]), &json!([own, other]));
             assert_eq!((seen.call, seen.references), (json!([own]).to_string(), vec!["ours".into()]));
+        }
+    }
+
+    #[test]
+    fn no_id_or_alias_that_equals_another_field_opens_or_hides_a_leg() {
+        for text in ["mine", "my alias", "third", "their alias"] {
+            let leg = |from, to| json!({"from": from, "to": to, "amount": text, "reference": to});
+            for payer in ["payer", "clearing, with no posting"] {
+                let own = leg(payer, "mine");
+                let seen =
+                    seen_by(PublicKey([7; 32]), &json!([leg(payer, "unpaid"), own, leg(payer, "third")]));
+                assert_eq!((seen.call, seen.references), (json!([own]).to_string(), vec!["mine".into()]));
+            }
         }
     }
 

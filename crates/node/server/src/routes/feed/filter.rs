@@ -1,10 +1,11 @@
 //! Chooses the calls and postings that a reader has asked for, and may see.
 
 use super::Cache;
+use serde_json::Value;
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
     Hash, PublicKey,
-    api::{Accounts, CallOrigin, Cause, FinalCall, Problem, RanCall},
+    api::{Accounts, CallOrigin, Cause, FinalCall, PartyFields, Problem, RanCall},
     correction::CorrectedHeader,
 };
 
@@ -88,6 +89,14 @@ impl<'a> Filter<'a> {
         Ok(false)
     }
 
+    /// Whether the reader may know that a conversion took place. That an account gave money tells of its balance.
+    pub fn may_count(&mut self, conversion: &RanCall) -> Result<bool, Fault> {
+        let Some(reader) = self.subject.reader else { return Ok(true) };
+        let mut postings = conversion.postings.iter().flat_map(|it| it.iter(&conversion.call).flatten());
+        let Some(posting) = postings.next() else { return Ok(false) };
+        Ok(self.cache.owner(self.latest, &mut self.owners, posting.account)? == Some(reader))
+    }
+
     fn is_signer(&self, signer: Option<PublicKey>) -> bool {
         self.subject.account.is_none() && signer == self.subject.owner
     }
@@ -124,6 +133,10 @@ impl Accounts for Filter<'_> {
 
     fn is_wanted(&mut self, id: &str) -> Result<bool, QueryError> {
         Ok(self.wants(id)?)
+    }
+
+    fn party_fields(&mut self, call: &Value, is_signed: bool) -> Result<PartyFields, QueryError> {
+        Ok(self.owners.party_fields(call, is_signed)?)
     }
 
     fn behind(&mut self, text: &str) -> Result<Vec<String>, QueryError> {

@@ -115,8 +115,11 @@ impl Reading<'_> {
             End::Refused(Problem::new(cause, format!("block {height} cannot be listed: {why}")))
         })?;
         for (key, call) in &gifts.calls {
-            page.next.conversions = Some(Conversions::From(*key));
-            self.add(page, header, call)?;
+            // Neither a member's cursor nor its count of calls shows anything of others' accounts.
+            if self.filter.may_count(call)? {
+                page.next.conversions = Some(Conversions::From(*key));
+                self.add(page, header, call)?;
+            }
         }
         let count = page.next.index;
         page.next.conversions =
@@ -187,22 +190,33 @@ mod tests {
         limit: usize,
         account: Option<&str>,
     ) -> Result<Vec<FinalCall>, Problem> {
+        let subject = Subject { account: account.map(str::to_owned), ..Subject::default() };
+        let calls = pages(chain, height, limit, &subject)?.into_iter().flat_map(|page| page.calls);
+        Ok(calls.filter(|call| call.height == height).collect())
+    }
+
+    fn pages(
+        chain: &Chain,
+        height: Height,
+        limit: usize,
+        subject: &Subject,
+    ) -> Result<Vec<FeedPage>, Problem> {
         let history =
             &History::open(std::sync::Arc::new(stepwise_state::MemDisk::new()), Default::default()).unwrap();
         chain.history.iter().for_each(|(block, receipts, _)| history.append(block, receipts, None).unwrap());
-        let (state, cache, mut calls, mut next) =
+        let (state, cache, mut pages, mut next) =
             (&chain.state, &Cache::default(), Vec::new(), height.to_string());
         loop {
-            let subject = Subject { account: account.map(str::to_owned), ..Subject::default() };
-            let filter = Filter::new(subject, state, cache).unwrap()?;
+            let filter = Filter::new(subject.clone(), state, cache).unwrap()?;
             let reading = Reading { state, history, cache, filter, limit, past_corrections: false };
             let page = reading.page(next.parse().unwrap(), None).unwrap()?;
             assert!(page.calls.len() <= limit);
-            calls.extend(page.calls.into_iter().filter(|call| call.height == height));
-            if page.complete_height >= height {
-                return Ok(calls);
-            }
             next = Cursor { issuer: stepwise_types::api::Issuer::Chain, ..page.next }.to_string();
+            let is_last = page.complete_height >= height;
+            pages.push(page);
+            if is_last {
+                return Ok(pages);
+            }
         }
     }
 
@@ -238,6 +252,16 @@ mod tests {
             chain.sweep();
             assert!(read(&chain, height, 1000, None).unwrap_err().is(Cause::Pruned));
         }
+    }
+
+    #[test]
+    fn no_cursor_or_index_tells_a_member_of_others_conversions() {
+        let chain = upgraded(&Tally { gives: true, ..Tally::new(2, &[DUST]) });
+        let subject =
+            Subject { reader: Some(stepwise_fixtures::ledger::member().public()), ..Subject::default() };
+        let pages = pages(&chain, chain.state.height(), 1, &subject).unwrap();
+        assert!(pages.iter().all(|page| page.next.conversions.is_none()));
+        assert!(pages.iter().flat_map(|page| &page.calls).map(|call| call.index).eq(0..2));
     }
 
     #[test]
