@@ -162,6 +162,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-seeds.md](decisions/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
 | [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
 | [changed-tests-access.md](decisions/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
+| [changed-tests-server.md](decisions/changed-tests-server.md) | Tests that changed with the fixes of the API |
 | [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
 | [changed-tests-archive.md](decisions/changed-tests-archive.md) | Tests that changed with the fixes to the history archive and to halts |
 | [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
@@ -323,6 +324,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
 | [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
 | [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
+| [excerpt-shows-other-legs.md](bugs/clients/excerpt-shows-other-legs.md) | A payee could open other banks' legs of a batch, and hide their own from them |
+| [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee lost its reference if a batch's amount equalled another party's account id |
+| [feed-cursor-names-foreign-accounts.md](bugs/clients/feed-cursor-names-foreign-accounts.md) | The feed's cursor told a member which foreign accounts paid a levy |
 | [legs-by-alias.md](bugs/clients/legs-by-alias.md) | An excerpt tells a batch's legs apart by their text |
 | [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
 | [what-a-member-could-learn.md](bugs/clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
@@ -354,6 +358,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |
 | [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee loses its reference if a batch's amount equals another party's account id (open) |
 | [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other |
+| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other (open) |
 | [other-certificate-says-expired.md](bugs/clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
 | [python-gives-up-behind-a-balancer.md](bugs/clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
 | [python-statements-ignore-min-height.md](bugs/clients/python-statements-ignore-min-height.md) | Python's statements said that a confirmed payment had not run |
@@ -522,6 +527,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [lagging-validator-runs-out-of-files.md](bugs/operations/lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
 | [leads-on-nodes.md](bugs/operations/leads-on-nodes.md) | Leads on nodes that led to no change |
 | [leave-and-leave-behind.md](bugs/operations/leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
+| [member-stops-chain-through-witness.md](bugs/operations/member-stops-chain-through-witness.md) | One member's junk kept validators from their witnesses |
+| [member-locks-out-operator.md](bugs/operations/member-locks-out-operator.md) | One member's junk kept an operator from its own node |
+| [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
+| [old-checkpoint-freezes-follower.md](bugs/operations/old-checkpoint-freezes-follower.md) | One query froze a follower's whole API while its bucket was silent |
+| [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
+| [k4-panic-in-a-request.md](bugs/operations/k4-panic-in-a-request.md) | A panic in any request's handler aborted the node |
+| [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |
+| [k85-follower-keeps-old-certificate.md](bugs/operations/k85-follower-keeps-old-certificate.md) | A follower took up a renewed certificate only at a restart |
+| [bad-withdrawn-list-stops-validators.md](bugs/operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
 | [long-polls-take-every-connection.md](bugs/operations/long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
 | [may-stop-counts-stuck-validator.md](bugs/operations/may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](bugs/operations/may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |

@@ -306,3 +306,42 @@ def test_a_follower_keeps_its_certificate_and_asks_for_its_token(net):
     assert not is_open()
     (home / "config.toml").write_text("api_open = true\n" + (home / "config.toml").read_text())
     assert is_open() and not is_open(STEPWISE_API_OPEN="false")
+
+
+def test_a_follower_takes_up_a_renewed_certificate_as_it_runs(net):
+    home, api = net.folder / "renewing", f"127.0.0.1:{own_ports(1)[0]}"
+    follow = ["--home", home, "--upstream", net.urls[2], "--chain-id", net.chain, "--api", api]
+    net.run_as("operator", "node", "follow", *follow)
+
+    def install(who):
+        for kind in ["crt", "key"]:
+            (home / f"upstream-tls/client.{kind}").write_text((net.folder / f"{who}.{kind}").read_text())
+
+    install("monitor")
+    with running([PROGRAM, "node", "--home", home], net.folder / "renewing.log"):
+        eventually("a refusal", lambda: "needs another role" in (net.folder / "renewing.log").read_text())
+        install("operator")
+        eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
+
+
+def test_an_unreadable_list_sends_clients_to_another_node(net, withdrawn):
+    withdrawn.write_text("-----BEGIN")
+    eventually("the refusal of all", lambda: not admitted(net))
+    answer = net.ask("bank", "/v1/genesis", url=net.urls[1])
+    assert (answer.status, answer.json()["type"]) == (503, "urn:stepwise:certificates")
+
+
+def test_a_node_starts_with_a_cut_list_and_takes_one_with_comments(net):
+    home, (port,) = net.folder / "cut", own_ports(1)
+    api, url, entry = follower(net, home), f"https://localhost:{port}", (net.folder / "spare.crt").read_text()
+    net.add_listener(home, port)
+    (home / "tls/withdrawn.crt").write_text(entry[:300])
+
+    def statuses():
+        return [net.ask(who, "/v1/genesis", url=url).status for who in ["bank", "spare"]]
+
+    with running([PROGRAM, "node", "--home", home], net.folder / "cut.log") as node:
+        eventually("the follower", lambda: node.poll() or fetch(f"http://{api}/readyz"))
+        assert node.poll() is None and statuses() == [503, 503]
+        (home / "tls/withdrawn.crt").write_text("# ---- The bank's spare key ----\n" + entry)
+        eventually("the list", lambda: statuses() == [200, 403])

@@ -4,6 +4,8 @@ import select
 import socket
 from contextlib import ExitStack
 
+import pytest
+import urllib3
 from harness import HANG_SECONDS, PROGRAM, eventually, fetch, follower, running
 
 FILES = 600
@@ -25,3 +27,24 @@ def test_waiting_for_outcomes_leaves_room_for_queries(devnet, tmp_path):
         assert refused.recv(12) == b"HTTP/1.1 429"
         eventually("a query", lambda: fetch(f"http://{api}/v1/query", b'{"account": {"account": "ann"}}'))
         assert len(select.select(polls, [], [], 0)[0]) < len(polls), "the others still wait"
+
+
+def test_two_kinds_of_waiting_request_leave_room_for_queries(devnet, tmp_path):
+    api = follower(devnet, tmp_path / "follower")
+    host, port = api.split(":")
+    command = ["prlimit", f"--nofile={FILES}", PROGRAM, "node", "--home", tmp_path / "follower"]
+    with running(command, tmp_path / "log"), ExitStack() as waiting:
+        eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
+        polls = []
+        for path in [f"/v1/transactions/{'0' * 64}?wait=60", "/v1/feed?from=99999&wait=60"] * (FILES // 4):
+            polls.append(waiting.enter_context(socket.create_connection((host, int(port)))))
+            polls[-1].sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+        (refused, *_), _, _ = select.select(polls, [], [], HANG_SECONDS)
+        assert refused.recv(12) == b"HTTP/1.1 429"
+        eventually("a query", lambda: fetch(f"http://{api}/v1/query", b'{"account": {"account": "ann"}}'))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K83: the HTTP library answers by itself")
+def test_known_issue_headers_past_the_limit_get_a_problem(shared_devnet):
+    answer = urllib3.request("GET", f"{shared_devnet.apis[0]}/v1/status", headers={"Padding": "x" * 40_000})
+    assert answer.headers.get("Content-Type") == "application/problem+json"

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from harness import PROGRAM, RUNTIMES, Devnet
+from harness import PROGRAM, RUNTIMES, Devnet, attempt
 
 
 def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
@@ -18,3 +18,10 @@ def test_nothing_is_open_to_other_users_whatever_the_umask(tmp_path, request):
         network.run("devnet", "up", "--dir=net")
     subprocess.run(["sh", "-c", '"$0" export --snapshot=snapshot >rows', PROGRAM], cwd=tmp_path, check=True)
     assert [path for path in tmp_path.rglob("*") if path.stat().st_mode & 0o077] == []
+
+
+def test_no_help_shows_a_token_from_the_environment():
+    urls = dict.fromkeys(["STEPWISE_UPSTREAM", "STEPWISE_NODE"], "http://:hush-hush@127.0.0.1:1")
+    for command in [["node"], ["node", "follow"], ["node", "ready"], ["status"]]:
+        shown = attempt(*command, "--help", env=os.environ | urls).stdout
+        assert "Usage" in shown and "hush-hush" not in shown, command

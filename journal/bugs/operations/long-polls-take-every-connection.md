@@ -8,4 +8,6 @@
 
 **Test.** `tests/test_connections.py`.
 
-**Cost.** 8,192 clients can wait for outcomes at once, down from 16,384. Floods of two waiting kinds together can still take every connection.
+**Cost.** 8,192 clients can wait for outcomes at once, down from 16,384.
+
+**Two kinds together (K2)** could still take every connection. Now each kind of one caller's requests gets another only while it holds fewer than are free. With a TLS listener, that halves the figure again.

@@ -6,4 +6,4 @@
 
 **Fix.** A withdrawal ends open requests and leaves no route. A damaged list refuses everybody, and a vanished one stays in force. Refusing all text between entries would have refused OpenSSL's own output.
 
-**Tests.** Three in `tests/test_access.py`. Its script was not run again, the tests were not run without the fix, and the cost was not timed.
+**Tests.** Three in `tests/test_access.py`. Its script, `withdrawn-certificate-stops-votes`, `damaged-withdrawn-list-readmits` and their controls hold. The tests were not run without the fix, and the cost was not timed.

@@ -1,6 +1,6 @@
 //! Folders and S3-compatible buckets that hold an archive of the history.
 
-use futures::{TryStreamExt, future::BoxFuture};
+use futures::{TryStreamExt, future::BoxFuture, stream::BoxStream};
 use object_store::{
     GetOptions, ObjectStore, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -20,6 +20,9 @@ use tokio::runtime::{Builder, Runtime};
 
 /// Ends the location of a bucket whose credentials the cloud's metadata service may give.
 const MACHINE_CREDENTIALS: &str = "?credentials=machine";
+
+/// A read or a listing fails after so long with no progress. An upload shows none, and has ten minutes.
+const SILENCE: Duration = Duration::from_secs(10);
 
 /// Callers block on any thread, so requests have threads of their own.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -115,6 +118,21 @@ impl Store {
     }
 }
 
+async fn unless_silent<T>(step: impl Future<Output = T>) -> object_store::Result<T> {
+    tokio::time::timeout(SILENCE, step).await.map_err(|_| object_store::Error::Generic {
+        store: "archive",
+        source: format!("no answer for {} s", SILENCE.as_secs()).into(),
+    })
+}
+
+async fn gather<T>(mut stream: BoxStream<'_, object_store::Result<T>>) -> object_store::Result<Vec<T>> {
+    let mut all = Vec::new();
+    while let Some(next) = unless_silent(stream.try_next()).await?? {
+        all.push(next);
+    }
+    Ok(all)
+}
+
 impl Objects for Store {
     fn list(&self, after: &str) -> io::Result<Vec<String>> {
         // The library takes a missing folder for an empty one, and fails on subfolders such as `lost+found`.
@@ -127,7 +145,7 @@ impl Objects for Store {
             // SeaweedFS lists nothing after a name that lies before the prefix.
             let files =
                 if after.is_empty() { store.list(None) } else { store.list_with_offset(None, &after.into()) };
-            Box::pin(files.map_ok(|file| String::from(file.location)).try_collect())
+            Box::pin(gather(Box::pin(files.map_ok(|file| String::from(file.location)))))
         })
     }
 
@@ -136,16 +154,18 @@ impl Objects for Store {
         self.run(|store| {
             Box::pin(async move {
                 let start = range.start;
-                match store.get_opts(&name, GetOptions::new().with_range(Some(range))).await {
+                match unless_silent(store.get_opts(&name, GetOptions::new().with_range(Some(range)))).await? {
                     Ok(found) => {
                         let size = found.meta.size;
-                        Ok((found.bytes().await?.into(), size))
+                        Ok((gather(found.into_stream()).await?.concat(), size))
                     }
                     // A range that starts past the end is an error like any other.
-                    Err(error) => match store.get_opts(&name, GetOptions::new().with_head(true)).await {
-                        Ok(found) if found.meta.size <= start => Ok((Vec::new(), found.meta.size)),
-                        _ => Err(error),
-                    },
+                    Err(error) => {
+                        match unless_silent(store.get_opts(&name, GetOptions::new().with_head(true))).await? {
+                            Ok(found) if found.meta.size <= start => Ok((Vec::new(), found.meta.size)),
+                            _ => Err(error),
+                        }
+                    }
                 }
             })
         })

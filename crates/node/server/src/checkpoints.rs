@@ -64,9 +64,8 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
     app.await_height(height, extract::NEXT_BLOCK_WAIT.deadline()).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
     let reached = state.height();
-    let own = app.queries.quick_read(move || hash_at(&state, &history, height)).await?;
     let differs =
-        own.map_err(|fault| app.node.fault(fault))?.zip(seen.hash).is_some_and(|(own, its)| own != its);
+        own_hash(app, state, history, height).await?.zip(seen.hash).is_some_and(|(own, its)| own != its);
     // Nodes apply a block at different moments, so the very next one is no news.
     if let Some(sealed) = seen.sealed.clone().filter(|_| differs || height > reached + 1) {
         let (epochs, shown) = (app.node.epochs()?, sealed.clone());
@@ -78,6 +77,23 @@ async fn check(app: &App, seen: &Checkpoint) -> Result<Standing, Refusal> {
     }
     crate::refusal::unless_reached(reached, height)?;
     if differs { Err(other_history(height).into()) } else { Ok(Standing::Held) }
+}
+
+/// [`hash_at`], which leaves the thread that serves if it must ask the archive.
+async fn own_hash(
+    app: &App,
+    state: State,
+    history: History,
+    height: Height,
+) -> Result<Option<Hash>, Refusal> {
+    let near = history.without_archive();
+    let (found, state) = app.queries.quick_read(move || (hash_at(&state, &near, height), state)).await?;
+    match found.map_err(|fault| app.node.fault(fault))? {
+        None if height < state.height() => {
+            app.archived.read(&app.node, move || hash_at(&state, &history, height)).await
+        }
+        found => Ok(found),
+    }
 }
 
 /// Shows the node a seal. If its history lacks that block, it stops serving.
@@ -111,7 +127,7 @@ fn judge(epochs: &Epochs, SealedHeader { header, seal }: &SealedHeader, is_repla
 }
 
 async fn latest(app: &App, state: State) -> Option<Checkpoint> {
-    let (history, height) = (app.node.history().ok()?, state.height());
+    let (history, height) = (app.node.history().ok()?.without_archive(), state.height());
     let seal = app.queries.quick_read(move || history.seal(height)).await.ok()?;
     Checkpoint::sealed(state.header().clone(), seal.map_err(|fault| app.node.fault(fault)).ok()??)
 }

@@ -1,6 +1,9 @@
 //! Accepts connections, and bounds their number and how long a silent one may stay.
 
-use crate::access::{Door, Peer, Viewer};
+use crate::{
+    access::{Door, Peer, Viewer},
+    shares::{Caller, Queues, Seat, Seats, in_turn},
+};
 use axum::{
     Router,
     extract::Request,
@@ -13,7 +16,7 @@ use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    runtime::Handle,
     task::JoinSet,
 };
 use tokio_io_timeout::TimeoutStream;
@@ -24,9 +27,6 @@ const BACKLOG: i32 = 4096;
 
 /// The wait for a request's headers, which is also how long an idle connection is kept.
 const IDLE: Duration = Duration::from_secs(75);
-
-/// The same for a spare connection, whose place others need.
-const SPARE_IDLE: Duration = Duration::from_secs(2);
 
 /// The wait for a client to read some of its answer.
 const WRITE_STALL: Duration = Duration::from_secs(15);
@@ -56,7 +56,8 @@ pub fn widen_backlog(listener: &TcpListener) -> io::Result<()> {
 
 /// Serves up to `limit` connections and a few spare ones. It never returns; dropping it closes them all.
 pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: usize) {
-    let (ordinary, spare) = (Arc::new(Semaphore::new(limit)), Arc::new(Semaphore::new(limit.div_ceil(16))));
+    let (mut seats, queues) =
+        (Seats::new(limit), Arc::new(Queues::new(Handle::current().metrics().num_workers())));
     let mut tasks = JoinSet::new();
     loop {
         let (stream, address) = match listener.accept().await {
@@ -68,28 +69,32 @@ pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: us
             }
         };
         while tasks.try_join_next().is_some() {}
-        let (permit, is_spare) = match ordinary.clone().try_acquire_owned() {
-            Ok(permit) => (permit, false),
-            Err(_) => match spare.clone().try_acquire_owned() {
-                Ok(permit) => (permit, true),
-                Err(_) => continue,
-            },
-        };
-        let (door, router) = (door.clone(), router.clone());
+        let (was_full, (seat, pushed_out)) = (seats.is_full(), seats.admit(address));
+        let (door, router, queues) = (door.clone(), router.clone(), queues.clone());
         tasks.spawn(async move {
-            greet(stream, door, router, Origin { address, is_spare }).await;
-            drop(permit);
+            tokio::select! {
+                _ = pushed_out => {}
+                () = in_turn(&queues, || seat.caller(), Box::pin(greet(stream, door, router, (address, &seat)))) => {}
+            }
         });
+        // The connection that gave way must free its file.
+        if was_full {
+            tasks.join_next().await;
+        }
     }
 }
 
-async fn greet(stream: TcpStream, door: Door, router: Router, origin: Origin) {
+async fn greet(stream: TcpStream, door: Door, router: Router, origin: (IpAddr, &Seat)) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_STALL));
     let stream = Box::pin(stream);
     match door {
-        Door::Open => converse(stream, router, origin, None, &|_| Viewer::Operator).await,
+        Door::Open => {
+            let (address, seat) = origin;
+            seat.claim(Caller::new(Viewer::Operator, address));
+            converse(stream, router, origin, None, &|_| Viewer::Operator).await;
+        }
         Door::Token(token) => converse(stream, router, origin, None, &|headers| token.viewer(headers)).await,
         Door::Tls(tls) => {
             if let Some((stream, peer)) = tls.accept(stream).await {
@@ -103,32 +108,36 @@ async fn greet(stream: TcpStream, door: Door, router: Router, origin: Origin) {
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     router: Router,
-    origin: Origin,
+    (address, seat): (IpAddr, &Seat),
     peer: Option<&Arc<Peer>>,
     viewer_of: &(dyn Fn(&HeaderMap) -> Viewer + Sync),
 ) {
     let service = service_fn(|mut request: Request<Incoming>| {
         let viewer = viewer_of(request.headers());
+        let caller = Caller::new(viewer, address);
+        let origin = Origin { address, is_spare: !seat.claim(caller) };
         request.extensions_mut().insert(viewer);
         request.extensions_mut().insert(origin);
         if let Some(peer) = peer {
             request.extensions_mut().insert(peer.clone());
         }
-        let response = router.clone().oneshot(request);
+        let response = caller.asks(router.clone().oneshot(request));
         async move {
             let mut response = response.await?;
             let headers = response.headers_mut();
             // No cache may pass off an old answer as current, and no browser may take JSON for a page.
             headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
             headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+            if origin.is_spare || matches!(viewer, Viewer::Barred(_)) {
+                headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
             Ok::<_, Infallible>(response)
         }
     });
     // An error here is the client's broken connection or broken HTTP, and ends only this connection.
     let _ = http1::Builder::new()
         .timer(TokioTimer::new())
-        .header_read_timeout(if origin.is_spare { SPARE_IDLE } else { IDLE })
-        .keep_alive(!origin.is_spare)
+        .header_read_timeout(IDLE)
         .max_buf_size(BUFFER_BYTES)
         .serve_connection(TokioIo::new(stream), service)
         .await;

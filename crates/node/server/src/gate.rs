@@ -4,12 +4,14 @@
 
 use crate::{
     App,
-    access::{Peer, Viewer, audience, public_problem},
+    access::{Audience, Peer, Viewer, audience, public_problem},
     checkpoints,
     connections::Origin,
     hosts::Hosts,
     lanes::{self, Lane},
+    panics,
     refusal::Refusal,
+    shares::Room,
 };
 use axum::{
     Router,
@@ -20,18 +22,27 @@ use axum::{
 };
 use futures::FutureExt;
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_types::api::{CHAIN_HEADER, Cause, Problem};
+use stepwise_types::api::{CHAIN_HEADER, Problem};
 use utoipa::openapi::Paths;
 
 /// The lane of each route that has one, for reading and for posting.
-#[derive(Clone, Default)]
-pub struct Lanes(BTreeMap<String, [Option<Lane>; 2]>);
+#[derive(Clone)]
+pub struct Lanes {
+    by_route: BTreeMap<String, [Option<Lane>; 2]>,
+    connections: Room,
+}
 
 impl Lanes {
+    /// For listeners that each have so many `connections`.
+    pub fn new(connections: usize) -> Self {
+        Self { by_route: BTreeMap::new(), connections: Room::new(connections) }
+    }
+
     pub fn add(&mut self, lane: Lane, routes: &Paths) {
+        let lane = lane.sharing(&self.connections, self.by_route.len());
         for (route, methods) in &routes.paths {
             let places =
-                self.0.entry(route.clone()).or_default().iter_mut().zip([&methods.get, &methods.post]);
+                self.by_route.entry(route.clone()).or_default().iter_mut().zip([&methods.get, &methods.post]);
             places
                 .filter(|(_, operation)| operation.is_some())
                 .for_each(|(place, _)| *place = Some(lane.clone()));
@@ -39,7 +50,7 @@ impl Lanes {
     }
 
     fn of(&self, method: &Method, route: &str) -> Option<&Lane> {
-        let [reading, posting] = self.0.get(route)?;
+        let [reading, posting] = self.by_route.get(route)?;
         match *method {
             Method::GET | Method::HEAD => reading.as_ref(),
             Method::POST => posting.as_ref(),
@@ -67,10 +78,10 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     let (&viewer, &origin) = known.expect("its connection has named both");
     let matched = request.extensions().get::<MatchedPath>().cloned();
     let route = matched.as_ref().map_or("other", MatchedPath::as_str);
-    let allowed = gate
-        .hosts
-        .check(request.headers())
-        .and_then(|()| viewer.belongs_to(audience(request.method(), route)));
+    let audience = audience(request.method(), route);
+    let allowed = gate.hosts.check(request.headers()).and_then(|()| viewer.belongs_to(audience));
+    // What operators and validators post changes the node's own records.
+    let is_contained = request.method() != Method::POST || audience == Audience::Members;
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
     let answer = async {
         match allowed.map(|()| gate.lanes.of(request.method(), checkpoints::lane_route(&request, route))) {
@@ -91,11 +102,14 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
             }
         }
     };
+    let answer = std::pin::pin!(answer);
+    let answer =
+        async { if is_contained { panics::contained(answer).await.into_response() } else { answer.await } };
     // A request may wait for its body or for a block. It takes no step after its certificate is withdrawn.
     let mut response = tokio::select! {
         biased;
         Some(reason) = async { Some(peer?.barred().await) } => {
-            Refusal(Problem::new(Cause::Forbidden, reason)).into_response()
+            Refusal(reason.problem()).into_response()
         }
         response = answer => response,
     };

@@ -4,6 +4,7 @@ use crate::{
     connections::{self, Origin},
     rate::Rate,
     refusal::Refusal,
+    shares::{Room, Taken},
 };
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
@@ -22,7 +23,7 @@ use std::{
 };
 use stepwise_types::api::{Cause, Problem};
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    sync::Notify,
     time::{sleep, timeout},
 };
 
@@ -50,8 +51,10 @@ pub struct Limits {
 #[derive(Clone)]
 pub struct Lane {
     pub limits: Limits,
-    requests: Arc<Semaphore>,
-    memory: Arc<Semaphore>,
+    requests: Room,
+    memory: Room,
+    /// The connections that its requests share with those of other lanes, and its number among them.
+    connections: Option<(Room, usize)>,
     rate: Arc<Rate>,
     /// Tells the large body that has been arriving the longest to give up its room.
     crowded: Arc<Notify>,
@@ -60,7 +63,7 @@ pub struct Lane {
 /// A body, and the room that it takes for as long as it is held.
 struct Charged<T> {
     bytes: T,
-    _room: Option<OwnedSemaphorePermit>,
+    _room: Option<Taken>,
 }
 
 impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
@@ -97,7 +100,7 @@ pub async fn pass<F: Future<Output = Response>>(
     }
     // The body comes first, so that a slow sender holds no place among the requests.
     let body = lane.receive(body).await?;
-    let Ok(_place) = lane.requests.try_acquire() else {
+    let Some(_place) = lane.place() else {
         // Left open, the connections of refused requests would take the other lanes' share.
         return Ok(([(header::CONNECTION, "close")], busy("requests")).into_response());
     };
@@ -122,10 +125,23 @@ pub async fn pass<F: Future<Output = Response>>(
 impl Lane {
     /// Each request that waits holds a connection, so no lane gets more than half of those.
     pub fn new(limits: Limits, requests_per_second: NonZeroU32) -> Self {
-        let requests = Semaphore::new(limits.requests.min(connections::limit() / 2));
-        let memory = Semaphore::new(limits.memory_bytes);
+        let requests = Room::new(limits.requests.min(connections::limit() / 2));
+        let memory = Room::new(limits.memory_bytes);
         let rate = Rate::new(requests_per_second).into();
-        Self { limits, requests: requests.into(), memory: memory.into(), rate, crowded: Arc::default() }
+        Self { limits, requests, memory, connections: None, rate, crowded: Arc::default() }
+    }
+
+    /// Makes it the lane with this `number` among several, whose waiting requests together leave `connections` free.
+    pub fn sharing(self, connections: &Room, number: usize) -> Self {
+        Self { connections: (!self.limits.reserved).then(|| (connections.clone(), number)), ..self }
+    }
+
+    fn place(&self) -> Option<(Taken, Option<Taken>)> {
+        let connection = match &self.connections {
+            Some((room, number)) => Some(room.take_for(*number)?),
+            None => None,
+        };
+        Some((self.requests.take(1)?, connection))
     }
 
     async fn receive(&self, body: Body) -> Result<Bytes, Refusal> {
@@ -173,7 +189,7 @@ impl Lane {
 
     /// In a reserved lane the oldest arriving bodies give way, in the end the caller's own. So stalled
     /// senders cannot keep an upload out.
-    async fn make_room(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+    async fn make_room(&self, bytes: usize) -> Result<Option<Taken>, Refusal> {
         loop {
             match self.charge(bytes) {
                 Err(_) if self.limits.reserved => self.crowded.notify_one(),
@@ -183,12 +199,11 @@ impl Lane {
         }
     }
 
-    fn charge(&self, bytes: usize) -> Result<Option<OwnedSemaphorePermit>, Refusal> {
+    fn charge(&self, bytes: usize) -> Result<Option<Taken>, Refusal> {
         if bytes <= FREE_BYTES {
             return Ok(None);
         }
-        let room = self.memory.clone().try_acquire_many_owned(u32::try_from(bytes).unwrap_or(u32::MAX));
-        room.map(Some).map_err(|_| busy("large bodies"))
+        self.memory.take(bytes).map(Some).ok_or_else(|| busy("large bodies"))
     }
 }
 

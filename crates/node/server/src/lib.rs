@@ -3,6 +3,7 @@
 //! A request passes four stages. `connections` bounds the sockets, `access` decides who may use which route,
 //! `lanes` bounds the requests and bytes of each kind of work, so that a flood of one kind leaves the others free, and a handler in
 //! `routes` asks the node, taking `turns` for whatever blocks. Ledger state is read only through `Node::serving`.
+//! At each stage, `shares` keeps one caller from taking all.
 
 mod access;
 mod briefing;
@@ -19,11 +20,13 @@ mod metrics;
 mod notices;
 mod openapi;
 mod overview;
+mod panics;
 mod payments;
 mod rate;
 mod recent;
 mod refusal;
 mod routes;
+mod shares;
 mod time_left;
 mod turns;
 mod validators;
@@ -32,6 +35,7 @@ mod voters;
 mod witness;
 
 pub use access::Tls;
+pub use panics::survives_panic;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
@@ -40,13 +44,14 @@ use metrics::Metrics;
 use payments::Payments;
 use recent::Recent;
 use refusal::Refusal;
+use shares::Room;
 use std::{io, num::NonZeroU32, path::PathBuf, sync::Arc};
+use stepwise_chain::History;
 use stepwise_engine::State;
 use stepwise_node::Node;
 use stepwise_types::{Height, Names, SecretKey, api::MAX_BATCH};
 use tokio::{
     net::TcpListener,
-    sync::Semaphore,
     time::{Instant, timeout_at},
 };
 use turns::Turns;
@@ -54,6 +59,10 @@ use turns::Turns;
 /// The elements of all arrays being admitted. A tiny element can need a far larger answer, so bounding
 /// bytes is not enough.
 const ARRAY_ELEMENTS: usize = 10 * MAX_BATCH;
+
+/// The bytes of members' transactions that wait for the pool's verdict. It is less than the node lets wait in all, so
+/// one member cannot fill that.
+const INTAKE_BYTES: usize = 24 << 20;
 
 /// Where and to whom a node serves its API.
 pub struct Options {
@@ -107,11 +116,14 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         messages: Turns::new(2),
         key_changes: Turns::new(1),
         system: Turns::new(2),
-        array_elements: Semaphore::new(ARRAY_ELEMENTS),
+        archived: Turns::new(4),
+        parsing: Turns::new(tokio::runtime::Handle::current().metrics().num_workers()),
+        intake: Room::new(INTAKE_BYTES),
+        array_elements: Room::new(ARRAY_ELEMENTS),
         node,
     });
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
-    let mut lanes = gate::Lanes::default();
+    let mut lanes = gate::Lanes::new(limit);
     let router = routes::router(requests_per_second, &mut lanes);
     let secure = async {
         let Some((listener, tls)) = tls else { return };
@@ -155,10 +167,18 @@ struct App {
     messages: Turns,
     key_changes: Turns,
     system: Turns,
-    array_elements: Semaphore,
+    archived: Turns,
+    parsing: Turns,
+    intake: Room,
+    array_elements: Room,
 }
 
 impl App {
+    /// The turns in which to read the block at `height`. A read that may wait for the archive takes none of the `usual`.
+    fn turns_for<'a>(&'a self, usual: &'a Turns, history: &History, height: Height) -> &'a Turns {
+        if history.first().is_some_and(|first| first <= height) { usual } else { &self.archived }
+    }
+
     /// The latest state, if the node serves and has reached `min_height`.
     fn state_from(&self, min_height: Height) -> Result<State, Refusal> {
         let state = self.node.serving()?;

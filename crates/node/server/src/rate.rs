@@ -1,9 +1,10 @@
 //! Bounds the requests that one client address makes in a second.
 
+use crate::shares::client;
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr},
+    net::IpAddr,
     num::NonZeroU32,
     time::{Duration, Instant},
 };
@@ -29,14 +30,6 @@ impl Rate {
         let count = counts.entry(client(address)).or_default();
         *count = count.saturating_add(1);
         *count <= self.limit.get()
-    }
-}
-
-/// One IPv6 client has a whole /64.
-fn client(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
     }
 }
 

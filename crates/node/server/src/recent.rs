@@ -28,7 +28,7 @@ pub async fn follow(app: &App) {
             let sample = app.system.read(&app.node, move || Sample::of(&state)).await;
             app.recent.pace.note(sample.unwrap_or_default());
         }
-        if let Ok(history) = app.node.history() {
+        if let Ok(history) = app.node.history().map(|it| it.without_archive()) {
             let unseen = next.max(tip.saturating_sub(KEPT_BLOCKS))..=tip;
             let headers = app.system.read(&app.node, move || {
                 unseen.map(|height| history.header(height)).collect::<Result<Vec<_>, _>>()

@@ -1,6 +1,6 @@
 //! Lets a few requests at a time use the blocking threads, which the chain's own work needs too.
 
-use crate::refusal::Refusal;
+use crate::{panics, refusal::Refusal, shares::Queues};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
@@ -8,7 +8,7 @@ use std::{
 };
 use stepwise_node::{Failure, Node};
 use stepwise_types::api::{Cause, Problem};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A read that takes longer than this is slow, and reads then count as slow for this many times its length. So slow
 /// reads take at most a tenth of the time of the threads that serve connections.
@@ -18,13 +18,23 @@ const SLOW_FACTOR: u32 = 10;
 /// A fair queue for one kind of work. Its lane bounds its length.
 pub struct Turns {
     free: Arc<Semaphore>,
+    callers: Queues,
     /// Until when reads count as slow.
     slow_until: Arc<Mutex<Instant>>,
 }
 
 impl Turns {
     pub fn new(at_once: usize) -> Self {
-        Self { free: Semaphore::new(at_once).into(), slow_until: Mutex::new(Instant::now()).into() }
+        Self {
+            callers: Queues::new(at_once),
+            free: Semaphore::new(at_once).into(),
+            slow_until: Mutex::new(Instant::now()).into(),
+        }
+    }
+
+    /// A caller has no more places in the common queue than there are turns.
+    async fn turn(&self) -> [OwnedSemaphorePermit; 2] {
+        [self.callers.wait().await, self.free.clone().acquire_owned().await.expect("it is never closed")]
     }
 
     /// Waits for a turn. Blocking work runs on if its client hangs up, so it keeps the turn until it ends.
@@ -32,7 +42,7 @@ impl Turns {
         &self,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, Refusal> {
-        let turn = self.free.clone().acquire_owned().await;
+        let turn = self.turn().await;
         let task = tokio::spawn(async move {
             let _turn = turn;
             work.await
@@ -71,11 +81,12 @@ impl Turns {
         if is_quick { Ok(timed()) } else { self.blocking(timed).await }
     }
 
-    async fn blocking<T: Send + 'static>(
+    /// Runs `work` on a blocking thread.
+    pub async fn blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Refusal> {
-        let turn = self.free.clone().acquire_owned().await;
+        let (turn, work) = (self.turn().await, panics::as_here(work));
         let task = tokio::task::spawn_blocking(move || {
             let _turn = turn;
             work()
@@ -85,6 +96,9 @@ impl Turns {
 }
 
 fn interrupted(error: tokio::task::JoinError) -> Refusal {
+    if error.is_panic() {
+        return panics::refusal();
+    }
     Problem::new(Cause::Halted, format!("the request was interrupted: {error}")).into()
 }
 

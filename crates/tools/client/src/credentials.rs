@@ -6,6 +6,7 @@ use reqwest::{Certificate, ClientBuilder, Identity};
 use std::{
     env, fs, io,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 /// For the authority, the certificate and its key: the variable that names the file, and its name in a home.
@@ -22,6 +23,9 @@ const MAX_FILE_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct Certificates([Option<PathBuf>; 3]);
 
+/// When each of the files was last written, and its length.
+pub type Stamps = [Option<(SystemTime, u64)>; 3];
+
 impl Certificates {
     /// Those that the environment names.
     pub fn from_env() -> Self {
@@ -32,6 +36,14 @@ impl Certificates {
     pub fn of_home(home: &Path) -> Self {
         let kept = |name| Some(home.join(FOLDER).join(name)).filter(|path| path.exists());
         Self(FILES.map(|(variable, name)| named_by(variable).or_else(|| kept(name))))
+    }
+
+    /// What changes when one of them is renewed.
+    pub fn stamps(&self) -> Stamps {
+        self.0.each_ref().map(|path| {
+            let file = fs::metadata(path.as_ref()?).ok()?;
+            Some((file.modified().ok()?, file.len()))
+        })
     }
 
     /// Copies them into a home.

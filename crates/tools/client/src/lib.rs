@@ -28,7 +28,7 @@ mod statements;
 mod witnesses;
 
 pub use client::{Client, without_login};
-pub use credentials::Certificates;
+pub use credentials::{Certificates, Stamps};
 pub use error::Error;
 pub use genesis::served_genesis;
 pub use nodes::Nodes;

@@ -4,7 +4,7 @@ use crate::{log, restart, upstream::Http, witness};
 use anyhow::Context;
 use sd_notify::NotifyState;
 use std::{io, mem::ManuallyDrop, net::SocketAddr, process, sync::Arc, thread, time::Duration};
-use stepwise_client::{Certificates, Client};
+use stepwise_client::Certificates;
 use stepwise_consensus::Network;
 use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
@@ -140,9 +140,7 @@ async fn role(host: &Host, home: &Home, custody: Option<Arc<Custody>>) -> anyhow
     let config = home.config();
     let Some((keys, custody)) = home.keys().cloned().zip(custody) else {
         let certificates = Certificates::of_home(home.dir());
-        let connect = |url: &String| {
-            Ok(Arc::new(Http(Client::with_certificates(url, &certificates)?)) as Arc<dyn Upstream>)
-        };
+        let connect = |url: &String| Ok(Arc::new(Http::new(url, &certificates)?) as Arc<dyn Upstream>);
         return Ok(Role::Follower(config.upstream.iter().map(connect).collect::<anyhow::Result<_>>()?));
     };
     let (network, links) = Network::start_at(

@@ -54,6 +54,9 @@ pub fn on_panic(home: &Home) {
                 "the trial of the pending upgrade failed, so this node objects to it ({panic})"
             );
         }
+        if stepwise_server::survives_panic() {
+            return tracing::error!("refused a request that met a bug ({panic})");
+        }
         let file = panic.location().map_or("", |location| location.file());
         if is_consensus(file) {
             let is_full = OsDisk::new(&folder).free_bytes().is_ok_and(|free| free < MIN_FREE_BYTES);

@@ -59,6 +59,7 @@ causes! {
     AnswerLost, "answer-lost", 503, "The request may have been taken, and the node cannot confirm it";
     Archive, "archive", 503, "The node cannot read that block from its archive";
     Inconsistent, "inconsistent", 503, "The node met a bug in this request, and has logged it";
+    Certificates, "certificates", 503, "The node cannot check certificates";
     Syncing, "syncing", 503, "The node is catching up";
     Stale, "stale", 503, "The node has not seen a recent block";
     Halted, "halted", 503, "The node has stopped for safety";
@@ -88,8 +89,9 @@ impl Problem {
     /// A problem with this cause. A long detail is cut, since it may quote the request.
     pub fn new(cause: Cause, detail: impl fmt::Display) -> Self {
         let (kind, status, title) = cause.describe();
-        let mut detail = detail.to_string();
-        detail.truncate(detail.floor_char_boundary(500));
+        // A copy, since a string that is cut keeps all its memory.
+        let whole = detail.to_string();
+        let detail = whole[..whole.floor_char_boundary(500)].to_owned();
         let retry_after = matches!(status, 429 | 503).then_some(1);
         Self { kind: kind.to_owned(), title: title.to_owned(), status, detail, retry_after, node: None }
     }
@@ -117,3 +119,13 @@ impl fmt::Display for Problem {
 }
 
 impl std::error::Error for Problem {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_detail_that_is_cut_frees_the_rest() {
+        assert!(Problem::new(Cause::Malformed, "x".repeat(1 << 20)).detail.capacity() < 1000);
+    }
+}

@@ -227,6 +227,11 @@ impl History {
         self.0.chain_id.get_or_init(|| genesis.chain_id());
     }
 
+    /// A handle that reads only the node's own disks, and so never waits for a bucket.
+    pub fn without_archive(&self) -> Self {
+        Self(self.0.clone(), None)
+    }
+
     /// A handle that looks in `archive` for what has been pruned. Whatever goes wrong there is an [`Error::Retry`].
     pub(crate) fn backed_by(&self, archive: HistoryArchive, epochs: Epochs) -> Self {
         Self(self.0.clone(), Some((archive, epochs)))

@@ -11,7 +11,7 @@ mod token;
 
 pub use own::Sent;
 pub use public::{public_problem, public_status};
-pub use tls::{Peer, Tls};
+pub use tls::{Bar, Peer, Tls};
 pub use token::Token;
 
 use axum::http::Method;
@@ -38,7 +38,7 @@ pub enum Viewer {
     /// Somebody on the plain listener without its token.
     Stranger,
     /// Somebody whose certificate does not count, for this reason.
-    Barred(&'static str),
+    Barred(Bar),
     /// Somebody whose certificate holds, but gives no single role.
     Unnamed,
     /// Sees the metrics, and no account.
@@ -108,7 +108,7 @@ impl Viewer {
     /// Refuses a route that is for others.
     pub fn belongs_to(self, audience: Audience) -> Result<(), Problem> {
         match (self, audience) {
-            (Self::Barred(reason), _) => Err(Problem::new(Cause::Forbidden, reason)),
+            (Self::Barred(reason), _) => Err(reason.problem()),
             (Self::Operator, _)
             | (Self::Stranger, Audience::Strangers)
             | (_, Audience::Anybody)

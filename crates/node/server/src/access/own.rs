@@ -66,8 +66,9 @@ impl App {
             None => false,
             Some(height) => {
                 let history = self.node.history()?;
-                let own =
-                    self.blocks.read(&self.node, move || Sent::receipts(&history, height, Some(member)));
+                let own = self
+                    .turns_for(&self.blocks, &history, height)
+                    .read(&self.node, move || Sent::receipts(&history, height, Some(member)));
                 own.await?.iter().flatten().any(|receipt| receipt.id == id)
             }
         };

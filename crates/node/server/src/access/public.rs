@@ -8,7 +8,8 @@ use stepwise_types::api::{
 };
 
 /// Of the errors on the node's side, these speak only of the request.
-const ABOUT_THE_REQUEST: [Cause; 7] = [
+const ABOUT_THE_REQUEST: [Cause; 8] = [
+    Cause::Certificates,
     Cause::NotYet,
     Cause::Parked,
     Cause::Converting,

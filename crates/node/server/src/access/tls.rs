@@ -19,6 +19,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
+use stepwise_types::api::{Cause, Problem};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::watch,
@@ -69,12 +70,35 @@ pub struct Peer {
     judged: Mutex<Option<(Arc<Files>, Viewer)>>,
 }
 
+/// Why a certificate does not count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bar {
+    Invalid,
+    Withdrawn,
+    UnreadableList,
+}
+
+impl Bar {
+    pub fn problem(self) -> Problem {
+        match self {
+            Self::Invalid => {
+                Problem::new(Cause::Forbidden, "it has expired, or its authority is no longer trusted")
+            }
+            Self::Withdrawn => Problem::new(Cause::Forbidden, "it has been withdrawn"),
+            // The fault is this node's, so the client should try another.
+            Self::UnreadableList => {
+                Problem::new(Cause::Certificates, "the node cannot read which certificates are withdrawn")
+            }
+        }
+    }
+}
+
 impl Tls {
-    /// Reads the folder.
+    /// Reads the folder. A list that cannot be read bars all certificates, as it does later, and stops no vote.
     pub fn open(folder: PathBuf) -> io::Result<Arc<Self>> {
         let files = Files {
             keys: read_keys(&folder)?,
-            withdrawn: Some(read_withdrawn(&folder)?.unwrap_or_default()),
+            withdrawn: read_withdrawn(&folder).ok().map(Option::unwrap_or_default),
         };
         Ok(Arc::new(Self { folder, current: watch::Sender::new(files.into()) }))
     }
@@ -123,7 +147,7 @@ impl Tls {
 
 impl Peer {
     /// Waits until its certificate no longer counts, and gives the reason.
-    pub async fn barred(&self) -> &'static str {
+    pub async fn barred(&self) -> Bar {
         let mut reloads = self.tls.current.subscribe();
         loop {
             if let Viewer::Barred(reason) = self.viewer() {
@@ -143,16 +167,14 @@ impl Peer {
 }
 
 impl Files {
-    fn judge(&self, chain: &[CertificateDer<'_>]) -> Result<Viewer, &'static str> {
-        const INVALID: &str = "it has expired, or its authority is no longer trusted";
-        let withdrawn =
-            self.withdrawn.as_ref().ok_or("the node cannot read which certificates are withdrawn")?;
-        let (own, issuers) = chain.split_first().ok_or(INVALID)?;
-        self.keys.verifier.verify_client_cert(own, issuers, UnixTime::now()).map_err(|_| INVALID)?;
+    fn judge(&self, chain: &[CertificateDer<'_>]) -> Result<Viewer, Bar> {
+        let withdrawn = self.withdrawn.as_ref().ok_or(Bar::UnreadableList)?;
+        let (own, issuers) = chain.split_first().ok_or(Bar::Invalid)?;
+        self.keys.verifier.verify_client_cert(own, issuers, UnixTime::now()).map_err(|_| Bar::Invalid)?;
         if chain.iter().any(|it| public_key(it).is_ok_and(|key| withdrawn.contains(&key))) {
-            return Err("it has been withdrawn");
+            return Err(Bar::Withdrawn);
         }
-        let own = EndEntityCert::try_from(own).map_err(|_| INVALID)?;
+        let own = EndEntityCert::try_from(own).map_err(|_| Bar::Invalid)?;
         Ok(named(own.valid_uri_names()).unwrap_or(Viewer::Unnamed))
     }
 }
@@ -207,6 +229,8 @@ fn whole_entries(text: &str) -> Option<usize> {
             (false, "-----BEGIN CERTIFICATE-----") => is_inside = true,
             (true, "-----END CERTIFICATE-----") => (count, is_inside) = (count + 1, false),
             (true, _) if is_encoded => {}
+            (false, _) if line.starts_with('#') && !line.contains("CERTIFICATE-") && !line.contains('\0') => {
+            }
             (false, _)
                 if !(is_encoded && line.len() >= PEM_LINE
                     || line.contains("----")

@@ -46,7 +46,7 @@ pub async fn block(
         app.node.stored().await;
     }
     let work = app.node.work(height).map(views::work);
-    let summary = app.blocks.read(&app.node, move || {
+    let summary = app.turns_for(&app.blocks, &history, height).read(&app.node, move || {
         let (Some(header), Some(receipts)) = (history.header(height)?, history.receipts(height)?) else {
             return Ok(None);
         };
@@ -78,8 +78,9 @@ pub async fn results(
         let results = list.into_iter().map(|it| TransactionStatus::ran(it.id, height, it.outcome));
         Json(BlockResults { height, results: results.collect(), postings, stale, member }).into_response()
     };
+    let turns = app.turns_for(&app.blocks, &history, height);
     let read = move || Sent::receipts(&history, height, member).map(|receipts| receipts.map(answer));
-    app.blocks.read(&app.node, read).await?.ok_or_else(|| pruned(height))
+    turns.read(&app.node, read).await?.ok_or_else(|| pruned(height))
 }
 
 /// Fetch verifiable blocks and state, as a peer does

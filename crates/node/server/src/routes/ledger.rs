@@ -7,6 +7,7 @@ use crate::{
     extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
     openapi::Query,
+    panics,
     refusal::Refusal,
     views,
 };
@@ -23,7 +24,11 @@ use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
     api::{Accepted, Answer, Cause, Problem, Submitted, TransactionStatus, Unsigned},
+    limits::MAX_CALL_BYTES,
 };
+
+/// The least that a submission counts as, since the node also bounds the number of those that wait.
+const REQUEST_BYTES: usize = 3 << 10;
 
 /// The two forms of a submission, for the document.
 #[derive(Deserialize, utoipa::ToSchema)]
@@ -54,15 +59,13 @@ pub async fn submit(
     body: Bytes,
 ) -> Result<Response, Refusal> {
     if !body.trim_ascii_start().starts_with(b"[") {
-        let id = submit_all(&app, viewer, vec![Ok(extract::transaction(&body)?)]).await.remove(0)?;
+        let transaction = parse(&app, body, extract::transaction).await?;
+        let id = submit_all(&app, viewer, vec![Ok(transaction)]).await.remove(0)?;
         return Ok((StatusCode::ACCEPTED, Json(Submissions::One(Accepted { id }))).into_response());
     }
     app.node.serving()?;
-    let elements = extract::transactions(&body)?;
-    let _room = app
-        .array_elements
-        .try_acquire_many(elements.len() as u32)
-        .map_err(|_| lanes::busy("array elements"))?;
+    let elements = parse(&app, body, extract::transactions).await?;
+    let _room = app.array_elements.take(elements.len()).ok_or_else(|| lanes::busy("array elements"))?;
     let results = submit_all(&app, viewer, elements).await;
     let retry_after = results.iter().filter_map(|result| result.as_ref().err()?.retry_after).max();
     let answers = results
@@ -70,6 +73,19 @@ pub async fn submit(
         .map(|it| it.map_or_else(Submitted::Refused, |id| Submitted::Accepted(Accepted { id })));
     let headers = AppendHeaders(retry_after.map(|seconds| (header::RETRY_AFTER, seconds)));
     Ok((StatusCode::ACCEPTED, headers, Json(Submissions::Many(answers.collect()))).into_response())
+}
+
+/// Reads a body, on another thread if that could stall the one that serves.
+async fn parse<T: Send + 'static>(
+    app: &App,
+    body: Bytes,
+    read: fn(&[u8]) -> Result<T, Problem>,
+) -> Result<T, Refusal> {
+    Ok(if body.len() <= MAX_CALL_BYTES {
+        read(&body)
+    } else {
+        app.parsing.blocking(move || read(&body)).await?
+    }?)
 }
 
 /// Gives one result for each element, in order.
@@ -88,7 +104,7 @@ async fn submit_all(
         Ok(())
     };
     let slots: Vec<_> = elements.into_iter().map(|element| element.and_then(&mut take)).collect();
-    let mut verdicts = app.node.submit(transactions).await.into_iter();
+    let mut verdicts = hand_in(app, viewer, transactions).await.into_iter();
     let mut next = || verdicts.next().expect("one for each").map_err(|refused| Refusal::from(refused).0);
     let answers = Vec::from_iter(slots.into_iter().map(|slot| slot.and_then(|()| next())));
     app.payments.note(&answers);
@@ -96,6 +112,21 @@ async fn submit_all(
         Viewer::Operator => answers,
         _ => answers.into_iter().map(|answer| answer.map_err(public_problem)).collect(),
     }
+}
+
+/// Gives transactions to the pool. A member's take room until they are judged, even if it hangs up.
+async fn hand_in(app: &App, viewer: Viewer, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
+    if viewer == Viewer::Operator {
+        return panics::fatal(app.node.submit(transactions)).await;
+    }
+    let (node, count) = (app.node.clone(), transactions.len());
+    let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().max(REQUEST_BYTES);
+    let Some(room) = app.intake.take(bytes) else { return vec![Err(Refused::Full); count] };
+    let verdicts = tokio::spawn(async move {
+        let _room = room;
+        node.submit(transactions).await
+    });
+    verdicts.await.unwrap_or_else(|_| vec![Err(Refused::Unconfirmed); count])
 }
 
 /// Check a transaction before its signature leaves the sender

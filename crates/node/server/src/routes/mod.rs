@@ -125,7 +125,7 @@ mod tests {
     #[test]
     fn the_openapi_document_in_the_repository_is_current() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/openapi.json");
-        let document = openapi::finish(routes(NonZeroU32::MIN, &mut Lanes::default()).into_openapi()) + "\n";
+        let document = openapi::finish(routes(NonZeroU32::MIN, &mut Lanes::new(0)).into_openapi()) + "\n";
         if std::env::var_os("UPDATE_OPENAPI").is_some() {
             std::fs::write(path, &document).unwrap();
         }

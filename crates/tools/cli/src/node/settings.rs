@@ -25,7 +25,13 @@ pub struct Settings {
     #[arg(long, env = "STEPWISE_ADDRESS", value_name = "HOST:PORT")]
     address: Option<String>,
     /// The nodes that a follower reads from and relays to
-    #[arg(long, env = "STEPWISE_UPSTREAM", value_delimiter = ',', value_name = "URL")]
+    #[arg(
+        long,
+        env = "STEPWISE_UPSTREAM",
+        hide_env_values = true,
+        value_delimiter = ',',
+        value_name = "URL"
+    )]
     upstream: Option<Vec<String>>,
     /// Keep the state before each migration, and its blocks, on a follower
     #[arg(long, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]

@@ -98,6 +98,7 @@ pub async fn feed(
     // Block 0 ran nothing.
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
     let (subject, shared) = (Subject { account, owner, reader: viewer.member() }, app.clone());
+    let turns = app.turns_for(&app.feed, &history, from.height);
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
         let page = match Filter::new(subject, state, cache)? {
@@ -119,7 +120,7 @@ pub async fn feed(
             json
         }))
     };
-    Ok(([(header::CONTENT_TYPE, "application/json")], app.feed.read(&app.node, read).await??))
+    Ok(([(header::CONTENT_TYPE, "application/json")], turns.read(&app.node, read).await??))
 }
 
 /// What a chain's pages say before any loss. A successor that was founded before protocol 3 has given out no marks.
