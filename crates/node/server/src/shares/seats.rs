@@ -11,6 +11,9 @@ use tokio::sync::oneshot;
 /// There is one spare seat for so many ordinary ones.
 const ORDINARY_PER_SPARE: usize = 16;
 
+/// A busy connection takes about 130 kB, so one member has no more than this even while seats are free.
+const MEMBER_SEATS: usize = 2048;
+
 pub struct Seats(Arc<Mutex<Table>>);
 
 #[derive(Default)]
@@ -73,7 +76,8 @@ impl Seat {
         }
         let Table { ordinary, strangers, known, .. } = &mut *self.table.lock();
         let wanted = known.callers.get(&caller).map_or(0, BTreeMap::len) + 1;
-        if known.count >= *ordinary && !known.push_out_above(wanted) {
+        let is_greedy = matches!(caller, Caller::Member(_) | Caller::Monitor) && wanted > MEMBER_SEATS;
+        if is_greedy || known.count >= *ordinary && !known.push_out_above(wanted) {
             return false;
         }
         let Some(stay) = strangers.remove(*own, self.number) else { return false };
@@ -131,6 +135,14 @@ mod tests {
         let (mut seats, [quiet, loud]) = (Seats::new(3), [1, 2].map(|host| IpAddr::from([192, 0, 2, host])));
         let mut seated = [quiet, loud, loud, loud, loud, loud].map(|address| seats.admit(address));
         assert_eq!(closed(&mut seated), [1, 2]);
+    }
+
+    #[test]
+    fn a_member_has_a_bound_even_while_seats_are_free() {
+        let mut seats = Seats::new(2 * MEMBER_SEATS);
+        let seated = Vec::from_iter((0..=MEMBER_SEATS).map(|_| seats.admit([192, 0, 2, 1].into())));
+        let staying = seated.iter().filter(|(seat, _)| seat.claim(Caller::Member(PublicKey([1; 32]))));
+        assert_eq!(staying.count(), MEMBER_SEATS);
     }
 
     #[test]
