@@ -430,6 +430,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [k14-roster-without-bound.md](bugs/governance/k14-roster-without-bound.md) | A roster could outgrow the store's records |
+| [open-rows-of-upgrades.md](bugs/governance/open-rows-of-upgrades.md) | Known faults of upgrades that have no fix |
 | [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
 | [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
 | [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
