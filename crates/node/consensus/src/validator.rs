@@ -195,6 +195,9 @@ impl Network {
 
     /// What the vote record and the mark say, for a validator that cannot join the term. It has none of the blocks.
     pub async fn recorded_votes(&self, committee: &Committee) -> Option<Votes> {
+        if let Some(claim) = self.keeper().update(|signer| signer.reach(committee)) {
+            self.keeper().until(|signer| signer.has_stored(claim) || signer.trouble().is_some()).await;
+        }
         let record = self.store.open(committee.term().number()).await?;
         let mut certificates = Certificates::new(committee.members().len());
         self.store.read(&record, &mut certificates).await;

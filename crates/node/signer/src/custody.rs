@@ -99,6 +99,16 @@ impl Custody {
         Some(Write { expected: self.held.clone(), new, revision: self.revision })
     }
 
+    /// The mark that the witness holds, if this process has neither claimed it nor a reason to change it.
+    pub fn untouched(&self) -> Option<&Mark> {
+        self.held.as_ref().filter(|_| self.phase != Phase::Claimed && self.held == self.wanted)
+    }
+
+    /// Drops the writes that would only claim that mark.
+    pub fn leave_alone(&mut self) {
+        self.stored = self.revision;
+    }
+
     pub fn written(&mut self, write: Write) {
         assert!(self.trouble != Some(Trouble::Superseded) && write.revision > self.stored);
         if let Some(Mark { past: Past::In(old), number, .. }) = &self.held

@@ -96,6 +96,16 @@ impl Seating {
         }
     }
 
+    /// Peers keep one connection for each key, so a home whose branch was given up must leave that to its successor.
+    pub async fn hang_up_once_abandoned(&self, network: &Network) -> Infallible {
+        self.life.halted().await;
+        while !self.life.status().halt().is_some_and(|halt| halt.is_given_up()) {
+            self.env.host.sleep(self.env.tick()).await;
+        }
+        network.connect(&Default::default()).expect("no peer is malformed");
+        std::future::pending().await
+    }
+
     async fn join(&self, network: &Network, data: &Data, tenure: &Tenure) -> Result<()> {
         let (committee, epoch) = (&tenure.committee, tenure.epoch.number);
         // The wait ends with the old term, and the new one has yet to show how far the chain got.

@@ -87,6 +87,7 @@ async fn run_validator(parts: &Parts, validator: &Validator) -> Halt {
     together!(
         parts.runner.live(Ok(peers.clone()), seek, work),
         parts.roster.keep_moves(network),
+        parts.seating.hang_up_once_abandoned(network),
         parts.keeper.keep(None),
         exchange.serve(|request| {
             parts.leave.overhear(&request);

@@ -40,6 +40,8 @@ pub struct Signer {
     is_current: bool,
     unreleased: Option<String>,
     defers_word: bool,
+    /// The latest term that the node has named.
+    known: Option<Committee>,
     sitting: Option<Sitting>,
 }
 
@@ -90,8 +92,8 @@ impl Signer {
     /// A signer that has yet to read its witness.
     pub fn new(keys: Keys, chain_id: Hash) -> Self {
         let (identity, custody, joins) = (keys.identity.public(), Custody::default(), Joins::default());
-        let (is_current, unreleased, defers_word, sitting) = Default::default();
-        Self { keys, identity, chain_id, custody, joins, is_current, unreleased, defers_word, sitting }
+        let (is_current, unreleased, defers_word, known, sitting) = Default::default();
+        Self { keys, identity, chain_id, custody, joins, is_current, unreleased, defers_word, known, sitting }
     }
 
     /// Notes what the witness holds.
@@ -114,7 +116,23 @@ impl Signer {
 
     /// The write that the witness is to make next. No earlier one may have had the `token`.
     pub fn next_write(&mut self, token: impl FnOnce() -> [u8; 16]) -> Option<Write> {
+        if self.finds_foreign_mark() {
+            self.custody.leave_alone();
+        }
         self.custody.next_write(|mark| Mark { token: token(), joins: self.joins.clone(), ..mark })
+    }
+
+    /// Whether the mark is of a branch that this home does not know. To claim it would only stop the home that does.
+    fn finds_foreign_mark(&self) -> bool {
+        let Some(Mark { past: Past::In(place), .. }) = self.custody.untouched() else { return false };
+        place.branch.is_some() && !self.known.as_ref().is_some_and(|known| known.descends_from(place.branch))
+    }
+
+    /// Notes that the node has reached a term. If the mark is only now claimed, it gives the revision of that write.
+    pub fn reach(&mut self, committee: &Committee) -> Option<u64> {
+        let was_foreign = self.finds_foreign_mark();
+        self.known = Some(committee.clone());
+        (was_foreign && !self.finds_foreign_mark()).then(|| self.touch())
     }
 
     /// Notes that the witness has made a write.
@@ -195,6 +213,7 @@ impl Signer {
     /// Prepares a key that has no seat in `committee` for the epoch after block `last`, and says whether its witness
     /// holds a mark for that. `is_open` means that a quorum has told this run that the block is not notarized.
     pub fn stand_by(&mut self, committee: &Committee, last: Height, is_open: bool, now_ms: u64) -> bool {
+        self.reach(committee);
         let holds = |place: Option<Place>| place.is_some_and(|place| place.horizon < last);
         if is_open && self.custody.is_usable() {
             self.is_current = true;
@@ -210,6 +229,7 @@ impl Signer {
     /// Enters a term, and leaves any other. `is_named` means that its recovery names this process.
     pub fn enter(&mut self, committee: &Committee, mut recorded: Recorded, is_named: bool) {
         assert!(committee.has(&self.identity) && recorded.term == committee.term().number());
+        self.reach(committee);
         let joins = std::mem::take(&mut recorded.joins);
         joins.0.into_iter().for_each(|(validator, join)| self.raise(validator, join));
         let has_place = self.place_of(self.custody.wanted(), committee).is_some();

@@ -303,11 +303,24 @@ fn certificates_that_a_home_only_heard_do_not_cover_a_vote_to_finalize_that_a_pe
 }
 
 #[test]
-#[should_panic(expected = "known issue: an old home takes its successor's mark")]
-fn known_issue_an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know() {
+fn an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know() {
     let mut old = Signer::new(keys(0), founders().chain_id());
     old.found(mark(&branch_after(&founders(), 1), 5, 4));
     old.enter(&founders(), Recorded::default(), false);
     old.review(&SIGHT, 0);
-    assert!(old.next_write(|| [9; 16]).is_none(), "known issue: an old home takes its successor's mark");
+    assert!(old.next_write(|| [9; 16]).is_none(), "an old home takes its successor's mark");
+    assert!(old.reach(&branch_after(&founders(), 1)).is_some() && old.next_write(|| [9; 16]).is_some());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a replaced process brings back its old mark")]
+fn known_issue_a_process_that_was_replaced_while_cut_off_does_not_refill_a_rebooted_witness() {
+    let mut old = Signer::new(keys(0), founders().chain_id());
+    old.found(mark(&founders(), 5, 4));
+    let claim = old.next_write(|| [1; 16]).unwrap();
+    old.written(claim);
+    // Its successor votes meanwhile, and then the witness reboots.
+    old.unreachable("it is cut off".into());
+    old.found(None);
+    assert!(old.next_write(|| [2; 16]).is_none(), "known issue: a replaced process brings back its old mark");
 }
