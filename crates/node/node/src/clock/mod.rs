@@ -15,7 +15,7 @@ use stepwise_consensus::{Committee, Link};
 use stepwise_host::ClockMemory;
 use stepwise_lifecycle::Anchor;
 use stepwise_producer::pace::Update;
-use stepwise_types::{Header, PublicKey, faults};
+use stepwise_types::{Header, PublicKey, faults, lag::stale_after};
 
 /// A steady clock that has jumped by this much is shown again at once.
 const JUMP_MS: u64 = 100;
@@ -64,6 +64,11 @@ impl Clock {
     pub fn trouble(&self) -> Option<Trouble> {
         let wait = self.wait.lock().filter(|(_, until)| self.env.host.elapsed() < *until);
         let latest = self.life.anchor();
+        if self.env.identity.is_none() {
+            let latest = latest.filter(|_| self.life.serving().is_ok())?;
+            let (chain, age) = (latest.at(self.env.host.elapsed()), stale_after(self.env.block_time()));
+            return Trouble::of_follower(self.dials().wall, chain, age);
+        }
         wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
     }
 

@@ -161,10 +161,6 @@ impl Reading {
     /// What is wrong with this machine's `wall` clock, with the steady clocks or with the parent's stamp.
     pub fn trouble(&self, wall: u64) -> Option<Trouble> {
         let (reached, unpassed) = self.agreed?;
-        let gap = |later: u64, earlier: u64| {
-            let gap_ms = later.saturating_sub(earlier);
-            (gap_ms > NOTICED_MS).then_some(Duration::from_secs(gap_ms / 1000))
-        };
         (gap(wall, unpassed).map(Trouble::Ahead))
             .or(gap(reached, wall).map(Trouble::Behind))
             .or(gap(unpassed, reached).map(Trouble::Split))
@@ -200,6 +196,22 @@ pub enum Trouble {
     StampsAhead(Duration),
     #[error("its vote on block {height} waits, since the stamp is {} {} its clock", humantime::format_duration(*.gap), .side)]
     Waits { height: u64, gap: Duration, side: &'static str },
+    #[error("this machine's clock and the blocks' stamps are {} apart", humantime::format_duration(*.0))]
+    Apart(Duration),
+}
+
+impl Trouble {
+    /// A follower hears no clocks, so it goes by the `chain`'s time, which it may have heard `late`.
+    pub fn of_follower(wall: u64, chain: u64, late: Duration) -> Option<Self> {
+        let ahead = gap(wall, chain).filter(|ahead| *ahead > late + Duration::from_millis(NOTICED_MS));
+        ahead.or(gap(chain, wall)).map(Self::Apart)
+    }
+}
+
+/// The time between the two, if it is worth a notice.
+fn gap(later: u64, earlier: u64) -> Option<Duration> {
+    let gap_ms = later.saturating_sub(earlier);
+    (gap_ms > NOTICED_MS).then_some(Duration::from_secs(gap_ms / 1000))
 }
 
 #[cfg(test)]
@@ -209,6 +221,14 @@ mod tests {
     const NOW: u64 = 1_800_000_000_000;
     const HOUR: i64 = 3_600_000;
     const BLOCK: u64 = 6000;
+
+    #[test]
+    fn a_follower_notices_a_clock_that_differs_from_the_stamps_but_not_a_late_block() {
+        let trouble =
+            |offset| Trouble::of_follower(NOW.saturating_add_signed(offset), NOW, Duration::from_secs(18));
+        let hour = Some(Trouble::Apart(Duration::from_secs(3600)));
+        assert_eq!([HOUR, -HOUR, 20_000, -4000].map(trouble), [hour, hour, None, None]);
+    }
 
     /// One of four validators, a block time after its parent. The first offset is its own clock's.
     fn reading(parent_offset: i64, offsets: &[i64]) -> Reading {
