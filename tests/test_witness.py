@@ -331,3 +331,16 @@ def test_all_resume_although_their_stored_join_numbers_are_damaged(devnet):
         file.write_bytes(content)
     devnet.run("devnet", "up", "--dir=net")
     devnet.status_when("more blocks", lambda status: status["height"] > height + 5)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_home_that_was_left_behind_cannot_release_its_successors_mark(devnet, machines):
+    goes_on(devnet.apis)
+    home = devnet.homes[3]
+    machines.cut_power(home)
+    left_behind = shutil.copytree(home, machines.folder / "left-behind")
+    machines.start(home)
+    goes_on(devnet.apis, goes_on(devnet.apis))
+    refused = machines.node("release", left_behind)
+    assert refused.returncode == 1 and "a later home's" in refused.stdout + refused.stderr
+    assert "its mark" in machines.check(home, "witness")["detail"]

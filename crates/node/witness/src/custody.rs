@@ -206,25 +206,21 @@ impl Custody {
     pub async fn release(&self) -> Result<String, WitnessError> {
         let mut state = self.state.lock().await;
         let trail = state.trail.clone().ok_or_else(|| unusable("this home has never had a mark"))?;
-        match &trail.holder {
+        // A word that waits would make a new mark at the next start.
+        self.latest.erase().and_then(|()| self.released.erase()).map_err(unusable)?;
+        let is_own = |mark: &Mark| bounds_votes(Some(mark)) && mark.number >= trail.number;
+        let erased = match &trail.holder {
             Holder::Node { url, key } => {
-                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take_if(|_| true).await?;
+                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take_if(is_own).await?
             }
-            holder if *holder == Holder::this_machine(self.memory().user()) => {
-                if self
-                    .local
-                    .take_if(|mark| bounds_votes(Some(mark)) && mark.number >= trail.number)?
-                    .is_none()
-                {
-                    return Err(self.nothing_to_release(&trail));
-                }
-            }
+            holder if *holder == Holder::this_machine(self.memory().user()) => self.local.take_if(is_own)?,
             _ => {
                 return Err(unusable(
                     "this home last voted on another machine, or as another user: release it there",
                 ));
             }
-        }
+        };
+        erased.ok_or_else(|| self.nothing_to_release(&trail))?;
         Ok(state.trail.insert(trail.release(&self.home)?).receipt())
     }
 
@@ -233,6 +229,13 @@ impl Custody {
             return unusable(format_args!(
                 "this home was released before, with the receipt {}",
                 trail.receipt()
+            ));
+        }
+        if let Holder::Node { url, .. } = &trail.holder {
+            return unusable(format_args!(
+                "nothing was erased, since {} does not hold this home's mark. If it has rebooted, the mark is gone, so \
+                 give the next home --last-witness-is-gone",
+                stepwise_client::without_login(url)
             ));
         }
         unusable(format_args!(

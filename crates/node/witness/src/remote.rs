@@ -56,7 +56,7 @@ impl Remote {
     }
 
     /// Erases the mark, and gives it. The write is not repeated, so of several callers only one gets it.
-    pub async fn take_if(&mut self, is_wanted: fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
+    pub async fn take_if(&mut self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
         let Some(held) = self.read().await?.filter(is_wanted) else { return Ok(None) };
         match self.ask(Some(Swap::new(Some(&held), Some(&tombstone())))).await? {
             Outcome::Swapped => Ok(Some(held)),

@@ -452,3 +452,81 @@ fn marks_messages_and_files_keep_their_format() {
         assert_eq!(serde_json::to_value(trail::Trail::read(home.path()).unwrap()).unwrap(), trail);
     }
 }
+
+#[tokio::test]
+async fn a_release_at_a_remote_witness_fails_unless_it_erases_a_mark() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
+    advance(&machine.run(&home), 1).await;
+    let copy = machine.run(&home);
+    machine.run(&home).release().await.unwrap();
+    assert!(copy.release().await.unwrap_err().to_string().contains("nothing was erased"));
+}
+
+/// A home that has voted, and its machine after a reboot, where a word waits for it.
+async fn vouched_while_stopped(maker: &Machine) -> (Home, Machine) {
+    let (home, rebooted) = (maker.found(), Machine::new());
+    advance(&maker.run(&home), 1).await;
+    rebooted.run(&home).leave_word(Saying::Latest).unwrap();
+    (home, rebooted)
+}
+
+#[tokio::test]
+async fn a_release_takes_back_a_word_that_waits() {
+    let maker = Machine::new();
+    let (home, rebooted) = vouched_while_stopped(&maker).await;
+    assert!(rebooted.run(&home).release().await.is_err() && !rebooted.run(&home).has_word());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an outdated word counts")]
+async fn known_issue_a_word_for_a_stopped_home_lapses_once_a_copy_has_run() {
+    let (maker, elsewhere) = (Machine::new(), Machine::new());
+    let (home, rebooted) = vouched_while_stopped(&maker).await;
+    let left_behind = Custody::open_in(&home, rebooted.memory()).unwrap();
+    advance(&elsewhere.run(&home), 2).await;
+    let mark = left_behind.hearing_word().read().await.unwrap();
+    assert!(!mark.is_some_and(|it| it.is_vouched), "known issue: an outdated word counts");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a clone passes for a reboot")]
+async fn known_issue_vouching_on_an_exact_clone_asks_for_a_release() {
+    let (machine, clone) = (Machine::new(), Machine::new());
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    assert!(clone.run(&home).check_released(None).await.is_err(), "known issue: a clone passes for a reboot");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a word is left where nobody reads it")]
+async fn known_issue_a_word_for_a_stopped_home_reaches_its_node_or_is_refused() {
+    let (machine, other_folder) = (Machine::new(), Machine::new());
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    let is_refused = other_folder.run(&home).leave_word(Saying::Released).is_err();
+    let is_heard = machine.start(&home).await.0.unreleased().is_none();
+    assert!(is_refused || is_heard, "known issue: a word is left where nobody reads it");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored folder brings back an old mark")]
+async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
+    let machine = Machine::new();
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    let paths = fs::read_dir(machine.memory().path()).unwrap().map(|it| it.unwrap().path());
+    let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    advance(&machine.run(&home), 2).await;
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: any validator and any witness accept each other")]
+async fn known_issue_a_validator_and_a_witness_need_each_others_keys() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
+    let stored = machine.run(&home).read().await;
+    assert!(stored.is_err(), "known issue: any validator and any witness accept each other");
+}

@@ -7,7 +7,7 @@ use stepwise_client::Nodes;
 use stepwise_consensus::check_word;
 use stepwise_home::{Home, running_pid};
 use stepwise_host::{Host, HostConfig};
-use stepwise_signer::{Mark, Past, Witness, WitnessError};
+use stepwise_signer::{Mark, Past, Refusal, Witness, WitnessError};
 use stepwise_types::lag::stale_after;
 use stepwise_witness::{Custody, Saying};
 use tokio::{task::spawn_blocking, time::sleep};
@@ -57,12 +57,17 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     if is_running {
         return tell_node(home, &custody).await.map(|()| had_mark);
     }
+    refusal(home, mark).await?.map_or(Ok(()), |refusal| Err(refuse(refusal)))?;
+    custody.leave_word(Saying::Latest)?;
+    Ok(had_mark)
+}
+
+/// Why a stopped home cannot be the one that wrote `mark`.
+async fn refusal(home: &Home, mark: Option<Mark>) -> Result<Option<Refusal>> {
     let (chain_id, identity) = (home.genesis().chain_id(), home.identity().context("it has no keys")?);
     let config = HostConfig { directory: home.consensus_dir(), threads: 1 };
     let check = async move |host: Host| check_word(&host, &chain_id, &identity, mark.as_ref()).await;
-    spawn_blocking(|| Host::run(config, check)).await?.map_err(refuse)?;
-    custody.leave_word(Saying::Latest)?;
-    Ok(had_mark)
+    Ok(spawn_blocking(|| Host::run(config, check)).await?.err())
 }
 
 /// A running node checks its vote record itself. A word that it refuses or does not read is taken back, and
@@ -132,5 +137,15 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
         return Ok(None);
     }
     let _lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
+    if home.config().witness.is_some()
+        && !custody.has_changed_witness().await
+        && custody.holds_mark().await == Ok(true)
+        && matches!(refusal(home, custody.read().await?).await, Ok(Some(Refusal::LacksVote)))
+    {
+        bail!(
+            "nothing was erased, since the witness's mark has a vote that this home lacks, and so is a later home's. \
+             A validator that keeps its remote witness needs no release"
+        );
+    }
     Ok(Some(custody.release().await?))
 }
