@@ -372,6 +372,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [follower-never-shows-clocks-notice.md](bugs/clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
 | [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
@@ -613,9 +614,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [given-up-epoch.md](bugs/recovery/given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
 | [half-led-home-never-halts.md](bugs/recovery/half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
 | [k73-damaged-handovers-raise-no-doubt.md](bugs/recovery/k73-damaged-handovers-raise-no-doubt.md) | A home with damaged handovers was not compared with a successor's snapshot (K73) |
+| [halted-old-home-locks-out-its-successor.md](bugs/recovery/halted-old-home-locks-out-its-successor.md) | A halted old home locked out the validator that replaced it |
 | [kept-block-not-spread.md](bugs/recovery/kept-block-not-spread.md) | A recovery spread without its kept block |
 | [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [kept-block-runs-expired-payment.md](bugs/recovery/kept-block-runs-expired-payment.md) | A kept block ran a payment that had expired (K29) |
+| [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
 | [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
 | [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
 | [known25-protocol-3-unpinned.md](bugs/recovery/known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
@@ -672,9 +675,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [old-blocks-discard-records.md](bugs/restarts/old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
 | [old-home-poisons-memory.md](bugs/restarts/old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
 | [old-recovery-releases-backups.md](bugs/restarts/old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
+| [release-erases-successors-mark.md](bugs/restarts/release-erases-successors-mark.md) | `node release` on a home left behind erased its successor's mark |
 | [remade-home-releases-backups.md](bugs/restarts/remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
 | [restart-makes-backup-intact.md](bugs/restarts/restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
 | [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
+| [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refills a rebooted witness, and can fork the chain (open) |
 | [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
 | [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |

@@ -278,3 +278,15 @@ def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(sit
         ended = site.ask("recover", "apply", "signed", apis=site.apis[:2])
         assert ended.returncode == 3 and "an earlier recovery" in ended.stderr, ended.stderr
         eventually("the second stop", lambda: has_stopped(site.apis[0]))
+
+
+def test_an_old_home_leaves_its_connections_to_its_successor(site: Site) -> None:
+    def node(index: int) -> dict[str, object]:
+        return dict(json.loads(fetch(f"{site.apis[index]}/v1/node") or "{}"))
+
+    lose_the_blocks_of(site, lambda: site.go_on(0, past=site.go_on(0)))
+    stop(site.folder / "backup/node0")
+    site.start(site.homes[0])
+    eventually("its halt", lambda: node(0).get("condition") == "halted")
+    eventually("free connections", lambda: all(node(it).get("connected_peers") == 2 for it in (1, 2, 3)))
+    assert node(0)["condition"] == "halted"

@@ -8,3 +8,5 @@
 | `lose_the_blocks_of` in `test_disasters.py` | Gives `--last-witness-is-gone` to each backup | Same assertions |
 | `test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop`, `operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes` | Give that word after the vote record is removed | A word no longer passes to changed data. Same assertions |
 | The signer's `settle` | Reports the gap as stored, as the roll call does | A new test withholds it |
+
+`an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know` is no longer an expected failure. It also demands that the home claims the mark once it knows the branch.
