@@ -10,3 +10,5 @@
 | The signer's `settle` | Reports the gap as stored, as the roll call does | A new test withholds it |
 
 `an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know` is no longer an expected failure. It also demands that the home claims the mark once it knows the branch.
+
+`test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released` has its step of 0.7.0 again: one `node release`, with no receipt. A released home now refuses its own receipt, and the command tells the running node itself.

@@ -136,7 +136,7 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
         }
         return Ok(None);
     }
-    let _lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
+    let lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;
     if home.config().witness.is_some()
         && !custody.has_changed_witness().await
         && custody.holds_mark().await == Ok(true)
@@ -147,5 +147,12 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
              A validator that keeps its remote witness needs no release"
         );
     }
-    Ok(Some(custody.release().await?))
+    let receipt = custody.release().await?;
+    // A node that runs here has changed its witness, and this command knows that the earlier one is empty.
+    if lock.is_none() && running_pid(home.dir())?.is_some() {
+        tell(home, &custody, Saying::Released)
+            .await
+            .context("the mark is erased, but the node was not told")?;
+    }
+    Ok(Some(receipt))
 }
