@@ -61,6 +61,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [schemas-and-expectations.md](decisions/schemas-and-expectations.md) | Modules carry a schema and their author's expectations |
 | [signer.md](decisions/signer.md) | The right to sign rests on a mark in memory |
 | [two-urls.md](decisions/two-urls.md) | With two URLs both nodes decide, and the feed needs witnesses |
+| [verdicts-on-forks.md](decisions/verdicts-on-forks.md) | Which suspected forks remain open |
 | [what-a-draft-can-prove.md](decisions/what-a-draft-can-prove.md) | A draft says "none lost" only if that holds against f liars |
 | [checks-know-a-networks-rules.md](decisions/checks-know-a-networks-rules.md) | One comparison for every network's records, calls and queries |
 | [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |

@@ -287,8 +287,7 @@ def test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released(devnet, 
     for api in devnet.apis[:2]:
         waits(api, "stepwise node release")
     for home in changed:
-        receipt = json.loads(machines.node("release", home).stdout)["receipt"]
-        assert machines.node("release", home, "--receipt", receipt).returncode == 0
+        assert machines.node("release", home).returncode == 0
     goes_on(devnet.apis, height)
 
 
@@ -344,3 +343,25 @@ def test_a_home_that_was_left_behind_cannot_release_its_successors_mark(devnet, 
     refused = machines.node("release", left_behind)
     assert refused.returncode == 1 and "a later home's" in refused.stdout + refused.stderr
     assert "its mark" in machines.check(home, "witness")["detail"]
+
+
+@pytest.mark.xfail(strict=True, reason="a checkpoint carries no handovers")
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_known_issue_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(devnet, machines):
+    home, api, lost = devnet.homes[0], devnet.apis[0], devnet.homes[:2]
+    goes_on(devnet.apis)
+    machines.cut_power(*lost)
+    backup = shutil.copytree(home, devnet.folder / "backup")
+    for it in lost:
+        machines.node("release", it, "--last-witness-is-gone")
+    machines.start(*lost)
+    accept_loss(devnet)
+    goes_on(devnet.apis)
+    query = ["query", '{"account":{"account":"nobody"}}', "--seen", devnet.folder / "seen", "--node", api]
+    attempt(*query)
+    machines.cut_power(*devnet.homes)
+    machines.reboot(backup)
+    machines.start(backup)
+    eventually("its state", lambda: node(api).get("applied_height"))
+    attempt(*query, "--timeout=2s")
+    assert machines.node("vouch", backup).returncode == 1, "the word was taken"

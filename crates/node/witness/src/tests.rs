@@ -530,3 +530,13 @@ async fn known_issue_a_validator_and_a_witness_need_each_others_keys() {
     let stored = machine.run(&home).read().await;
     assert!(stored.is_err(), "known issue: any validator and any witness accept each other");
 }
+
+#[test]
+#[should_panic(expected = "known issue: whoever takes the folder's name stops the votes")]
+fn known_issue_a_memory_is_usable_although_another_user_made_its_folder_first() {
+    let machine = Machine::new();
+    let memory = machine.memory();
+    fs::create_dir(memory.path()).unwrap();
+    fs::set_permissions(memory.path(), fs::Permissions::from_mode(0o777)).unwrap();
+    assert!(machine.memory().check().is_ok(), "known issue: whoever takes the folder's name stops the votes");
+}

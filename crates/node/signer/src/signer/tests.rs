@@ -324,3 +324,13 @@ fn known_issue_a_process_that_was_replaced_while_cut_off_does_not_refill_a_reboo
     old.found(None);
     assert!(old.next_write(|| [2; 16]).is_none(), "known issue: a replaced process brings back its old mark");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a join replaces the live mark")]
+fn known_issue_an_old_home_that_joins_an_abandoned_quorum_keeps_the_live_mark() {
+    let live = mark(&branch_after(&founders(), 1), 5, 4);
+    let mut old = Signer::started(live.clone(), &founders(), Recorded::default());
+    old.hears(1..6, Informed, 0);
+    old.hears(1..6, Informed, 1);
+    assert!(old.custody.wanted() == live.as_ref(), "known issue: a join replaces the live mark");
+}
