@@ -9,3 +9,5 @@
 **Test.** `a_damaged_block_in_a_file_that_was_set_aside_costs_no_later_one`, in `crates/node/chain/tests/chain/history_archive.rs`.
 
 **Cost.** One short listing of the archive for each unreadable block.
+
+**A wrong guess.** The first test passed without the fix. The bug needs a present run of blocks, as a state sync leaves.

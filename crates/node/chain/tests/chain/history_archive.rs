@@ -250,23 +250,17 @@ fn peers_give_the_blocks_between_gaps_of_their_own() {
 
 #[test]
 fn a_damaged_block_in_a_file_that_was_set_aside_costs_no_later_one() {
-    let (machine, disk) = (Machine::at(100), MemDisk::new());
-    machine.history.replace("installing", b"damaged").unwrap();
-    drop(follower(&machine, &disk));
-    let name = machine.history.list().unwrap().into_iter().find(|it| it.contains("-bodies-")).unwrap();
-    let mut bytes = machine.history.read(&name).unwrap();
-    let (damaged, body) = (1..90)
-        .map(|height| (height, &CHAIN.block(height).0.body))
-        .find(|(_, body)| !body.transactions.is_empty() || !body.governance.is_empty())
-        .unwrap();
-    let body = stepwise_types::encode(body);
-    let at = bytes.windows(body.len()).position(|it| it == body).unwrap();
-    bytes[at] ^= 1;
-    machine.history.replace(&name, &bytes).unwrap();
+    let (source, machine, disk) = (archived(&[]).0, Machine::at(10), MemDisk::new());
+    source.restore(&saved(100).1, false).unwrap();
     let data = follower(&machine, &disk);
-    assert_eq!(data.history().block(damaged), Ok(None));
-    data.archive_before_restoring(&saved(110).1).unwrap();
-    assert_eq!(check_between(&MemObjects::archive(&disk), Some(damaged + 1), None), Ok((damaged + 1, 100)));
+    simulate(0, async |host| peers(host, [honest(host, &source)]).sync(&data, &|_| {}).await).unwrap();
+    let name = machine.history.list().unwrap().into_iter().find(|it| it.contains("-bodies-")).unwrap();
+    let body = stepwise_types::encode(&CHAIN.block(3).0.body);
+    let at = machine.history.read(&name).unwrap().windows(body.len()).position(|it| it == body).unwrap();
+    machine.history.flip(&name, at as u64);
+    assert_eq!(data.history().block(3), Ok(None));
+    archive_and_prune(&data, true).unwrap();
+    assert_eq!(check_between(&MemObjects::archive(&disk), Some(4), Some(10)), Ok((4, 10)));
 }
 
 /// Runs the follower's own task for a simulated minute.
