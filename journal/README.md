@@ -539,6 +539,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |
 | [k85-follower-keeps-old-certificate.md](bugs/operations/k85-follower-keeps-old-certificate.md) | A follower took up a renewed certificate only at a restart |
 | [bad-withdrawn-list-stops-validators.md](bugs/operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
+| [error-texts-outgrow-memory.md](bugs/operations/error-texts-outgrow-memory.md) | One member took a validator past its 3 GiB (open) |
 | [long-polls-take-every-connection.md](bugs/operations/long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
 | [may-stop-counts-stuck-validator.md](bugs/operations/may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](bugs/operations/may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |

@@ -6,4 +6,4 @@
 
 **Fix.** A node starts, and does as a running one does. Its refusal is now 503, so clients try another node. A comment may hold anything but an entry's first or last line.
 
-**Tests.** `test_a_node_starts_with_a_cut_list_and_takes_one_with_comments` and `test_an_unreadable_list_sends_clients_to_another_node`.
+**Tests.** `test_a_node_starts_with_a_cut_list_and_takes_one_with_comments` and `test_an_unreadable_list_sends_clients_to_another_node`. The script holds with the comment and with the cut entry.
