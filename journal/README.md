@@ -350,10 +350,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [mirror-ignores-its-authority.md](bugs/clients/mirror-ignores-its-authority.md) | The mirror ignored `--tls-ca` unless it had a certificate |
 | [k49-forks-share-a-slot.md](bugs/clients/k49-forks-share-a-slot.md) | Two forked Python processes could overwrite the height that one had seen |
 | [k50-final-block-not-found.md](bugs/clients/k50-final-block-not-found.md) | With short blocks a node could answer 404 for a final block |
+| [k51-answer-without-checkpoint.md](bugs/clients/k51-answer-without-checkpoint.md) | An answer came with no checkpoint that covered it |
 | [k52-proof-age-follows-genesis.md](bugs/clients/k52-proof-age-follows-genesis.md) | The default age of a proof followed the block time of the genesis |
 | [k54-damaged-table-of-index.md](bugs/clients/k54-damaged-table-of-index.md) | Damage in the index's tables was never mended, or aborted the node |
 | [k56-parked-account-has-no-statements.md](bugs/clients/k56-parked-account-has-no-statements.md) | An account that was parked when the index began never got statements |
-| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K51, K55, K58; open) |
+| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K55, K58; open) |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |

@@ -1,6 +1,6 @@
-# What clients still cannot know (K45 to K48, K51, K55, K58; open)
+# What clients still cannot know (K45 to K48, K55, K58; open)
 
-Models found these by reading, but for K46 and K51.
+Models found these by reading, but for K46.
 
 **K45.** A client checks no seal, so one liar can replace its checkpoint. A lower one loses the protection, and a forged one has honest nodes refuse.
 
@@ -11,8 +11,6 @@ The 409 for a seal that a node cannot verify added no power: a liar could always
 **K47.** A bare height names no chain, so no node can refuse it. Every answer names its chain, which both clients and the mirror check.
 
 **K48.** Blocks before protocol 4 have no postings, and those protocols are frozen. A node cannot know what a conversion means to a copy that applies calls' texts.
-
-**K51.** A node that has no seal for its latest block gives no new checkpoint. That was seen once, and not again.
 
 **K55.** A call's index counts the conversions before it, so the feed cannot pass an account whose conversion is unknown. Listing it later would change stored cursors.
 

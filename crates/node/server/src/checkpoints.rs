@@ -3,6 +3,7 @@
 use crate::{App, extract, refusal::Refusal};
 use axum::{
     extract::Request,
+    http::StatusCode,
     middleware::Next,
     response::{AppendHeaders, IntoResponse, Response},
 };
@@ -13,6 +14,10 @@ use stepwise_trust::{Epochs, Relation};
 use stepwise_types::{
     Hash, Height,
     api::{Cause, Checkpoint, Problem, SEEN_HEADER, SealedHeader},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
 };
 
 /// The routes in operators' lanes that show the ledger's state, and so obey a checkpoint.
@@ -39,11 +44,17 @@ pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Respons
         return Ok(next.run(request).await);
     }
     let is_void = Box::pin(check(app, &seen)).await? == Standing::Void;
+    let is_submission = request.uri().path() == "/v1/transactions";
     let response = next.run(request).await;
+    let is_read = response.status() == StatusCode::OK && !is_submission;
     // This is read after the answer, so that it covers every block that the answer shows.
     let latest = match app.node.serving() {
         Ok(state) if is_void || seen.sealed.is_none() || state.height() > seen.height => {
-            Box::pin(latest(app, state)).await
+            let deadline = if is_read { extract::NEXT_BLOCK_WAIT.deadline() } else { Instant::now() };
+            match Box::pin(once_sealed(app.node.heights(), deadline, || latest(app))).await {
+                Err(problem) if is_read => return Err(problem.into()),
+                latest => latest.unwrap_or_default(),
+            }
         }
         _ => None,
     };
@@ -126,10 +137,29 @@ fn judge(epochs: &Epochs, SealedHeader { header, seal }: &SealedHeader, is_repla
     }
 }
 
-async fn latest(app: &App, state: State) -> Option<Checkpoint> {
-    let (history, height) = (app.node.history().ok()?.without_archive(), state.height());
+/// A block that became final through its child has no seal. An answer from it waits for the child, or no checkpoint would cover it.
+async fn once_sealed<T, F: Future<Output = Option<T>>>(
+    mut heights: watch::Receiver<Height>,
+    deadline: Instant,
+    look: impl Fn() -> F,
+) -> Result<T, Problem> {
+    loop {
+        heights.mark_unchanged();
+        if let Some(found) = look().await {
+            return Ok(found);
+        }
+        if !matches!(timeout_at(deadline, heights.changed()).await, Ok(Ok(()))) {
+            return Err(Problem::new(Cause::NotYet, "it has no seal for its latest block yet"));
+        }
+    }
+}
+
+/// Nothing while the seal is missing. Block 0, and a seal that is too long for a header, make no checkpoint.
+async fn latest(app: &App) -> Option<Option<Checkpoint>> {
+    let (state, history) = (app.node.serving().ok()?, app.node.history().ok()?.without_archive());
+    let height @ 1.. = state.height() else { return Some(None) };
     let seal = app.queries.quick_read(move || history.seal(height)).await.ok()?;
-    Checkpoint::sealed(state.header().clone(), seal.map_err(|fault| app.node.fault(fault)).ok()??)
+    Some(Checkpoint::sealed(state.header().clone(), seal.map_err(|fault| app.node.fault(fault)).ok()??))
 }
 
 /// The hash of the block at `height`, if `state` has reached it and the node still knows it.
@@ -147,4 +177,21 @@ pub fn other_history(height: Height) -> Problem {
         "its block {height} has another hash. Either it serves another chain, or final blocks were lost; ask the operators"
     );
     Problem::new(Cause::OtherHistory, detail)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[tokio::test]
+    async fn an_answer_from_a_block_with_no_seal_gets_its_childs_or_is_refused() {
+        let heights = watch::Sender::new(985);
+        let refused = once_sealed(heights.subscribe(), Instant::now(), async || None::<Height>).await;
+        assert!(refused.unwrap_err().is(Cause::NotYet));
+
+        let look = || std::future::ready(Some(heights.send_replace(986)).filter(|height| *height == 986));
+        let deadline = Instant::now() + Duration::from_secs(300);
+        assert_eq!(once_sealed(heights.subscribe(), deadline, look).await.unwrap(), 986);
+    }
 }
