@@ -42,6 +42,7 @@ def net(tmp_path_factory):
         enact(RIGHT)
         net.run("upgrade", "hold", ALL)
         net.run("snapshot", "save", "--out=held")
+        saved(net, "held", "--owner", net.bank)
         net.run("correction", "prepare", "--before=before", "--snapshot=held", RIGHT, "--out=correction")
         net.run("correction", "propose", "correction", ALL)
         net.run("correction", "send", "correction")
@@ -59,6 +60,11 @@ def test_a_correction_stops_the_readers_of_the_member_whose_account_it_gives_bac
     later = new_mirror(net, "--balances=genesis.jsonl", "--owner", net.bank)
     balances = saved(net, "end", "--owner", net.bank)
     assert mirrored(net, later) == balances and balances["odd", "MRW", "available"] == 51
+
+
+def test_a_correction_stops_a_new_mirror_whose_balances_have_the_wrong_owners(net):
+    database = new_mirror(net, "--balances=held.jsonl", "--owner", net.bank)
+    assert "wrong owner" in mirror(net, database, "run", "--until", net.end).stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block says who owned an account")

@@ -15,3 +15,5 @@ If the present module cannot read the wrong header, the feed stops the account's
 **Its test.** `test_a_correction_stops_the_readers_of_the_member_whose_account_it_gives_back`.
 
 **What remains.** The member is told at the correction, and not at the upgrade or call that gives its account away.
+
+**A hole in that fix.** A model showed that a new mirror passed the correction even if its opening balances were from after the wrong upgrade. They must now be older than that upgrade. The test is `test_a_correction_stops_a_new_mirror_whose_balances_have_the_wrong_owners`.

@@ -97,31 +97,37 @@ def run(options: argparse.Namespace) -> None:
                 connection.execute(database.END_PAUSED_COPIES)
                 now = database.progress(connection)
                 client = nodes(options, now.chain_id)
-                # A correction spoils only the pages that were read before it.
-                sound_until = client.status().height if database.is_new(connection) else 0
+                harmless = harmless_corrections(client, now) if database.is_new(connection) else range(0)
                 while True:
                     now = database.progress(connection)
                     if options.until is not None and now.complete_height >= options.until:
                         return
-                    database.apply(connection, now.next, next_page(client, now, sound_until))
+                    database.apply(connection, now.next, next_page(client, now, harmless))
         except PASSING as error:
             log.warning("trying again after this: %s", error)
             time.sleep(REST_SECONDS)
 
 
-def next_page(client: Client, now: database.Progress, sound_until: int) -> FeedPage:
+def harmless_corrections(client: Client, now: database.Progress) -> range:
+    """The heights at which a new mirror may pass one. It spoils the pages and balances from between its upgrade and itself."""
+    status = client.status()
+    upgrade = status.body["migration"].get("enactment_height") or 0
+    return range(upgrade, status.height + 1) if now.opening_height < upgrade else range(0)
+
+
+def next_page(client: Client, now: database.Progress, harmless: range) -> FeedPage:
     cursor = checked_cursor(client, now)
     try:
         return read_feed(client, now.owner, cursor, PAGE_CALLS, WAIT_SECONDS)
     except Refused as refusal:
         if refusal.type != "urn:stepwise:corrected":
             raise
-    if now.complete_height >= sound_until:
+    if now.complete_height + 1 not in harmless:
         raise database.Unfit(
             f"the correction in block {now.complete_height + 1} shows that an account may have had the wrong owner,"
-            " and so this mirror the wrong calls. Start a new one once the correction has ended"
+            " and so this mirror the wrong calls. Start a new one from balances that are taken after the correction"
         )
-    return read_feed(client, now.owner, cursor, PAGE_CALLS, 0, sound_until)
+    return read_feed(client, now.owner, cursor, PAGE_CALLS, 0, harmless[-1])
 
 
 def rewind(options: argparse.Namespace) -> None:
