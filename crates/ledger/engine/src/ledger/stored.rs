@@ -20,12 +20,10 @@ use stepwise_types::{Hash, Layout};
 /// Fewer items than this are not worth handing to another thread.
 const PARALLEL_ITEMS: usize = 64;
 
-/// A fold reads up to a page for each of this many accounts before it weighs any.
-const ACCOUNTS_PER_READ: usize = 4096;
-
-/// Outside a fold, this many headers are read before any is weighed, and a batch ends once they weigh this much.
-/// Small ones never do, but each may have 64 KiB.
-const HEADERS_PER_READ: usize = 2 * ACCOUNTS_PER_READ;
+/// This many headers are read before any is weighed, and a batch ends once they have this size or
+/// weight. Small ones never do, but each may have 64 KiB.
+const HEADERS_PER_READ: usize = 1024;
+const MAX_HEADERS_BYTES: usize = 32 << 20;
 const MAX_HEADERS_WEIGHT: u64 = 1 << 28;
 
 /// In a fold, the entries of an old account, if they have been read.
@@ -68,15 +66,16 @@ impl Stored<'_> {
     /// Reads and converts the headers of these distinct accounts in their order, on all cores. It ends once
     /// those are heavy, which in a fold is more than `most`, but it reads the first `least` in any case.
     pub fn headers(&self, ids: &[&[u8]], least: usize, most: u64) -> Result<Headers, Fault> {
-        let (width, most) =
-            if self.folds() { (ACCOUNTS_PER_READ, most) } else { (HEADERS_PER_READ, MAX_HEADERS_WEIGHT) };
+        let most = if self.folds() { most } else { MAX_HEADERS_WEIGHT };
         let is_due = |index: usize, spent: u64| index < least || spent <= most;
         let (mut headers, mut count, mut weight) = (Vec::new(), 0, 0);
-        for ids in ids.chunks(width) {
-            if !is_due(count, weight) {
+        let mut bytes = 0;
+        for ids in ids.chunks(HEADERS_PER_READ) {
+            if !is_due(count, weight) || count >= least && bytes >= MAX_HEADERS_BYTES {
                 break;
             }
             let (mut read, spent) = (self.read(ids)?, AtomicU64::new(weight));
+            bytes += read.iter().filter_map(|it| it.header.as_ref()).map(Bytes::len).sum::<usize>();
             // A share starts from what earlier ones have spent so far, so it never ends before the cut.
             let load = |converter: &mut _, (start, before, share): (usize, u64, &mut [Read<'_>])| {
                 let (mut loaded, mut own) = (Vec::with_capacity(share.len()), 0);

@@ -1,31 +1,61 @@
 //! A block reads little more than its weight pays for, whatever its candidates name.
 
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_engine::{State, item};
+use stepwise_engine::{
+    State,
+    item::{self, Item},
+};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{Range, Store};
-use stepwise_types::Genesis;
+use stepwise_types::{Genesis, Transaction};
 
-#[test]
-fn a_leader_does_not_read_the_entries_of_all_its_candidates() {
-    const HOLDS: usize = 4096;
-    const BYTES: usize = 16 << 10;
-    let mut chain = Chain::new(&accounts(1, HOLDS));
-    let padded = |(key, _)| (key, Some(item::entry_value(1, &[0; BYTES])));
-    let holds =
-        BTreeMap::from_iter(chain.state.tree().items(Range::Entries, &[]).map(|it| padded(it.unwrap())));
-    assert_eq!(holds.len(), HOLDS);
-    let tree = chain.state.tree().apply(Range::Entries, holds.into_iter().collect()).unwrap();
+/// Founds the chain again, with other values in one range.
+fn padded(mut chain: Chain, range: Range, pad: impl Fn(Item<'_>) -> Option<Vec<u8>>) -> Chain {
+    let mut values = BTreeMap::new();
+    for (key, value) in chain.state.tree().items(range, &[]).map(Result::unwrap) {
+        values.extend(pad(Item::parse(range, &key, &value).unwrap()).map(|value| (key, Some(value))));
+    }
+    let tree = chain.state.tree().apply(range, values.into_iter().collect()).unwrap();
     chain.store.commit(&tree, &[]).unwrap();
 
     let tree = Store::open_read_only(Arc::new(chain.disk.clone())).unwrap().latest().0;
     let genesis = Genesis { ledger_root: tree.ledger_root(), ..chain.state.genesis_document().clone() };
     chain.state = State::genesis(RUNTIMES.clone(), tree, &genesis, &code("marrow-v1")).unwrap();
-    let releases = (0..HOLDS as u64).map(|hold| chain.sign(&release_hold("a0", hold))).collect();
+    chain
+}
+
+/// How many of these calls a leader's block takes, and the bytes that it reads.
+fn build(chain: &Chain, candidates: Vec<Transaction>) -> (usize, usize) {
     let before = chain.disk.read_bytes();
-    let block = chain.propose(0, Vec::new(), releases).block;
-    let read = (chain.disk.read_bytes() - before) as usize / BYTES;
-    assert!((100..1000).contains(&block.body.transactions.len()), "{}", block.body.transactions.len());
-    assert!(read < HOLDS / 2, "it read {read} entries for {} calls", block.body.transactions.len());
+    let block = chain.propose(0, Vec::new(), candidates).block;
+    let read = (chain.disk.read_bytes() - before) as usize;
     chain.state.draft().unwrap().apply(&block).unwrap();
+    (block.body.transactions.len(), read)
+}
+
+#[test]
+fn a_leader_does_not_read_the_entries_of_all_its_candidates() {
+    const HOLDS: usize = 4096;
+    const BYTES: usize = 16 << 10;
+    let pad = |_: Item<'_>| Some(item::entry_value(1, &[0; BYTES]));
+    let chain = &mut padded(Chain::new(&accounts(1, HOLDS)), Range::Entries, pad);
+    assert_eq!(chain.state.tree().items(Range::Entries, &[]).count(), HOLDS);
+    let releases = (0..HOLDS as u64).map(|hold| chain.sign(&release_hold("a0", hold))).collect();
+    let (calls, read) = build(chain, releases);
+    assert!((100..1000).contains(&calls), "{calls}");
+    assert!(read / BYTES < HOLDS / 2, "it read {} entries for {calls} calls", read / BYTES);
+}
+
+#[test]
+fn a_leader_does_not_read_the_large_headers_of_all_its_candidates() {
+    const ACCOUNTS: usize = 8192;
+    const BYTES: usize = 32 << 10;
+    let chain = &mut padded(Chain::new(&accounts(ACCOUNTS, 0)), Range::Headers, |header| {
+        (!header.is_settings()).then(|| item::header_value(1, 0, header.account().unwrap().0, &[0; BYTES]))
+    });
+    let pay = |payer| chain.sign(&transfer(&format!("a{payer}"), &format!("a{}", payer + 1), 1));
+    let payments = (0..ACCOUNTS).step_by(2).map(pay).collect();
+    let (calls, read) = build(chain, payments);
+    assert!((100..1000).contains(&calls), "{calls}");
+    assert!(read / BYTES < ACCOUNTS / 2, "it read {} headers for {calls} calls", read / BYTES);
 }
