@@ -22,6 +22,14 @@ pub enum Fault {
     Unsupported(#[from] stepwise_types::Unsupported),
 }
 
+impl Fault {
+    /// Whether the disk has refused a read or a write, or has given other bytes than were written.
+    pub fn is_of_disk(&self) -> bool {
+        use stepwise_state::Fault::{Damaged, Disk, Retired};
+        matches!(self, Self::Store(Disk(_) | Damaged(_) | Retired(_)))
+    }
+}
+
 impl From<stepwise_vm::Fault> for Fault {
     fn from(fault: stepwise_vm::Fault) -> Self {
         Self::Vm(fault.to_string())

@@ -1,11 +1,11 @@
 //! When the stager works, and how fast it goes.
 
-use crate::{Effort, Machine, machine::timed, pace::Rate};
+use crate::{Effort, Machine, Output, machine::timed, pace::Rate};
 use std::{mem, time::Duration};
 use stepwise_engine::{Fault, Stager, State, Worked};
 use stepwise_types::Height;
 
-/// After failing for so many block times, the stager leaves the work to the blocks. Damage to the state shows there.
+/// After failing for so many block times, the stager leaves the work to the blocks, unless the disk is at fault.
 const FAILING_SLOTS: u32 = 2;
 
 /// The background work of one open store.
@@ -15,8 +15,10 @@ pub struct Staging {
     was_migrating: bool,
     /// Whether the stager prepares for a fold. It holds a state for that, which it must let go if the fold is cancelled.
     has_census: bool,
-    /// When it first failed, since the last commit.
+    /// When it first failed, since the last commit at which it was sound.
     failed_at: Option<Duration>,
+    /// Whether its last piece failed.
+    has_just_failed: bool,
     rate: Rate,
     /// The processor time that it has taken since the last commit.
     spent: Duration,
@@ -63,6 +65,7 @@ impl Staging {
             was_migrating: is_migrating(state),
             has_census: false,
             failed_at: None,
+            has_just_failed: false,
             rate: Rate::default(),
             spent: Duration::ZERO,
         }
@@ -90,29 +93,36 @@ impl Staging {
         }
     }
 
-    /// Takes in a piece, and gives its fault if it had one.
+    /// Takes in a piece, and gives what follows from its fault if it had one.
+    ///
+    /// A disk that fails again halts the node, as in a commit. Any other fault may be a bug, which would halt every node.
     pub fn finish(
         &mut self,
         piece: Piece,
         was_interrupted: bool,
         committed: Height,
         (now, slot): (Duration, Duration),
-    ) -> Option<Fault> {
+    ) -> Option<Output> {
         self.spent += piece.processor;
+        let had_failed = mem::replace(&mut self.has_just_failed, piece.worked.is_err());
         let Ok(Worked::Piece { weight, .. }) = piece.worked else {
             // The next block may be sized for the work that was lost, so it tries again at once.
             let is_first_failure = piece.worked.is_err() && self.failed_at.is_none();
-            self.activity =
-                if piece.worked.is_err() && now < *self.failed_at.get_or_insert(now) + slot * FAILING_SLOTS {
-                    if is_first_failure { Activity::Working } else { Activity::Failing }
-                } else if piece.height != committed {
-                    Activity::Working
-                } else if piece.was_awaited || piece.staged_weight == 0 {
-                    Activity::Stuck
-                } else {
-                    Activity::Resting
-                };
-            return piece.worked.err();
+            let retries =
+                piece.worked.is_err() && now < *self.failed_at.get_or_insert(now) + slot * FAILING_SLOTS;
+            self.activity = if retries {
+                if is_first_failure { Activity::Working } else { Activity::Failing }
+            } else if piece.height != committed {
+                Activity::Working
+            } else if piece.was_awaited || piece.staged_weight == 0 {
+                Activity::Stuck
+            } else {
+                Activity::Resting
+            };
+            return piece.worked.err().map(|fault| match fault.is_of_disk() && (had_failed || !retries) {
+                true => Output::Fault(fault),
+                false => Output::StagingFailed(fault),
+            });
         };
         self.activity = Activity::Working;
         self.rate.observe(weight, (!was_interrupted).then_some(piece.wall));
@@ -130,7 +140,7 @@ impl Staging {
         } else {
             Activity::Resting
         };
-        self.failed_at = None;
+        self.failed_at.take_if(|_| !self.has_just_failed);
         if !self.was_migrating {
             self.rate = Rate::default();
         }

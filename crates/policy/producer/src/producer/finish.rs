@@ -89,11 +89,12 @@ impl Producer {
         let was_interrupted = self.background.take().expect("a staging job was out");
         self.try_held();
         if let (Some(staging), Some(state)) = (&mut self.staging, self.forks.committed()) {
-            let fault =
+            let failure =
                 staging.finish(piece, was_interrupted, state.height(), (self.now, self.params.block_time()));
-            if let Some(fault) = fault {
+            if let Some(failure) = failure {
                 self.standing.fault(state.height(), self.now);
-                self.outputs.push(Output::StagingFailed(fault));
+                self.is_stopped |= matches!(failure, Output::Fault(_));
+                self.outputs.push(failure);
             }
         }
     }

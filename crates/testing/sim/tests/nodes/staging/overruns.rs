@@ -2,7 +2,7 @@
 
 use super::{ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, migrate, model, steps_of, works};
 use std::time::Duration;
-use stepwise_node::Limiter;
+use stepwise_node::{Halt, Limiter, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use stepwise_state::Disk;
@@ -94,17 +94,23 @@ fn a_validator_that_was_cut_off_for_forty_blocks_replays_them_in_time_and_within
     });
 }
 
+/// Restarts node 3, and gives the first block that it lacks.
+async fn restart_after_report(cluster: &mut Cluster, enactment: Height) -> Height {
+    let budget = cluster.genesis.params.budget();
+    assert!(longest_block(cluster, enactment).await <= budget);
+    // By now it has adopted and reported the next block's steps.
+    cluster.pass(BLOCK_TIME * 5 / 6).await;
+    let next = cluster.held(3) + 1;
+    cluster.crash(3).await;
+    cluster.start(3).await;
+    model(cluster, 3, 100);
+    next
+}
+
 #[test]
 fn a_validator_that_restarts_after_its_report_keeps_its_budget_and_catches_up() {
     migrate([100; 4], async |cluster, enactment| {
-        let budget = cluster.genesis.params.budget();
-        assert!(longest_block(cluster, enactment).await <= budget);
-        // By now it has adopted and reported the next block's steps.
-        cluster.pass(BLOCK_TIME * 5 / 6).await;
-        let next = cluster.held(3) + 1;
-        cluster.crash(3).await;
-        cluster.start(3).await;
-        model(cluster, 3, 100);
+        let next = restart_after_report(cluster, enactment).await;
         catches_up(cluster, 0, next).await;
     });
 }
@@ -162,10 +168,9 @@ fn very_dear_steps_that_a_validator_missed_fit_its_budget_and_it_catches_up() {
     });
 }
 
-/// The disk works again as soon as a block converts items itself, so the node commits that block and does not halt.
+/// The disk would work again as soon as a block converted items itself, so no commit would halt the node.
 #[test]
-#[should_panic(expected = "known issue: failing-stager")]
-fn known_issue_a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
+fn a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
     migrate([100, 100, 100, 200], async |cluster, enactment| {
         let (budget, disk) = (cluster.genesis.params.budget(), cluster.sites[3].folders.state.clone());
         assert!(longest_block(cluster, enactment).await <= budget);
@@ -180,6 +185,37 @@ fn known_issue_a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget
         isolate(cluster, 3).await;
         cluster.pass(10 * BLOCK_TIME).await;
         let longest = works(cluster, 3, enactment..cluster.held(0)).map(|work| work.total()).max().unwrap();
-        assert!(longest <= budget, "known issue: failing-stager: {longest:?} of {budget:?}");
+        assert!(longest <= budget, "{longest:?} of {budget:?}");
+        assert!(works(cluster, 3, enactment..cluster.held(0)).all(|work| work.recovery.is_zero()));
+        let halt = recorded_halt(&cluster.sites[3].folders.home);
+        assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
+        cluster.crash(3).await;
+        cluster.sites[3].folders.state.fail_after(None);
+        cluster.start(3).await;
+    });
+}
+
+/// The wait counts here, though the validator is catching up.
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
+    migrate([100; 4], async |cluster, enactment| {
+        let budget = cluster.genesis.params.budget();
+        restart_after_report(cluster, enactment).await;
+        let longest = longest_block(cluster, enactment).await;
+        assert!(longest <= budget, "known issue: lost-staging: {longest:?} of {budget:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: healthy-validator-refuses-clients")]
+fn known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration() {
+    migrate([100; 4], async |cluster, _| {
+        let percent = |effort| if matches!(effort, Effort::Commit { .. }) { 100 } else { 500 };
+        cluster.node(3).model_costs(move |effort| cost(effort, percent(effort)));
+        while cluster.phase(0) == Some(Phase::Migrating) {
+            assert!(cluster.height(3).is_some(), "known issue: healthy-validator-refuses-clients");
+            cluster.pass(BLOCK_TIME / 10).await;
+        }
     });
 }
