@@ -193,7 +193,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
 | [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
-| [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager fails passes its budget (open) |
+| [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager failed passed its budget |
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts keep a fold from being staged (open) |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
@@ -204,6 +204,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [escaped-memos-overrun-every-validator.md](bugs/budget/escaped-memos-overrun-every-validator.md) | 600 dear calls overran validators |
 | [expiring-holds-shut-out-payments.md](bugs/budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
+| [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 
 ### Checks
 
@@ -602,6 +603,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expires just after it (open) |
 | [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
 | [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
+| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waits for half of its life (open) |
+| [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that is accepted with one or two blocks left expires (open) |
+| [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (open) |
+| [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarts in a flood takes it for the usual volume (open) |
 
 ### Recovery
 

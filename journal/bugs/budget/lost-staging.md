@@ -21,4 +21,4 @@ It must then convert those steps, in the block or while the block waits. No mess
 
 ## Since blocks are sized for those who are present
 
-**This was not fixed.** The wait is as long as before. It [counts as catching up](../../decisions/pace-for-those-present.md) now, and the test demands that deadline instead.
+**This was not fixed.** The wait is as long as before. It [counts as catching up](../../decisions/pace-for-those-present.md) now, and one test demands that deadline instead. The test above counts the wait, and still fails.

@@ -287,3 +287,19 @@ fn modest_members_cannot_starve_what_was_accepted_before() {
     }
     assert!(queue.offered().iter().all(|number| *number >= 1000 || !queue.confirmed.contains(number)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: k126-shares-after-a-restart")]
+fn known_issue_a_node_that_restarts_in_a_flood_gives_it_no_larger_share() {
+    let mut queue = queue_among(4);
+    queue.restart_after(CAPACITY / 2, |number| (number % 10) as u8);
+    let mut numbers = 0..;
+    for _ in 0..Volume::RECALLED_BLOCKS {
+        queue.fill(0, numbers.by_ref().take(CAPACITY));
+        queue.take(CAPACITY);
+    }
+    let before = queue.queue_of(key(0)).share;
+    queue.restart_after(CAPACITY, |_| 0);
+    let after = queue.queue_of(key(0)).share;
+    assert!(after <= 2 * before, "known issue: k126-shares-after-a-restart: {before} became {after}");
+}

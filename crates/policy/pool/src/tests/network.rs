@@ -263,3 +263,39 @@ fn in_a_backlog_a_leader_is_sent_a_few_blocks_however_many_nodes_there_are() {
         }
     }
 }
+
+/// How many blocks each call waited from its 202 on, while blocks hold half of the traffic. Clients send queued calls to
+/// other nodes.
+fn waits_of_the_accepted(validators: usize) -> Vec<Height> {
+    let mut network = Network::with_block_time(validators, Duration::from_secs(1));
+    let (mut accepted_at, mut waits) = (BTreeMap::new(), Vec::new());
+    while network.height < 30 {
+        network.send_usual(1);
+        network.block(2 * USUAL);
+    }
+    for _ in 0..90 {
+        network.send_usual(2);
+        [15, 30].into_iter().for_each(|blocks| network.resend_after(blocks));
+        for (number, _) in network.open.iter().filter(|(_, (.., is_accepted))| *is_accepted) {
+            accepted_at.entry(*number).or_insert(network.height);
+        }
+        network.block(USUAL);
+        let ran = accepted_at.extract_if(.., |number, _| !network.open.contains_key(number));
+        waits.extend(ran.map(|(_, height)| network.height - height));
+    }
+    network.assert_no_accepted_call_expired();
+    waits.extend(accepted_at.values().map(|height| network.height + 1 - height));
+    waits.sort();
+    waits
+}
+
+#[test]
+#[should_panic(expected = "95% took up to")]
+fn known_issue_in_a_long_overload_accepted_calls_run_soon() {
+    for validators in [4, 24, 60] {
+        let waits = waits_of_the_accepted(validators);
+        let [most, all] = [95, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
+        assert!(waits.len() > 30 * USUAL, "{validators} nodes accepted only {}", waits.len());
+        assert!(most <= 5 && all <= 15, "on {validators} nodes, 95% took up to {most} blocks, and all {all}");
+    }
+}

@@ -209,3 +209,11 @@ fn every_payment_gets_in_after_blocks_were_small_for_a_while() {
         queue.take(taken);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: k124-accepted-near-expiry")]
+fn known_issue_an_accepted_call_outlives_one_block_that_it_misses() {
+    let mut queue = queue_among(4);
+    queue.insert(admitted(0, 0, queue.height() + 1));
+    assert!(queue.run([]).is_empty(), "known issue: k124-accepted-near-expiry");
+}

@@ -3,6 +3,7 @@
 mod blocked;
 mod large_blocks;
 mod relay;
+mod slow_validator;
 
 use serde_json::json;
 use std::{collections::BTreeSet, mem, time::Duration};

@@ -24,6 +24,15 @@ async fn all_run(cluster: &Cluster, node: usize, ids: &[Hash]) {
     assert!(ids.iter().all(|id| status(id) != TransactionStatus::Expired));
 }
 
+/// Authorizes code that cannot convert the account which is swept last, and gives that account.
+async fn trap_last(cluster: &mut Cluster, accounts: u64) -> String {
+    let swept_last = (10..accounts).map(|it| format!("a{it}")).max_by_key(|it| account_key(it)).unwrap();
+    let mark = cluster.sign(50, transfer(&swept_last, "a8", BALANCE - MARK));
+    send(cluster, 0, vec![mark]).await;
+    cluster.authorize(TRAP, true).await;
+    swept_last
+}
+
 /// One member sends a burst to the marked account in that phase of the migration. Another then sends 20 calls a block.
 fn others_get_in_beside(burst: usize, phase: Phase, accounts: u64) {
     // A node expects blocks of about 1,450 calls.
@@ -31,10 +40,7 @@ fn others_get_in_beside(burst: usize, phase: Phase, accounts: u64) {
         let (follower, other) = (cluster.add(Folders::default()), SecretKey::from_seed([100; 32]));
         cluster.start(follower).await;
         cluster.decide(Action::AddMembers(vec![other.public()])).await;
-        let swept_last = (10..accounts).map(|it| format!("a{it}")).max_by_key(|it| account_key(it)).unwrap();
-        let mark = cluster.sign(50, transfer(&swept_last, "a8", BALANCE - MARK));
-        send(cluster, 0, vec![mark]).await;
-        cluster.authorize(TRAP, true).await;
+        let swept_last = trap_last(cluster, accounts).await;
         cluster.until("in that phase", || cluster.phase(follower) == Some(phase)).await;
 
         let expires = cluster.height(follower).unwrap() + 50;
@@ -67,6 +73,22 @@ fn calls_on_an_item_that_fails_ahead_of_the_sweep_keep_nobody_out() {
 #[test]
 fn a_burst_on_a_parked_item_keeps_nobody_out() {
     others_get_in_beside(1100, Phase::NeedsRepair, 400);
+}
+
+/// The call comes before the sweep has found that its item cannot be converted.
+#[test]
+#[should_panic(expected = "known issue: k121-accepted-sleepers")]
+fn known_issue_a_call_that_is_accepted_before_its_item_is_parked_runs() {
+    simulate_from(genesis_of(4000, 60_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
+        let swept_last = trap_last(cluster, 4000).await;
+        cluster.until("migrating", || cluster.phase(1) == Some(Phase::Migrating)).await;
+        let expires = cluster.held(1) + 10;
+        let call = cluster.sign(expires, transfer("a2", &swept_last, 1));
+        let verdict = cluster.node(1).submit(vec![call]).await.remove(0);
+        cluster.reach(expires + 1, &[1]).await;
+        let has_expired = |id| cluster.node(1).transaction(&id) == Ok(TransactionStatus::Expired);
+        assert!(!verdict.is_ok_and(has_expired), "known issue: k121-accepted-sleepers");
+    });
 }
 
 /// The node that holds the call takes three block times over the repair, as a busy one does with 300 ms blocks.

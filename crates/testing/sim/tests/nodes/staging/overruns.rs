@@ -2,7 +2,7 @@
 
 use super::{ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, migrate, model, steps_of, works};
 use std::time::Duration;
-use stepwise_node::{Halt, Limiter, recorded_halt};
+use stepwise_node::Limiter;
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use stepwise_state::Disk;
@@ -187,11 +187,6 @@ fn a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
         let longest = works(cluster, 3, enactment..cluster.held(0)).map(|work| work.total()).max().unwrap();
         assert!(longest <= budget, "{longest:?} of {budget:?}");
         assert!(works(cluster, 3, enactment..cluster.held(0)).all(|work| work.recovery.is_zero()));
-        let halt = recorded_halt(&cluster.sites[3].folders.home);
-        assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
-        cluster.crash(3).await;
-        cluster.sites[3].folders.state.fail_after(None);
-        cluster.start(3).await;
     });
 }
 
