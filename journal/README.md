@@ -468,6 +468,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
 | [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
 | [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
+| [abandoned-motion-revives-ceiling.md](bugs/governance/abandoned-motion-revives-ceiling.md) | An abandoned motion brought a lifted ceiling back |
 
 ### Import
 

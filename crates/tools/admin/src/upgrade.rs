@@ -80,7 +80,7 @@ fn drafted_ceiling(chain: &Governance, code_hash: Hash) -> Result<Option<Ceiling
     let open = chain.motions.iter().filter_map(|open| Some((ceiling_of(&open.motion.action)?, open)));
     let present = chain.migration.ceiling.unwrap_or_default();
     match open.max_by_key(|(ceiling, open)| (*ceiling == present, open.approved_by.len())) {
-        Some((ceiling, open)) if ceiling != present && present != Ceiling::default() => bail!(
+        Some((ceiling, open)) if ceiling != present && chain.migration.ceiling.is_some() => bail!(
             "an open motion for this module has another ceiling than the one in force, so nothing was signed. Join it \
              with `stepwise upgrade approve --motion {}`, or have every operator name a ceiling",
             open.hash
