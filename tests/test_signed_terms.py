@@ -82,7 +82,7 @@ def test_a_return_that_changes_a_field_needs_the_operators_word(tmp_path):
 def test_an_abandoned_motion_brings_no_lifted_ceiling_back(tmp_path):
     # The migration goes on after the ceiling is lifted, since items are parked.
     with Devnet(tmp_path, accounts=3000) as net:
-        net.lock_in(code("faulty/marrow-v2-trap-one"), "--items-per-block=1", "--skip-trial")
+        net.lock_in(code("faulty/marrow-v2-fail-all"), "--items-per-block=1", "--skip-trial")
         net.await_phase("migrating")
         propose = ["upgrade", "propose", code("faulty/marrow-v2-repair"), "--node", net.apis[0]]
         net.run(*propose, "--height=9000", "--key=net/operators/0.key")

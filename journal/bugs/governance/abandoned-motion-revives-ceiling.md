@@ -6,4 +6,4 @@
 
 **Fix.** In any migration it refuses an open motion's ceiling that differs from the one in force, and names the motion.
 
-**Test.** `test_an_abandoned_motion_brings_no_lifted_ceiling_back`.
+**Test.** `test_an_abandoned_motion_brings_no_lifted_ceiling_back`, which fails without the fix. The script ends at that refusal, and its control holds.
