@@ -41,6 +41,11 @@ def nodes(request, key):
         node.close()
 
 
+@pytest.fixture(params=["false", "true"])
+def either_trust(request, monkeypatch):
+    monkeypatch.setenv("STEPWISE_TRUST_EITHER", request.param)
+
+
 def named(nodes):
     return "--node=" + ",".join(node.url for node in nodes)
 
@@ -289,6 +294,7 @@ def test_one_liar_of_four_cannot_fake_a_status(nodes, lie):
 
 @pytest.mark.parametrize("nodes", [2], indirect=True)
 @pytest.mark.parametrize("lie", ["expired", "failed", "succeeded"])
+@pytest.mark.usefixtures("either_trust")
 def test_one_liar_of_two_cannot_fake_an_outcome(nodes, key, lie):
     id = "44" * 32
     nodes[0].faults[ASK] = (200, {"id": id, "status": lie, "height": 9, "error": "no"}, {})
@@ -306,6 +312,7 @@ def test_only_a_success_counts_while_one_of_two_is_down(nodes, key):
 
 
 @pytest.mark.parametrize(("nodes", "code"), [(2, 4), (3, 0)], indirect=["nodes"])
+@pytest.mark.usefixtures("either_trust")
 def test_one_node_cannot_fake_the_feed(nodes, code):
     call = {"height": 5, "index": 0, "time_ms": 1, "id": "44" * 32, "expires": 9, "call": "forged"}
     page = {"calls": [call | {"status": "succeeded"}], "next": "201.0", "complete_height": 200, "height": 200}

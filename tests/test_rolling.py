@@ -53,7 +53,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         command += ["--rate=50", "--duration=1h"]
         load = stack.enter_context(subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE))
         stack.callback(load.kill)
-        code = [f"--code={ROOT}/runtimes/dist/marrow-v2.wasm", f"--node={urls[0]}"]
+        code = [f"--code={ROOT}/runtimes/released/0.7.0/marrow-v2.wasm", f"--node={urls[0]}"]
         old("upgrade", "propose", *code, "--height=+40", "--items-per-block=1", "--key=operators")
         old("upgrade", "upload", *code)
         status_when("the migration", lambda status: status["migration"]["phase"] == "migrating")

@@ -409,7 +409,7 @@ def test_the_feed_skips_nothing(nodes):
     nodes[0].first_block, nodes[1].first_block = 100, 50
     assert connect(nodes, trust_either=True).feed(50).caught_up
     with pytest.raises(Pruned):
-        connect(nodes).feed(49)
+        connect(nodes, trust_either=True).feed(49)
 
 
 def test_a_lagging_node_does_not_end_the_feed(nodes):
@@ -475,18 +475,20 @@ def test_a_loss_does_not_hide_a_payment_that_another_thread_settles_meanwhile(no
 
 @pytest.mark.parametrize("lie", ["failed", "expired", "succeeded"])
 @pytest.mark.parametrize("expires", [150, 250])
-def test_one_liar_of_two_cannot_fake_an_outcome(nodes, lie, expires):
+@pytest.mark.parametrize("trust_either", [False, True])
+def test_one_liar_of_two_cannot_fake_an_outcome(nodes, lie, expires, trust_either):
     sent = payment(expires)
     nodes[0].ran[sent.id] = 140
     said = {"id": sent.id, "status": lie, "height": 60, "error": "no"}
     nodes[0].faults = {"GET /v1/transactions": (200, said, {}), "GET /v1/blocks": (200, {"results": []}, {})}
-    assert isinstance(connect(nodes).settle(sent, timeout=1), Unknown)
+    assert isinstance(connect(nodes, trust_either=trust_either).settle(sent, timeout=1), Unknown)
 
 
-def test_one_of_two_cannot_fake_a_success_while_the_other_sees_blocks(nodes):
+@pytest.mark.parametrize("trust_either", [False, True])
+def test_one_of_two_cannot_fake_a_success_while_the_other_sees_blocks(nodes, trust_either):
     nodes[0].faults["GET /v1/transactions"] = (200, {"status": "succeeded", "height": 9000}, {})
     nodes[0].cut_off = nodes[1].cut_off = nodes[1].advances = True
-    assert isinstance(connect(nodes).settle(payment(10**6), timeout=1), Unknown)
+    assert isinstance(connect(nodes, trust_either=trust_either).settle(payment(10**6), timeout=1), Unknown)
 
 
 @pytest.mark.parametrize(("said", "outcome"), [("succeeded", Succeeded), ("failed", Unknown)])
@@ -498,7 +500,8 @@ def test_only_a_success_counts_while_one_of_two_is_down(nodes, said, outcome):
 
 
 @pytest.mark.parametrize("nodes", [2, 3], indirect=True)
-def test_one_node_cannot_fake_the_feed(nodes):
+@pytest.mark.parametrize("trust_either", [False, True])
+def test_one_node_cannot_fake_the_feed(nodes, trust_either):
     call = {
         "height": 5,
         "index": 0,
@@ -511,10 +514,10 @@ def test_one_node_cannot_fake_the_feed(nodes):
     page = {"calls": [call | {"status": "succeeded"}], "next": "201.0", "complete_height": 200, "height": 200}
     nodes[0].faults["GET /v1/feed"] = (200, page, {})
     if len(nodes) == 3:
-        assert connect(nodes).feed(5).calls == []
+        assert connect(nodes, trust_either=trust_either).feed(5).calls == []
     else:
         with pytest.raises(Unavailable):
-            connect(nodes, timeout=1).feed(5)
+            connect(nodes, trust_either=trust_either, timeout=1).feed(5)
 
 
 def test_every_node_is_shown_the_latest_block_that_any_gave(nodes):
