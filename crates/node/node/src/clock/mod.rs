@@ -82,8 +82,9 @@ impl Clock {
         self.steady.lock().as_ref().map_or(dials.wall, |steady| steady.read(dials))
     }
 
-    /// Brings the steady clock up to date, and gives the offset that the machine should remember.
-    fn adjust(&self, accepted_offset_ms: Option<i64>) -> Option<i64> {
+    /// Brings the steady clock up to date, and gives the offset that the machine should remember. The latest final
+    /// block confirms a time only if it `is_new_block`, since a machine may boot with the time of the last one before.
+    fn adjust(&self, accepted_offset_ms: Option<i64>, is_new_block: bool) -> Option<i64> {
         let reading = self.read(self.final_ms());
         let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
         let mut steady = self.steady.lock();
@@ -91,7 +92,7 @@ impl Clock {
         steady.slew(dials);
         if let Some(offset_ms) = accepted_offset_ms {
             steady.accept(offset_ms);
-        } else if steady.settled_offset_ms().is_none() && !reading.is_confirmed(slack_ms) {
+        } else if steady.settled_offset_ms().is_none() && !(is_new_block && reading.is_confirmed(slack_ms)) {
             // A wall clock is often wrong just after a boot, so its corrections count until a block confirms a time.
             *steady = Steady::start(None, dials);
         } else if let Some(agreed) = reading.agreed() {
@@ -184,8 +185,12 @@ impl Clock {
         let mut kept = memory.offset_ms();
         *self.steady.lock() = Some(Steady::start(kept, self.dials()));
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
+        // A node serves once it has all that was final at its start, so any later block is new.
+        let mut first_served = None;
         loop {
-            if let Some(offset_ms) = self.adjust(memory.take_acceptance())
+            first_served = first_served.or_else(|| Some(self.life.serving().ok()?.height()));
+            let is_new_block = first_served.is_some_and(|height| height < self.life.height());
+            if let Some(offset_ms) = self.adjust(memory.take_acceptance(), is_new_block)
                 && kept.replace(offset_ms) != Some(offset_ms)
             {
                 memory.keep_offset_ms(offset_ms);

@@ -243,6 +243,28 @@ fn clocks_that_are_corrected_after_a_boot_move_no_stamp() {
 }
 
 #[test]
+fn no_block_from_before_a_power_cut_confirms_clocks_that_resume_from_its_time() {
+    simulate(33, async |cluster| {
+        let first = lose_all_clocks(cluster).await;
+        for &index in ALL {
+            cluster.lose_mark(index);
+        }
+        cluster.pass(100 * BLOCK_TIME).await;
+        set_clocks(cluster, ALL, -100 * BLOCK_MS);
+        cluster.start_all(ALL).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        set_clocks(cluster, ALL, 0);
+        cluster.pass(2 * BLOCK_TIME).await;
+        assert!(error_ms(cluster) < -110 * BLOCK_MS, "a block came before the clocks were right");
+        for &index in ALL {
+            cluster.vouch(index).await;
+        }
+        cluster.reach(first + 8, ALL).await;
+        assert!(error_ms(cluster).abs() < 4 * BLOCK_MS, "{}", error_ms(cluster));
+    });
+}
+
+#[test]
 fn no_stamp_jumps_to_two_clocks_of_the_three_that_are_heard() {
     simulate(30, async |cluster| {
         let first = lose_all_clocks(cluster).await;
