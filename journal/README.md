@@ -381,6 +381,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
 | [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
+| [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
 
 ### Corrections
 
@@ -700,6 +701,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [silent-upstream-hides-follower-from-vouch.md](bugs/restarts/silent-upstream-hides-follower-from-vouch.md) | One silent upstream node kept a follower from stopping a false word |
 | [follower-cannot-stop-vouch-after-recovery.md](bugs/restarts/follower-cannot-stop-vouch-after-recovery.md) | A follower could not stop a word for a backup from before a recovery |
 | [client-cannot-stop-vouch.md](bugs/restarts/client-cannot-stop-vouch.md) | No client could stop a false word |
+| [client-cannot-stop-vouch-after-new-term.md](bugs/restarts/client-cannot-stop-vouch-after-new-term.md) | A checkpoint from a later term stopped no false word (open in part) |
 | [vouch-overrules-a-joiners-mark.md](bugs/restarts/vouch-overrules-a-joiners-mark.md) | A word made a rejoined backup's record intact (K21) |
 | [release-succeeds-without-erasing.md](bugs/restarts/release-succeeds-without-erasing.md) | `node release` succeeded in the wrong memory folder |
 | [move-back-needs-no-release.md](bugs/restarts/move-back-needs-no-release.md) | After a move back, `node vouch` asked for no release |

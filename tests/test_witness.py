@@ -345,9 +345,7 @@ def test_a_home_that_was_left_behind_cannot_release_its_successors_mark(devnet, 
     assert "its mark" in machines.check(home, "witness")["detail"]
 
 
-@pytest.mark.xfail(strict=True, reason="a checkpoint carries no handovers")
-@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
-def test_known_issue_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(devnet, machines):
+def backup_that_was_shown_a_later_term(devnet, machines):
     home, api, lost = devnet.homes[0], devnet.apis[0], devnet.homes[:2]
     goes_on(devnet.apis)
     machines.cut_power(*lost)
@@ -363,5 +361,21 @@ def test_known_issue_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(
     machines.reboot(backup)
     machines.start(backup)
     eventually("its state", lambda: node(api).get("applied_height"))
-    attempt(*query, "--timeout=2s")
+    with running([PROGRAM, *query], devnet.folder / "query.log", signal.SIGKILL):
+        eventually("the checkpoint", lambda: node(api).get("vouch_refusal"))
+    return backup
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(devnet, machines):
+    refused = machines.node("vouch", backup_that_was_shown_a_later_term(devnet, machines))
+    assert refused.returncode == 1 and "whose seal it cannot check" in refused.stderr, refused.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a checkpoint carries no handovers")
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_known_issue_a_checkpoint_from_a_later_term_stops_vouching_after_a_restart(devnet, machines):
+    backup = backup_that_was_shown_a_later_term(devnet, machines)
+    stop(backup)
+    machines.start(backup)
     assert machines.node("vouch", backup).returncode == 1, "the word was taken"

@@ -12,3 +12,5 @@
 `an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know` is no longer an expected failure. It also demands that the home claims the mark once it knows the branch.
 
 `test_a_recovery_gives_no_mark_until_the_earlier_witness_is_released` has its step of 0.7.0 again: one `node release`, with no receipt. A released home now refuses its own receipt, and the command tells the running node itself.
+
+`test_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup` is no longer an expected failure, and also demands the reason. Its client asks until the node has seen the checkpoint, instead of for 2 s. A new expected failure adds a restart.

@@ -39,7 +39,7 @@ pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Respons
     if let Err(why) = app.node.serving() {
         let is_news = why != Unavailable::Disputed && seen.height > *app.node.heights().borrow();
         if let Some(sealed) = seen.sealed.filter(|_| is_news) {
-            Box::pin(show(app, sealed)).await.ok();
+            Box::pin(show_later(app, sealed)).await.ok();
         }
         return Ok(next.run(request).await);
     }
@@ -114,6 +114,19 @@ pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Res
         chain::Response::Shown(relation) => Ok(relation),
         _ => Err(Problem::new(Cause::Syncing, "it has no history to compare the block with yet").into()),
     }
+}
+
+/// Shows a later block to a node that does not serve. A checkpoint has no handovers, so a home from an earlier term cannot
+/// tell a true one from a forged one.
+async fn show_later(app: &App, sealed: SealedHeader) -> Result<(), Refusal> {
+    if show(app, sealed.clone()).await? == Relation::Unknown {
+        let (epochs, height) = (app.node.epochs()?, sealed.header.height);
+        let verdict = app.proofs.read(&app.node, move || Ok::<_, Error>(judge(&epochs, &sealed, false)));
+        if let Verdict::Unknown = verdict.await? {
+            app.node.note_claim(height);
+        }
+    }
+    Ok(())
 }
 
 /// What a node can tell of a sealed block that it does not hold.

@@ -55,8 +55,13 @@ impl Seating {
         let heard_at = self.env.host.elapsed() + LEAST_HEARING.max(HEARING_BLOCKS * self.env.block_time());
         let mut defers_word = false;
         loop {
+            let unavailable = self.life.serving().err();
+            if unavailable.is_none() {
+                self.voting.forget_claims();
+            }
             let may_lack_block = self.env.host.elapsed() < heard_at
-                || self.life.serving().err() == Some(Unavailable::Disputed);
+                || unavailable == Some(Unavailable::Disputed)
+                || self.voting.open_claim().is_some();
             if std::mem::replace(&mut defers_word, may_lack_block) != defers_word {
                 network.defer_word(defers_word);
             }
