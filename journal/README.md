@@ -170,6 +170,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
 | [changed-tests-node.md](decisions/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
 | [second-reading-of-later-tests.md](decisions/second-reading-of-later-tests.md) | Second reading of the tests that changed with protocol 5's later fixes |
+| [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
+| [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
 
 ## Bugs
 

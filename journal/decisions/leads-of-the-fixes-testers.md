@@ -1,0 +1,14 @@
+# What the testers of the fixes suspected and did not try
+
+Models that wrote none of the code read these out of the fixes. None is reproduced.
+
+- An index of statements that restarts at a change of code may stop holding back the pruning of the blocks in between, and may hide an older index.
+- `tx send --life` with an ordinary payment's `--nonce` and `--expires` may pay again.
+- `node vouch` may fail against a running node of 0.7.0 that has a remote witness.
+- A witness forgets its wards at a restart or in a stall, and one of 0.7.0 names none. `may-stop` may then miss them.
+- A `node release` that fails may still cancel a waiting word.
+- Three flooding members can take all of a lane's room for members.
+- If `withdrawn.crt` vanishes, the next start readmits every certificate.
+- Two clocks an hour fast and a third 3 s slow moved timestamps by an hour, in one of two runs.
+
+The tester of the API's shares, leaves, old homes and archives made only one run, so those fixes count as untried.
