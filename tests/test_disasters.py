@@ -244,6 +244,9 @@ def test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply(
         site.run("snapshot", "restore", snapshot, "--home", home, "--discard-newer")
     shutil.rmtree(site.homes[3])
     shutil.copytree(site.folder / "net/key-backups/node3", site.homes[3])
+    # A new home gets the handovers when it is made. Without them it may fetch an old state first, and not be empty.
+    (site.homes[3] / "history").mkdir()
+    shutil.copy(site.folder / "new/history/handovers", site.homes[3] / "history")
     site.start(*site.homes)
 
     testimony = f"{site.apis[3]}/v1/recovery"

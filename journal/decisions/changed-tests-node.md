@@ -9,6 +9,7 @@
 | The roll call's tests | No answer of 0.6.0 counts, under any protocol. Its messages are no longer pinned, and three others are |
 | The pack's test of plain partitions | It lost the way out, with that code |
 | `test_rolling.py`, and the half-updated payday | The previous release is 0.7.0. The way back to 0.6.0 became a refusal by name, and a way back to 0.7.0 |
+| `test_homes_at_different_snapshots_before_a_lost_change_take_the_first_apply` | Its empty home starts with the handovers, as a home that a command makes does. On a busy machine it once fetched the state of block 6 before it heard of the later term, so the wait for an empty home never ended. No assertion changed |
 | `test_docs.py` | It reads the known issues from the README |
 
 ## The 26 that 0.7.0 weakened
