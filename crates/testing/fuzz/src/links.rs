@@ -194,8 +194,9 @@ static ROLL_CALL: LazyLock<Session> = LazyLock::new(|| {
         // An answer holds the caller's own votes, so a true one is asked for under the caller's key.
         let (mut network, _links) = cluster.connect(&cluster.sites[1].machine.boot(), 1).await;
         cluster.pass(5 * BLOCK_TIME).await;
-        hooks::roll_call(&mut network).send(identity(cluster, 0), vec![0; NONCE.end].into());
-        let seeds = vec![vec![0; NONCE.end], hooks::roll_call(&mut network).recv().await.1.into()];
+        let unmarked_call = encode(&(8u8, [0u8; 32], [0u8; 4], vec![0u32; 4]));
+        hooks::roll_call(&mut network).send(identity(cluster, 0), unmarked_call.clone().into());
+        let seeds = vec![unmarked_call, hooks::roll_call(&mut network).recv().await.1.into()];
         cluster.crash(1).await;
 
         cluster.sites[1].machine.wipe_disk();
