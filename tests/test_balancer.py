@@ -78,7 +78,7 @@ def test_a_whole_upgrade_goes_through_the_balancer(shared_devnet, balancer):
 def test_status_gets_a_nodes_answer_whichever_backend_has_its_turn(balancer):
     ended = [attempt("status", f"--node={balancer}/ledger") for _ in range(10)]
     refusals = [it.stderr for it in ended if it.returncode]
-    assert len(refusals) < 10 and not any("Bad Gateway" in it for it in refusals), refusals
+    assert 1 <= len(refusals) <= 4 and all("syncing" in it for it in refusals), refusals
 
 
 def test_a_follower_syncs_through_the_balancer(shared_devnet, balancer, tmp_path):
