@@ -74,8 +74,14 @@ impl State {
     }
 
     /// What the upgrade in a finalized block took from the accounts of a stretch of keys, which begins at `from`.
-    pub fn gifts_in(
+    pub fn gifts_in(&self, around: [&Header; 2], from: u128) -> Result<Result<GiftPage, Withheld>, Fault> {
+        self.gifts_for(|_| Ok(true), around, from)
+    }
+
+    /// The same for a reader who `counts` only some accounts, and so need not wait for the repair of others.
+    pub fn gifts_for(
         &self,
+        mut counts: impl FnMut(&str) -> Result<bool, Fault>,
         [parent, header]: [&Header; 2],
         from: u128,
     ) -> Result<Result<GiftPage, Withheld>, Fault> {
@@ -120,8 +126,11 @@ impl State {
                 if position(item.account_key) > last {
                     break;
                 } else if item.layout != layout {
-                    let Some(held) = giver.held_around(&item)? else { return Ok(Err(Withheld::Parked)) };
-                    add(item.account_key, account, held);
+                    match giver.held_around(&item)? {
+                        Some(held) => add(item.account_key, account, held),
+                        None if counts(account)? => return Ok(Err(Withheld::Parked)),
+                        None => {}
+                    }
                 }
             }
         }

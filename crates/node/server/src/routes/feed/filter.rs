@@ -91,10 +91,14 @@ impl<'a> Filter<'a> {
 
     /// Whether the reader may know that a conversion took place. That an account gave money tells of its balance.
     pub fn may_count(&mut self, conversion: &RanCall) -> Result<bool, Fault> {
-        let Some(reader) = self.subject.reader else { return Ok(true) };
         let mut postings = conversion.postings.iter().flat_map(|it| it.iter(&conversion.call).flatten());
-        let Some(posting) = postings.next() else { return Ok(false) };
-        Ok(self.cache.owner(self.latest, &mut self.owners, posting.account)? == Some(reader))
+        postings.next().map_or(Ok(self.subject.reader.is_none()), |posting| self.may_know_of(posting.account))
+    }
+
+    /// Whether the reader may know what a conversion takes from an account.
+    pub fn may_know_of(&mut self, account: &str) -> Result<bool, Fault> {
+        let Some(reader) = self.subject.reader else { return Ok(true) };
+        Ok(self.cache.owner(self.latest, &mut self.owners, account)? == Some(reader))
     }
 
     fn is_signer(&self, signer: Option<PublicKey>) -> bool {

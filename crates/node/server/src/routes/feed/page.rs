@@ -110,7 +110,8 @@ impl Reading<'_> {
             None => return Ok(0),
         };
         let parent = history.header(height - 1)?.ok_or_else(|| pruned(history, height - 1))?;
-        let gifts = self.state.gifts_in([&parent, header], from)?.map_err(|why| {
+        let counts = |account: &str| self.filter.may_know_of(account);
+        let gifts = self.state.gifts_for(counts, [&parent, header], from)?.map_err(|why| {
             let cause = if why == Withheld::Retired { Cause::Pruned } else { Cause::Parked };
             End::Refused(Problem::new(cause, format!("block {height} cannot be listed: {why}")))
         })?;
@@ -273,6 +274,19 @@ mod tests {
         chain.prepare_code(faulty.repaired().code(), Mode::Final);
         chain.block(0, &[]);
         assert_eq!(read(&chain, height, 1000, None).unwrap(), read(&sound, height, 1000, None).unwrap());
+    }
+
+    #[test]
+    fn a_member_does_not_wait_for_the_repair_of_anothers_account() {
+        let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
+        let (chain, sound) = (upgraded(&faulty), upgraded(&faulty.repaired()));
+        let read = |chain: &Chain| {
+            let subject =
+                Subject { reader: Some(stepwise_fixtures::ledger::member().public()), ..Subject::default() };
+            let pages = pages(chain, chain.state.height(), 1000, &subject)?;
+            Ok::<_, Problem>(Vec::from_iter(pages.into_iter().map(|it| (it.calls, it.complete_height))))
+        };
+        assert_eq!(read(&chain).unwrap(), read(&sound).unwrap());
     }
 
     #[test]
