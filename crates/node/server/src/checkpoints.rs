@@ -21,7 +21,7 @@ use tokio::{
 };
 
 /// The routes in operators' lanes that show the ledger's state, and so obey a checkpoint.
-const SHOWING_STATE: [&str; 5] =
+pub const SHOWING_STATE: [&str; 5] =
     ["/v1/status", "/v1/members/{id}", "/v1/upgrade", "/v1/decisions/{sequence}", "/v1/parked"];
 
 /// The route in whose lane a request runs. The check of a checkpoint may wait, and must not take operators' places.

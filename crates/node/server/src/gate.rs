@@ -9,7 +9,7 @@ use crate::{
     connections::Origin,
     hosts::Hosts,
     lanes::{self, Lane},
-    panics,
+    panics, pauses,
     refusal::Refusal,
     shares::Room,
 };
@@ -84,6 +84,10 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     let is_contained = request.method() != Method::POST || audience == Audience::Members;
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
     let answer = async {
+        let allowed = match allowed {
+            Ok(()) => pauses::catch_up(&gate.app, route).await,
+            refused => refused,
+        };
         match allowed.map(|()| gate.lanes.of(request.method(), checkpoints::lane_route(&request, route))) {
             Ok(None) => next.run(request).await,
             // The check of a checkpoint may wait, and would take the places that operators need.

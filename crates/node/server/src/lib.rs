@@ -21,6 +21,7 @@ mod notices;
 mod openapi;
 mod overview;
 mod panics;
+mod pauses;
 mod payments;
 mod rate;
 mod recent;
@@ -102,6 +103,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         schemas: Default::default(),
         testimony: Default::default(),
         tip: Default::default(),
+        pulse: pauses::Pulse::start()?,
         payments: Payments::default(),
         metrics: Metrics::new(),
         // A query may wait for the disk, so more of them run than there are cores.
@@ -154,6 +156,7 @@ struct App {
     schemas: briefing::Schemas,
     testimony: routes::LastTestimony,
     tip: routes::LastRound,
+    pulse: pauses::Pulse,
     payments: Payments,
     metrics: Metrics,
     queries: Turns,

@@ -1,7 +1,7 @@
 //! How far the chain is, as a quorum says after the request has come. Only that shows a node to be up to date with no clock.
 
 use super::Shared;
-use crate::{extract::Parameters, refusal::Refusal};
+use crate::{App, extract::Parameters, refusal::Refusal};
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use std::time::Duration;
@@ -43,7 +43,12 @@ pub async fn tip(
     Parameters(Reach { hops }): Parameters<Reach>,
 ) -> Result<Json<ConfirmedTip>, Refusal> {
     app.node.serving()?;
-    let (came, hops) = (Instant::now(), hops.unwrap_or(MAX_HOPS).min(MAX_HOPS));
+    Ok(Json(ConfirmedTip { height: confirmed_tip(&app, hops.unwrap_or(MAX_HOPS).min(MAX_HOPS)).await? }))
+}
+
+/// The tip, from a round of questions that begins after this call.
+pub async fn confirmed_tip(app: &App, hops: u8) -> Result<Height, Problem> {
+    let came = Instant::now();
     let mut last = app.tip.0.lock().await;
     if last.is_none_or(|(began, _)| began < came) {
         sleep_until(last.map_or(came, |(began, _)| began + PAUSE)).await;
@@ -53,5 +58,5 @@ pub async fn tip(
     let height = last.and_then(|(_, found)| found);
     let unconfirmed =
         || Problem::new(Cause::NotYet, "it may be behind, since no quorum has told it how far the chain is");
-    Ok(Json(ConfirmedTip { height: height.ok_or_else(unconfirmed)? }))
+    height.ok_or_else(unconfirmed)
 }
