@@ -370,7 +370,15 @@ impl State {
             None => instance.query(request, &mut ledger),
             Some(member) => {
                 let (ledger, owners) = (&mut ledger, self.owners()?);
-                let mut guard = Guard { ledger, member, owners, runtime, owned: None, stopped: None };
+                let mut guard = Guard {
+                    ledger,
+                    member,
+                    owners,
+                    runtime,
+                    owned: None,
+                    sees_all_settings: false,
+                    stopped: None,
+                };
                 let ran = instance.query(request, &mut guard);
                 guard.stopped.transpose()?.map_or(Ok(ran), |()| Err(QueryError::Private))?
             }

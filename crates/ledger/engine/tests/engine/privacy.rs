@@ -47,14 +47,38 @@ fn only_its_owner_reads_a_list_of_accounts_or_a_position() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: K82")]
-fn known_issue_a_member_reads_its_own_account_by_its_new_number() {
+fn a_member_reads_its_own_account_by_its_new_number() {
     let chain = crate::due::upgraded(&accounts(3, 0), &["marrow-jobs"]);
     let query = |name: &Value| json!({"account": {"account": name}}).to_string();
     let own: Value = serde_json::from_str(&chain.state.query(&query(&json!("a1"))).unwrap()).unwrap();
     assert!(own["number"].is_string());
-    assert!(
-        chain.state.query_as(Some(member().public()), &query(&own["number"])).is_ok(),
-        "known issue: K82"
+    let (by_number, unused) = (query(&own["number"]), query(&json!("MR00000000000000001")));
+    assert_eq!(
+        chain.state.query_as(Some(member().public()), &by_number).unwrap(),
+        chain.state.query(&by_number).unwrap()
     );
+    for (reader, query) in [(validator(9), by_number), (member(), unused)] {
+        assert!(matches!(chain.state.query_as(Some(reader.public()), &query), Err(QueryError::Private)));
+    }
+}
+
+#[test]
+fn no_refusal_shows_which_closed_settings_exist() {
+    // With another name for one field, the row of a currency is not known to be public.
+    let (open, mut closed) = (code("marrow-v2"), code("marrow-v2").to_vec());
+    while let Some(at) = closed.windows(6).position(|it| it == b"supply") {
+        closed[at] = b'z';
+    }
+    for (module, is_open) in [(open, true), (closed.into(), false)] {
+        let mut chain = Chain::of_code(&module);
+        let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+        assert_eq!(chain.decide(stepwise_types::governance::Action::Call(add.to_string())), None);
+        for currency in ["USD", "EUR"] {
+            let query = json!({"currency": {"currency": currency}}).to_string();
+            match chain.state.query_as(Some(member().public()), &query) {
+                Err(QueryError::Private) => assert!(!is_open, "{currency}"),
+                answer => assert!(answer.is_ok() && is_open, "{currency}: {answer:?}"),
+            }
+        }
+    }
 }
