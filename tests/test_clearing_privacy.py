@@ -31,8 +31,7 @@ def test_no_error_tells_a_right_guess_at_anothers_hold_from_a_wrong_one(net):
     assert {it.error for it in outcomes} == {"the signer does not own the account"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K80: a search ends after 10,000 calls")
-def test_known_issue_a_long_search_does_not_point_at_anothers_payment(net):
+def test_a_long_search_does_not_point_at_anothers_payment(net):
     home, (port,) = net.folder / "searched", own_ports(1)
     api, url = follower(net, home), f"https://localhost:{port}"
     net.add_listener(home, port)

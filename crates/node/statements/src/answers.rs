@@ -10,6 +10,7 @@ use crate::{
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
+    time::{Duration, Instant},
 };
 use stepwise_engine::Totals;
 use stepwise_types::{
@@ -25,8 +26,8 @@ const DEFAULT_CALLS: usize = 100;
 /// A page ends once its calls have about this many bytes.
 const PAGE_BYTES: usize = 4 << 20;
 
-/// A page of a search ends once it has looked at this many calls, most of which may be hidden from its reader.
-const SEARCHED_CALLS: usize = 10_000;
+/// A page is refused if the calls that are hidden from its reader take this long. To end it at one would give that call away.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// Narrows a call to what a reader may see of it, and says whether that is anything.
 pub type Reader<'a> = &'a mut dyn FnMut(&mut FinalCall) -> Result<bool>;
@@ -60,7 +61,7 @@ impl Index {
             (request, self.coverage(chain)?);
         let (limit, period) =
             (checked(*limit)?, self.period((chain, &coverage), from, to.as_deref(), after.as_deref())?);
-        let page = self.page(&coverage, period, [limit; 2], reader, |run, places, most| {
+        let page = self.page(&coverage, period, limit, reader, |run, places, most| {
             let mut found = BTreeSet::new();
             for bucket in self.buckets(run, account)?.values() {
                 for series in [Part::Header, Part::Entries].map(|part| part.of(bucket)) {
@@ -105,18 +106,18 @@ impl Index {
             let named = self.names.range(places.start().under(&prefix)..=places.end().under(&prefix));
             named.take(most).map(|record| Ok(Place::ending(&record.key()?)?)).collect::<Result<Vec<_>>>()
         };
-        let limits = [checked(*limit)?, SEARCHED_CALLS];
+        let limit = checked(*limit)?;
         let period =
             self.period((chain, &coverage), from.as_deref().unwrap_or("1"), to.as_deref(), after.as_deref())?;
         for run in coverage.runs.iter().filter(|_| id.is_some()) {
             let mut share = period;
             (share.from, share.to) = (period.from.max(run.base + 1), period.to.min(run.last));
-            let page = self.page(&coverage, share, limits, reader, find)?;
+            let page = self.page(&coverage, share, limit, reader, find)?;
             if !page.calls.is_empty() {
                 return Ok(PeriodCalls { next: None, ..page });
             }
         }
-        let page = self.page(&coverage, period, limits, reader, find)?;
+        let page = self.page(&coverage, period, limit, reader, find)?;
         let finds_none = page.calls.is_empty() && page.next.is_none() && after.is_none();
         if finds_none && from.is_none() && chain.is_successor() {
             return before_founding("has no such call");
@@ -129,7 +130,7 @@ impl Index {
         &self,
         coverage: &Coverage,
         mut period: Bookmark,
-        [limit, mut to_search]: [usize; 2],
+        limit: usize,
         reader: Reader<'_>,
         find: impl Fn(&Run, RangeInclusive<Place>, usize) -> Result<Vec<Place>>,
     ) -> Result<PeriodCalls> {
@@ -137,21 +138,30 @@ impl Index {
             PeriodCalls { from: period.from, to: period.to, calls: Vec::new(), next: None, member: None },
             0,
         );
+        let began = Instant::now();
         for (run, heights) in coverage.of(period.from..=period.to)? {
-            let places = period.next.max(Place(*heights.start(), 0))..=Place(*heights.end(), u32::MAX);
-            for place in if places.is_empty() { Vec::new() } else { find(run, places, to_search + 1)? } {
-                // A full page ends at a call that the reader may see, since `next` gives that call's place away.
-                let mut call = self.call(run.id, place)?;
-                let is_shown = reader(&mut call)?;
-                if to_search == 0 || is_shown && (page.calls.len() == limit || bytes >= PAGE_BYTES) {
-                    period.next = place;
-                    return Ok(PeriodCalls { next: Some(period.to_string()), ..page });
-                }
-                to_search -= 1;
-                if is_shown {
+            let (mut first, last) =
+                (period.next.max(Place(*heights.start(), 0)), Place(*heights.end(), u32::MAX));
+            while first <= last {
+                let places = find(run, first..=last, limit + 1)?;
+                for &place in &places {
+                    let mut call = self.call(run.id, place)?;
+                    if !reader(&mut call)? {
+                        continue;
+                    }
+                    // A full page ends at a call that the reader may see, since `next` gives that call's place away.
+                    if page.calls.len() == limit || bytes >= PAGE_BYTES {
+                        period.next = place;
+                        return Ok(PeriodCalls { next: Some(period.to_string()), ..page });
+                    }
                     bytes += call.bytes();
                     page.calls.push(call);
                 }
+                let Some(&Place(height, index)) = places.get(limit) else { break };
+                if began.elapsed() > PATIENCE {
+                    return refuse(Cause::Malformed, "the search takes too long; give a shorter period");
+                }
+                first = Place(height, index + 1);
             }
         }
         Ok(page)

@@ -91,8 +91,13 @@ impl Index {
 
     /// The first height that the index needs in order to go on with no gap.
     pub fn needs_from(&self, chain: &dyn Chain) -> Result<Height> {
-        let open = self.runs()?.pop().filter(|run| !run.is_closed);
-        Ok(open.map_or(chain.tip().height, |run| unrecovered(&run, chain)))
+        let mut runs = self.runs()?;
+        let open = runs.pop_if(|run| !run.is_closed);
+        // A new run has yet to read back to where the one before it ended.
+        let ended = runs.last().map(|run| unrecovered(run, chain));
+        let Some(open) = open else { return Ok(ended.unwrap_or(chain.tip().height)) };
+        let ended = ended.filter(|end| *end < open.base && !self.dead_ends.lock().contains_key(&open.base));
+        Ok(ended.unwrap_or_else(|| unrecovered(&open, chain)))
     }
 
     fn close(&self, run: Run) -> Result<bool> {

@@ -598,6 +598,26 @@ fn an_account_that_a_seed_could_not_read_has_statements_after_its_repair() {
     assert_eq!(statement(&index, &chain, asked.clone()).unwrap(), statement(&later, &chain, asked).unwrap());
 }
 
+#[test]
+fn an_index_that_starts_again_at_a_repair_holds_the_blocks_that_it_has_yet_to_read() {
+    let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
+    let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    ledger.prepare_code(faulty.code(), Mode::Final);
+    ledger.block(0, &[]);
+    catch_up(&index, &whole(&ledger));
+    ledger.prepare_code(faulty.repaired().code(), Mode::Final);
+    let repair = ledger.state.height() + 1;
+    (0..6).for_each(|_| drop(ledger.block(0, &[])));
+    // The node prunes all that the index lets it.
+    let (mut chain, tip) = (whole(&ledger), ledger.state.height());
+    while index.grow(&chain).unwrap() {
+        chain = node(&ledger, index.needs_from(&chain).unwrap(), tip);
+    }
+    statement(&index, &chain, request(repair + 1, tip)).unwrap();
+    assert_eq!(index.needs_from(&chain).unwrap(), tip);
+}
+
 /// Every file under a folder, with what it holds.
 fn files(folder: &std::path::Path) -> BTreeMap<std::path::PathBuf, Option<Vec<u8>>> {
     let mut found = BTreeMap::new();
