@@ -358,6 +358,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k52-proof-age-follows-genesis.md](bugs/clients/k52-proof-age-follows-genesis.md) | The default age of a proof followed the block time of the genesis |
 | [k54-damaged-table-of-index.md](bugs/clients/k54-damaged-table-of-index.md) | Damage in the index's tables was never mended, or aborted the node |
 | [k56-parked-account-has-no-statements.md](bugs/clients/k56-parked-account-has-no-statements.md) | An account that was parked when the index began never got statements |
+| [k46-old-answer-after-a-pause.md](bugs/clients/k46-old-answer-after-a-pause.md) | A node answered at its old height after a short pause (K46) |
+| [k45-checkpoint-set-back.md](bugs/clients/k45-checkpoint-set-back.md) | One node could set a client's checkpoint back (K45) |
+| [keys-list-believes-one-of-two.md](bugs/clients/keys-list-believes-one-of-two.md) | `keys list` believed one of two nodes |
+| [k80-search-points-at-anothers-call.md](bugs/clients/k80-search-points-at-anothers-call.md) | A long search gave away the place of another member's call (K80) |
+| [k81-refusal-shows-a-setting.md](bugs/clients/k81-refusal-shows-a-setting.md) | A refusal showed that a closed setting exists (K81) |
+| [k82-own-account-by-alias.md](bugs/clients/k82-own-account-by-alias.md) | A member got 403 for its own account by its new number (K82) |
+| [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
 | [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K55, K58; open) |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |

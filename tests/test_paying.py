@@ -350,6 +350,34 @@ def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment(nodes, key):
     assert not nodes[0].asked(SEND)
 
 
+def test_a_repeat_of_an_ordinary_payment_takes_no_life(nodes, key):
+    first = send(nodes, key)
+    again = send(nodes, key, "--life=1m", "--timeout=20s", *repeat_of(first))
+    assert (first.returncode, len(nodes[0].ran)) == (0, 1) and "--starts" in again.stderr
+
+
+@pytest.mark.parametrize("nodes", [2, 4], indirect=True)
+def test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so(nodes, tmp_path):
+    seen, lower = f"{CHAIN_ID} 200-{'ab' * 32}\n", f"5-{'cd' * 32}"
+    (file := tmp_path / "seen").write_text(seen)
+    nodes[0].row = None
+    for node, kept in zip(nodes, [seen, f"{CHAIN_ID} {lower}\n"]):
+        node.checkpoint = lower
+        assert json.loads(attempt("--json", "query", "{}", "--seen", file, named(nodes)).stdout)["result"]
+        assert file.read_text() == kept
+
+
+@pytest.mark.parametrize("nodes", [2], indirect=True)
+def test_one_of_two_cannot_fake_a_members_keys(nodes):
+    member = Key(SEED).member
+    shown = {"chain_id": CHAIN_ID, "height": 200, "member": member, "keys": [member], "sequence": 0}
+    nodes[0].faults["GET /v1/members"], nodes[1].faults[""] = (200, shown, {}), LOST
+    listing = ["keys", "list", "--member", member, named(nodes)]
+    assert attempt(*listing, "--timeout=5s").returncode == 4
+    nodes[1].faults = nodes[0].faults
+    assert member in attempt(*listing).stdout
+
+
 @pytest.mark.parametrize("nodes", [2], indirect=True)
 def test_one_nodes_list_of_withdrawn_certificates_does_not_end_a_read(nodes):
     for node, code in zip(nodes, (0, 1)):

@@ -6,6 +6,9 @@
 | Three tests in `test_keys.py`, `test_block_time.py` and `test_statements.py` | More steps and assertions | None was removed |
 | The statements' Rust tests, and the mock node | They fill in the new fields, and answer two more routes | No assertion changed |
 | In `test_client.py`: `test_another_payments_outcome_is_not_taken`, `test_a_payment_leaves_a_node_that_is_cut_off`, one case of `test_the_blocks_decide_a_forgotten_payment`, and `test_the_feed_skips_nothing`. Both `test_only_a_success_counts_while_one_of_two_is_down`. `test_a_node_that_is_behind_gives_no_verdict`, the reader in `test_client_upgrades.py`, and the feed from a restored node in `test_banks.py` | They give `trust_either` | Each believes one of two nodes alone, which as a default was [K44](../bugs/clients/k44-one-of-two-fakes-a-success.md). The option is exactly the old rule, and no assertion changed |
-| `test_one_of_two_cannot_fake_a_success_while_the_other_is_down` | It is no longer expected to fail, and waits 10 s for Unknown instead of 300 | A right client uses all of that time, and the wrong one answered at once |
+| `test_one_of_two_cannot_fake_a_success_while_the_other_is_down` | It is no longer expected to fail | Nothing else differs from 0.7.0 |
 | `test_a_mirror_refuses_an_opening_that_is_malformed_or_lacks_an_account` | Its file of one line has an `end` | `init` would refuse it otherwise, and the test is of the later stop |
 | `the_parts_give_what_one_reading_gives_with_or_without_an_owner` | The expected text has its `end` | It still compares every byte |
+| `test_a_validator_catches_up_after_a_short_pause_before_it_answers` | It is no longer expected to fail, and each pause lasts half a second at least | Its five blocks took longer than that, unless the validator lagged before its pause |
+| `test_a_long_search_does_not_point_at_anothers_payment`, `a_member_reads_its_own_account_by_its_new_number` | They are no longer expected to fail | The second asserts more |
+| `test_known_issue_one_liar_cannot_replace_the_checkpoint` | Its case of a lower checkpoint passes, and has moved to `test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so` | That demands the very checkpoint that the client had |

@@ -2,8 +2,6 @@
 
 Models that wrote none of the code read these out of the fixes. None is reproduced.
 
-- An index of statements that restarts at a change of code may stop holding back the pruning of the blocks in between, and may hide an older index.
-- `tx send --life` with an ordinary payment's `--nonce` and `--expires` may pay again.
 - `node vouch` may fail against a running node of 0.7.0 that has a remote witness.
 - A witness forgets its wards at a restart or in a stall, and one of 0.7.0 names none. `may-stop` may then miss them.
 - A `node release` that fails may still cancel a waiting word.
@@ -12,3 +10,5 @@ Models that wrote none of the code read these out of the fixes. None is reproduc
 - Two clocks an hour fast and a third 3 s slow moved timestamps by an hour, in one of two runs.
 
 The tester of the API's shares, leaves, old homes and archives made only one run, so those fixes count as untried.
+
+Two more were tried. The index of statements [did let blocks go](../bugs/clients/restarted-index-lets-blocks-go.md). `tx send --life` refuses an ordinary payment's `--nonce` and `--expires`, as `test_a_repeat_of_an_ordinary_payment_takes_no_life` shows.

@@ -578,7 +578,7 @@ def test_one_410_does_not_rule_out_a_balancer(nodes):
 def test_one_of_two_cannot_fake_a_success_while_the_other_is_down(nodes):
     nodes[0].cut_off, nodes[1].faults[""] = True, LOST
     nodes[0].faults["GET /v1/transactions"] = (200, {"status": "succeeded", "height": 200}, {})
-    assert isinstance(connect(nodes).settle(payment(), timeout=10), Unknown)
+    assert isinstance(connect(nodes).settle(payment(), timeout=HANG_SECONDS), Unknown)
 
 
 def test_one_of_two_cannot_fake_a_page_that_the_other_cannot_give(nodes):
@@ -638,12 +638,23 @@ def test_known_issue_a_long_lived_payment_of_0_7_0_is_not_signed_again_without_i
         assert KEY.sign("{}", CHAIN_ID, 900, bytes.fromhex(first.nonce)).id == first.id
 
 
+@pytest.mark.parametrize("nodes", [2, 4], indirect=True)
+@pytest.mark.parametrize("height", [5, 200])
+def test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so(nodes, height):
+    seen, lower = f"200-{'ab' * 32}-0123", f"{height}-{'cd' * 32}-0123"
+    client, nodes[0].checkpoint, nodes[0].row = connect(nodes, seen=seen), lower, None
+    assert client.account("ann").value
+    assert len(nodes) == 2 or isinstance(client.settle(payment()), Succeeded)
+    assert client.seen == seen
+    client, nodes[1].checkpoint = connect(nodes, seen=seen), lower
+    assert client.account("ann").value and client.seen == lower
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K45: the client checks no seal")
 @pytest.mark.parametrize("nodes", [4], indirect=True)
-@pytest.mark.parametrize("height", [5, 9000])
-def test_known_issue_one_liar_cannot_replace_the_checkpoint(nodes, height):
+def test_known_issue_one_liar_cannot_replace_the_checkpoint(nodes):
     client = connect(nodes, seen=f"200-{'ab' * 32}-0123")
-    nodes[0].checkpoint = forged = f"{height}-{'cd' * 32}-0123"
+    nodes[0].checkpoint = forged = f"9000-{'cd' * 32}-0123"
     client.settle(payment())
     assert client.seen != forged
 

@@ -136,6 +136,8 @@ class Nodes:
             raise ValueError("witnesses must be from 1 to the number of nodes")
         self.deciding = 2 if witnesses is None and len(self._nodes) == 2 else self.witnesses
         self._trusts_either = trust_either
+        self._fewest_deciding = self.witnesses if trust_either else self.deciding
+        self._called_void: dict[_Node, str] = {}
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock, self._pid = threading.Lock(), os.getpid()
 
@@ -278,7 +280,7 @@ class Nodes:
                         return answer
                 elif answer.type == PROBLEM + "pruned":
                     pruned.add(node)
-            if len(self._nodes) - len(pruned) < (self.witnesses if self._trusts_either else self.deciding):
+            if len(self._nodes) - len(pruned) < self._fewest_deciding:
                 raise Pruned(self._troubles(unconfirmed))
             if narrow := narrowed(latest):
                 parts = []
@@ -426,9 +428,13 @@ class Nodes:
             raise _Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
-    def _keep_checkpoint(self, shown: str, given: str) -> None:
-        """A node gives a lower one only in place of one that a recovery gave up."""
+    def _keep_checkpoint(self, node: _Node, shown: str, given: str) -> None:
+        """Another block that is no later says that a recovery gave up the one shown. That takes the deciding nodes."""
         with self._lock:
+            if checkpoint_height(given) <= checkpoint_height(shown) and not given.startswith(shown.lower()):
+                self._called_void[node] = shown
+                if list(self._called_void.values()).count(shown) < self._fewest_deciding:
+                    raise Behind("too few nodes confirm that a recovery gave up the client's checkpoint")
             if checkpoint_height(given) > checkpoint_height(self.seen) or shown == self.seen:
                 self.seen = given
 
@@ -461,7 +467,7 @@ class Nodes:
             raise _Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
         if named == self._chain_id and (given := answer.headers.get(SEEN_HEADER)):
-            self._keep_checkpoint(shown, given)
+            self._keep_checkpoint(node, shown, given)
         if answer.status in (200, 202, 204):
             return None if answer.status == 204 else json.loads(answer.data), named
         problem = _problem(answer)

@@ -40,7 +40,7 @@ pub struct Client {
     url: Arc<str>,
     timeout: Duration,
     chain_id: Option<Hash>,
-    seen: Option<Seen>,
+    pub(crate) seen: Option<Seen>,
 }
 
 impl FromStr for Client {
@@ -385,8 +385,7 @@ impl Client {
         if let Some(chain_id) = header_of(&response, CHAIN_HEADER) {
             self.check_chain(chain_id)?;
             if let Some(((seen, shown), given)) = shown.zip(header_of(&response, SEEN_HEADER)) {
-                let kept = seen.advance(chain_id, &shown, given);
-                kept.map_err(|error| Error::Address(format!("cannot record the latest block: {error}")))?;
+                seen.take(self.url(), chain_id, &shown, given)?;
             }
         }
         let mut body = Vec::new();

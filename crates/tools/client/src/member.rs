@@ -27,7 +27,7 @@ impl Nodes {
             let shown = client.on_chain(chain_id).member(&member, height).await?;
             has_changed(&shown, sequence).map(|()| Member { height, ..shown })
         };
-        self.agree(ask).await
+        self.seconded(Some(chain_id), async |nodes: Self| nodes.agree(&ask).await, |_| true).await
     }
 
     /// Edits the keys of the member that is shown, and waits until that is final. If another change comes first, it

@@ -50,7 +50,7 @@ impl Nodes {
         clients.retain(|client| named.insert(client.url().to_owned()));
         // Instants overflow long before durations do.
         let patience = patience.min(Duration::from_secs(u32::MAX.into()));
-        Ok(Self { patience, ..Self::until(clients.into(), Instant::now() + patience) })
+        Ok(Self { patience, ..Self::until(clients.into(), Instant::now() + patience) }.trusting_either(false))
     }
 
     fn until(clients: Arc<[Client]>, deadline: Instant) -> Self {
@@ -68,7 +68,10 @@ impl Nodes {
 
     /// Of two nodes, one may then show a success or a page of the feed while the other is out of service. It could fake them.
     pub fn trusting_either(self, trusts_either: bool) -> Self {
-        Self { trusts_either, ..self }
+        let mut clients = self.clients.to_vec();
+        let deciding = if clients.len() == 2 && !trusts_either { 2 } else { self.witnesses };
+        clients.iter_mut().flat_map(|client| &mut client.seen).for_each(|seen| seen.witnesses = deciding);
+        Self { trusts_either, clients: clients.into(), ..self }
     }
 
     /// The same nodes as if they were made now, with all that is known of them.

@@ -1,12 +1,16 @@
 //! The latest block that a client has seen. Every node is shown it, so that none answers from a history without it.
 
-use crate::files::read_text;
+use crate::{Error, files::read_text};
 use std::{
+    collections::BTreeMap,
     io::{self, Write},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
 };
-use stepwise_types::{Hash, api::Checkpoint};
+use stepwise_types::{
+    Hash,
+    api::{Cause, Checkpoint, Problem},
+};
 
 const MAX_FILE_BYTES: usize = 1 << 16;
 
@@ -15,6 +19,10 @@ const MAX_FILE_BYTES: usize = 1 << 16;
 pub struct Seen {
     latest: Arc<Mutex<Option<(Hash, Checkpoint)>>>,
     file: Option<PathBuf>,
+    /// The checkpoint of which each node has last said that a recovery gave it up.
+    called_void: Arc<Mutex<BTreeMap<String, Checkpoint>>>,
+    /// How many nodes must say so.
+    pub(crate) witnesses: usize,
 }
 
 impl Seen {
@@ -22,7 +30,7 @@ impl Seen {
     pub fn in_file(path: &Path) -> io::Result<Self> {
         let file = std::path::absolute(path)?;
         drop(draft_beside(&file)?);
-        Ok(Self { latest: Mutex::new(read(&file)?).into(), file: Some(file) })
+        Ok(Self { latest: Mutex::new(read(&file)?).into(), file: Some(file), ..Self::default() })
     }
 
     /// The chain, once a node has given a block of it.
@@ -36,9 +44,31 @@ impl Seen {
         latest.as_ref().map(|(_, checkpoint)| checkpoint.clone()).unwrap_or_default()
     }
 
-    /// Takes what a node has `given` for the one that it was `shown`. That is lower only in place of one
-    /// that a recovery gave up.
-    pub(crate) fn advance(&self, chain_id: Hash, shown: &Checkpoint, given: Checkpoint) -> io::Result<()> {
+    /// Takes what a node has `given` for the one that it was `shown`. Another block that is no later says that a recovery gave that
+    /// up, and the node's answer counts only once the witnesses have said so.
+    pub(crate) fn take(
+        &self,
+        url: &str,
+        chain_id: Hash,
+        shown: &Checkpoint,
+        given: Checkpoint,
+    ) -> Result<(), Error> {
+        if given.height <= shown.height && !given.to_string().starts_with(&shown.to_string()) {
+            let mut said = self.called_void.lock().unwrap_or_else(PoisonError::into_inner);
+            said.insert(url.to_owned(), shown.clone());
+            if said.values().filter(|void| *void == shown).count() < self.witnesses {
+                let detail = format!(
+                    "{url} says that a recovery gave up block {}, and too few nodes confirm that",
+                    shown.height
+                );
+                return Err(Problem::new(Cause::NotYet, detail).into());
+            }
+        }
+        let kept = self.advance(chain_id, shown, given);
+        kept.map_err(|error| Error::Address(format!("cannot record the latest block: {error}")))
+    }
+
+    fn advance(&self, chain_id: Hash, shown: &Checkpoint, given: Checkpoint) -> io::Result<()> {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(file) = &self.file {
             // Another command may share the file.
