@@ -69,7 +69,7 @@ fn no_refusal_shows_which_closed_settings_exist() {
     while let Some(at) = closed.windows(6).position(|it| it == b"supply") {
         closed[at] = b'z';
     }
-    for (module, is_open) in [(open, true), (closed.into(), false)] {
+    for (module, is_open) in [(open, true), (closed, false)] {
         let mut chain = Chain::of_code(&module);
         let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
         assert_eq!(chain.decide(stepwise_types::governance::Action::Call(add.to_string())), None);
