@@ -76,7 +76,7 @@ impl Comparison<'_> {
 
     /// A fold may give a hold any key. So the records of both sides are sorted by what makes two the same, and compared in groups.
     fn same_folded_rows(&mut self, pair: &Pair, sides: [&Large; 2], stays_parked: bool) -> Result<(), Error> {
-        let (mut sorter, unexported) = (ItemSorter::new()?, AtomicUsize::new(0));
+        let (mut sorter, unexported) = (ItemSorter::new(ItemSorter::ACCOUNT_BYTES)?, AtomicUsize::new(0));
         for (side, account) in sides.into_iter().enumerate().take(if stays_parked { 1 } else { 2 }) {
             let work = |parts| {
                 let (unit, cursor) = (

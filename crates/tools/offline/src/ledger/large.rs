@@ -182,7 +182,7 @@ impl Large {
     pub fn folded(&self, converter: &mut Converter) -> Result<(u64, Result<Self, String>), Error> {
         let (header, mut weight, mut reason) = (self.header_item()?, 0, String::new());
         'converters: for attempt in 0..converter.converters() {
-            let mut sorter = ItemSorter::new()?;
+            let mut sorter = ItemSorter::new(ItemSorter::ACCOUNT_BYTES)?;
             let parts = self.shares().map(|parts| self.read(parts).map(|batch| batch.into_items().collect()));
             let keep = |made: &Batch| {
                 made.iter().try_for_each(|(key, value)| sorter.push(&key[ENTRY_PREFIX_BYTES..], value))

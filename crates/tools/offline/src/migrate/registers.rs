@@ -33,7 +33,8 @@ pub struct Recount<'a> {
 impl<'a> Recount<'a> {
     /// Starts with the pots and the record of gifts, as they are once all of `tree` is converted.
     pub fn of_pots(tree: &Tree, logic: &'a Logic) -> Result<Self, Error> {
-        let (registers, mut sorter) = (&logic.current.manifest().registers, ItemSorter::new()?);
+        let (registers, mut sorter) =
+            (&logic.current.manifest().registers, ItemSorter::new(ItemSorter::LEDGER_BYTES)?);
         let (mut in_pots, mut given) = (Sums::default(), Sums::default());
         let mut add =
             |money: &mut Sums, key: &[u8], amount: &[u8]| match PotCell::read(registers, key, amount) {

@@ -124,11 +124,15 @@ pub struct ItemSorter {
 }
 
 impl ItemSorter {
-    /// It keeps about this much in memory, and the rest in the tool's scratch space.
-    const MEMORY_BYTES: usize = 16 << 20;
+    /// Enough memory for items from a whole ledger.
+    pub const LEDGER_BYTES: usize = 16 << 20;
 
-    pub fn new() -> Result<Self, Error> {
-        let sorter = Sorter::in_file(crate::folder::unnamed_file()?, Self::MEMORY_BYTES);
+    /// Enough for those of one account.
+    pub const ACCOUNT_BYTES: usize = 4 << 20;
+
+    /// Keeps about `memory` bytes of items, and the rest in the tool's scratch space.
+    pub fn new(memory: usize) -> Result<Self, Error> {
+        let sorter = Sorter::in_file(crate::folder::unnamed_file()?, memory);
         Ok(Self { sorter, rows: Packed::default(), key: Vec::new() })
     }
 
@@ -168,9 +172,15 @@ fn write_run(parts: &[Packed], file: &File, mut offset: u64) -> io::Result<()> {
         offset += size as u64;
         (offset - size as u64, rows)
     });
-    placed.par_bridge().try_for_each_init(Vec::new, |buffer, (offset, rows)| {
+    placed.par_bridge().try_for_each_init(Vec::new, |buffer, (mut offset, rows)| {
         buffer.clear();
         for (_, row) in rows {
+            // With long rows, the buffer would grow to a copy of the whole run.
+            if buffer.len() >= PART_BYTES {
+                file.write_all_at(buffer, offset)?;
+                offset += buffer.len() as u64;
+                buffer.clear();
+            }
             buffer.extend((row.len() as Length).to_le_bytes());
             buffer.extend_from_slice(row);
         }
