@@ -86,6 +86,7 @@ def test_a_follower_syncs_through_the_balancer(shared_devnet, balancer, tmp_path
     with running(
         [PROGRAM, "node", "--home", tmp_path / "home", f"--upstream={balancer}/ledger"], tmp_path / "log"
     ):
+        eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
         call = '{"open": {"account": "bob"}}'
         assert (
             shared_devnet.run("tx", "send", call, "--key=genesis/keys/0.key", "--node", api)["status"]
