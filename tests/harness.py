@@ -119,31 +119,30 @@ class Devnet:
     def lock_in(self, *options):
         """Proposes an upgrade, and gives its height once it is certain.
 
-        It is proposed again only if it lapsed while a busy machine was still compiling it.
+        The command may have given a longer notice only if a busy machine was still compiling.
         """
-        heights, tried_by = [], []
+        read = [len((home / "node.log").read_text()) for home in self.homes]
+        before = self.run("upgrade", "status")["height"]
+        terms = self.run("devnet", "upgrade", "--dir=net", *options)
+
+        def was_tried_by(height):
+            logs = [(home / "node.log").read_text()[start:] for home, start in zip(self.homes, read)]
+            line = f"tried the authorized code code={terms['code_hash']}"
+            tried = sum(f"committed height={height} " in log.partition(line)[2] for log in logs)
+            return 3 * tried > 2 * len(logs)
 
         def look():
             chain = self.run("upgrade", "status")
-            if pending := chain["pending"]:
-                line = f"tried the authorized code code={pending['terms']['code_hash']}"
-                tried = sum(line in (home / "node.log").read_text() for home in self.homes)
-                if 3 * tried > 2 * len(self.homes):
-                    tried_by.append(self.run("upgrade", "status")["height"])
-                return pending["stage"] == "locked-in"
-            if heights:
-                ended = chain["ended"]
-                if not ended or ended["upgrade"]["terms"]["height"] != heights[-1]:
-                    return False
-                if ended["ending"] == "enacted":
-                    return True
-                assert not any(it["obstacle"] for it in ended["upgrade"]["validators"]), ended
-                assert all(height + REPORT_BLOCKS > ended["height"] for height in tried_by), ended
-            heights.append(self.run("devnet", "upgrade", "--dir=net", *options)["height"])
-            return False
+            pending, ended = chain["pending"], chain["ended"]
+            if ended and ended["upgrade"]["terms"] == terms:
+                assert ended["ending"] == "enacted", ended
+                return True
+            if ended and ended["ending"] == "lapsed" and ended["height"] > before:
+                assert not was_tried_by(ended["height"] - REPORT_BLOCKS + 1), ended
+            return pending and pending["stage"] == "locked-in"
 
         eventually("the upgrade to lock in", look)
-        return heights[-1]
+        return terms["height"]
 
     def await_phase(self, phase):
         return self.status_when(phase, lambda status: status["migration"]["phase"] == phase)

@@ -109,9 +109,8 @@ def net(tmp_path_factory):
         for account in ["payer", "payee", *ODD]:
             send("open", "genesis/keys/0.key", account=account)
             send("transfer", **{"from": GIANT}, to=account, amount="100")
-        # An upgrade lapses if a busy machine compiles it too slowly, and is then proposed again.
-        while (layout := net.run("status")["layout"]) < 4:
-            code = RUNTIMES / f"marrow-v{layout + 1}.wasm"
+        for layout in [2, 3, 4]:
+            code = RUNTIMES / f"marrow-v{layout}.wasm"
             height = net.run("devnet", "upgrade", "--dir=net", "--code", code)["height"]
             assert height < 600, net.run("upgrade", "status")["ended"]
             for number, command in enumerate(commands):
@@ -123,7 +122,7 @@ def net(tmp_path_factory):
             net.postgres.crash()
             net.postgres.start()
             net.status_when("the upgrade", lambda it, height=height: it["height"] >= height)
-            net.await_phase("finished")
+            assert net.await_phase("finished")["layout"] == layout
         net.paid = send("transfer", **{"from": "payer"}, to="payee", amount="7", reference="=INV,1")
         send("place_hold", account="payer", hold="1", amount="30")
         net.captured = send("capture", account="payer", hold="1", to="payee", amount="20", reference="INV-2")

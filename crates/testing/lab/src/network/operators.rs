@@ -7,7 +7,7 @@ use stepwise_admin::upgrade::{check_follows, return_terms, running_module};
 use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
-    api::Governance,
+    api::{EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
     governance::{Action, Ceiling, Decision, Mode, Upgrade},
 };
 
@@ -17,8 +17,11 @@ const NOTICE_BLOCKS: u64 = 10;
 /// The blocks of the notice that go to the approvals, the upload, the reports and the lock-in.
 const BUSY_BLOCKS: u64 = 6;
 
-/// Enough for validators that share a few cores to compile a module and try it.
+/// Usually enough for validators that share a few cores to compile a module and try it.
 const COMPILE_TIME: Duration = Duration::from_secs(8);
+
+/// The notices that validators get in turn, as multiples of the first.
+const NOTICES: [u64; 4] = [1, 2, 4, 8];
 
 impl Devnet {
     /// Approves a motion with every operator's key, and waits until it has been carried out.
@@ -37,7 +40,54 @@ impl Devnet {
             + chain.change_notice_blocks.saturating_sub(self.params.notice_blocks)
     }
 
-    /// Authorizes `code` for a height a little ahead, and uploads it. Afterwards `nodes` pass over any node
+    /// Authorizes `terms` for a height a little ahead, and waits until a quorum is ready or a validator objects.
+    /// No command can know how long they need, so if the notice ends first, they get a longer one.
+    async fn give_notice(
+        &self,
+        nodes: &Nodes,
+        terms: impl Fn(Height) -> Upgrade,
+        code: Option<&[u8]>,
+    ) -> Result<Upgrade> {
+        let view = async || nodes.retry(|client| async move { client.governance().await }).await;
+        let is_opposed = |it: &PendingUpgrade| it.validators.iter().any(|it| it.obstacle.is_some());
+        let mut chain = view().await?;
+        for multiple in NOTICES {
+            let terms = terms(chain.height + multiple * self.notice_blocks(&chain));
+            let decision = governance::decide(nodes, Action::Upgrade(terms), &self.operator_keys()?)
+                .await
+                .context("the upgrade was not authorized")?;
+            let uploaded = match code {
+                Some(code) => {
+                    governance::upload(nodes, code).await.map(drop).context("the code was not stored")
+                }
+                None => Ok(()),
+            };
+            let is_undecided = |it: &PendingUpgrade| {
+                it.sequence == decision.number && it.stage < Stage::Ready && !is_opposed(it)
+            };
+            chain = view().await?;
+            while uploaded.is_ok()
+                && (chain.height < decision.height || chain.pending.as_ref().is_some_and(is_undecided))
+            {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+                chain = view().await?;
+            }
+            let came_too_soon = |it: &EndedUpgrade| {
+                it.upgrade.sequence == decision.number
+                    && it.ending == Ending::Lapsed
+                    && !is_opposed(&it.upgrade)
+            };
+            if !chain.ended.as_ref().is_some_and(came_too_soon) {
+                return uploaded.map(|()| terms);
+            }
+        }
+        anyhow::bail!(
+            "the validators were not ready even in a long notice: {}",
+            governance::nothing_pending(&chain)
+        )
+    }
+
+    /// Authorizes `code`, uploads it, and waits for the validators' verdict. Afterwards `nodes` pass over any node
     /// that has not seen the upload.
     pub async fn upgrade(
         &self,
@@ -53,22 +103,19 @@ impl Devnet {
         check_follows(&chain, running.as_deref(), &manifest, mode)?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
-        let height = chain.height + self.notice_blocks(&chain);
-        let upgrade =
-            Upgrade { ceiling, skip_trial, mode, ..Upgrade::new(code_hash, height, manifest.layout) };
-        governance::decide(nodes, Action::Upgrade(upgrade), &self.operator_keys()?)
-            .await
-            .context("the upgrade was not authorized")?;
-        governance::upload(nodes, code).await.context("the code was not stored")?;
-        Ok(upgrade)
+        let terms = |height| Upgrade {
+            ceiling,
+            skip_trial,
+            mode,
+            ..Upgrade::new(code_hash, height, manifest.layout)
+        };
+        self.give_notice(nodes, terms, Some(code)).await
     }
 
     /// Authorizes the return from the provisional upgrade, for a height a little ahead.
     pub async fn go_back(&self, ceiling: Ceiling) -> Result<Upgrade> {
         let chain = self.governance().await?;
-        let terms = return_terms(&chain, ceiling)?(chain.height + self.notice_blocks(&chain));
-        self.decide(Action::Upgrade(terms)).await.context("the return was not authorized")?;
-        Ok(terms)
+        self.give_notice(&self.connect()?, return_terms(&chain, ceiling)?, None).await
     }
 
     /// The state of the chain's governance.

@@ -26,7 +26,7 @@ pub enum Command {
     },
     /// Stop the nodes, and keep their data
     Down(Folder),
-    /// Authorize a runtime for a height about 10 blocks ahead, and upload it
+    /// Authorize a runtime for a height about 10 blocks ahead, upload it, and wait until validators are ready or object
     Upgrade {
         #[command(flatten)]
         folder: Folder,

@@ -186,22 +186,14 @@ impl Network {
 
     /// Runs `line`, which proposes an upgrade, and gives how that ended.
     pub fn upgrade(&self, line: &str) -> EndedUpgrade {
-        self.outcome_of(count(&self.run(line)["height"]), line)
+        self.outcome_of(count(&self.run(line)["height"]))
     }
 
-    /// How the upgrade for `height` or later ended. If it lapsed with no validator against it, the machine was too slow
-    /// to compile it within the notice, and `line` proposes it again.
-    pub fn outcome_of(&self, mut height: u64, line: &str) -> EndedUpgrade {
+    /// How the upgrade for `height` or later ended.
+    pub fn outcome_of(&self, height: u64) -> EndedUpgrade {
         eventually("the upgrade to end", || {
             let ended = self.ask(0, async |client| client.governance().await).ok()?.ended;
-            let ended = ended.filter(|ended| ended.upgrade.terms.height >= height)?;
-            if ended.ending == Ending::Lapsed
-                && ended.upgrade.validators.iter().all(|it| it.obstacle.is_none())
-            {
-                height = count(&self.run(line)["height"]);
-                return None;
-            }
-            Some(ended)
+            ended.filter(|ended| ended.upgrade.terms.height >= height)
         })
     }
 

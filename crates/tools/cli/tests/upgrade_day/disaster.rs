@@ -54,7 +54,7 @@ fn follow_the_page(adapt: impl FnOnce(String) -> String) -> Network {
     let [setup, recovery @ .., founding] = &page[..] else { panic!("the page has no commands") };
     let network = Network::with_genesis(|dir| shell(dir, setup));
     let load = network.load();
-    network.outcome_of(0, setup.lines().last().unwrap().strip_prefix("stepwise ").unwrap());
+    network.outcome_of(0);
     network.status_when(0, "converted items", |status| status.migration.progress.on_access > 0);
     load.finish();
     let served = network.status_when(0, "a status", |_| true);
