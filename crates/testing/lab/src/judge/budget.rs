@@ -76,7 +76,6 @@ impl Budget {
             let verdict = timekeeper::judge(chain, &log);
             for breach in verdict.breaches {
                 let check = match breach {
-                    Breach::FellBehind { .. } if self.faults.is_none() => continue,
                     Breach::Overrun { .. } | Breach::FellBehind { .. } => Check::Budget,
                     Breach::Late { .. } => Check::Recovery,
                     Breach::ActedBehind { .. } => Check::Answers,

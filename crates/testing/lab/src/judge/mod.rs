@@ -41,8 +41,8 @@ use stepwise_types::{Height, Transaction};
 const NO_CHECKSUM: &str = "A release before 0.6.0 wrote a record, with no checksum. So nothing shows whether reads, \
                            statuses or submissions were removed from it: the verdict is of those that it has.";
 
-const INFERRED_FAULTS: &str = "Nobody listed the faults, so a node counts as away from when it was silent, had halted or \
-                               heard no quorum. With --faults, only the listed ones excuse a wait for staging.";
+const UNLISTED_FAULTS: &str = "blocks exceeded the budget by a wait for staging, and nobody listed the faults. If a fault \
+                               explains that, name it with --faults";
 
 /// Takes a record's events, then gives its report.
 pub struct Judge {
@@ -282,7 +282,7 @@ impl Judge {
             && self.report.excused.restaged_blocks > 0
             && !self.report.returns.is_empty()
         {
-            self.report.notes.push(INFERRED_FAULTS.to_owned());
+            self.report.fail(Check::Budget, UNLISTED_FAULTS);
         }
         self.replay(records.into_iter().map(|record| record.events), end)?;
         conclude(&mut self.report);

@@ -143,9 +143,8 @@ fn once_faults_are_listed_only_a_listed_one_excuses_a_wait() {
 }
 
 #[test]
-fn without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait() {
-    let report = returning(true, false, None);
-    assert!(report.passed && report.to_string().contains("Nobody listed the faults"), "{report}");
+fn without_a_list_nothing_excuses_a_wait() {
+    caught(returning(true, false, None), Check::Budget, "nobody listed the faults");
     caught(returning(false, false, None), Check::Budget, "waited 1400 ms for staging");
 }
 
