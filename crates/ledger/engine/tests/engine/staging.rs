@@ -338,31 +338,38 @@ fn a_chunk_has_its_allowance_and_what_calls_leave_of_the_block_weight() {
     assert_eq!(weights("marrow-v3", Protocol::numbered(3).unwrap()), [[100, 100], [25, 125]]);
 }
 
+/// The last that converts a giant only on demand, and the newest.
+fn fold_protocols() -> [Protocol; 2] {
+    [Protocol::numbered(3).unwrap(), Protocol::newest()]
+}
+
 #[test]
 fn a_giant_is_staged_before_anyone_waits_for_it() {
-    let mut follower =
-        Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::numbered(3).unwrap());
-    follower.stage(&follower.chain.state, 15);
-    assert!(!follower.stager.staged(&follower.chain.state).is_all);
-    follower.block(0, &[transfer("a1", "a0", 1)], |_| ());
-    let draft = follower.block(20, &[transfer("a1", "a0", 1)], |_| ());
-    assert_eq!(follower.chain.balance("a0"), 1001);
-    assert!(draft.unstaged_weight() < follower.chain.state.params().step_weight);
+    for protocol in fold_protocols() {
+        let mut follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, protocol);
+        follower.stage(&follower.chain.state, 15);
+        assert!(!follower.stager.staged(&follower.chain.state).is_all);
+        follower.block(0, &[transfer("a1", "a0", 1)], |_| ());
+        let draft = follower.block(20, &[transfer("a1", "a0", 1)], |_| ());
+        assert_eq!(follower.chain.balance("a0"), 1001);
+        assert!(draft.unstaged_weight() < follower.chain.state.params().step_weight);
+    }
 }
 
 #[test]
 fn the_steps_that_a_block_waits_for_go_before_a_giant() {
-    let pieces = |is_awaited| {
-        let follower =
-            Follower::before("marrow-v3", &accounts(20_000, 1500), 4, Protocol::numbered(3).unwrap());
+    let pieces = |protocol, is_awaited| {
+        let follower = Follower::before("marrow-v3", &accounts(20_000, 1500), 4, protocol);
         follower.stager.set_awaited(is_awaited);
         (1..100).find(|_| {
             follower.stage(&follower.chain.state, 1);
             follower.stager.staged(&follower.chain.state).steps > 0
         })
     };
-    let (awaited, unhurried) = (pieces(true).unwrap(), pieces(false).unwrap());
-    assert!(awaited < unhurried, "{awaited} pieces against {unhurried}");
+    for protocol in fold_protocols() {
+        let (awaited, unhurried) = (pieces(protocol, true).unwrap(), pieces(protocol, false).unwrap());
+        assert!(awaited < unhurried, "{awaited} pieces against {unhurried}");
+    }
 }
 
 #[test]

@@ -306,10 +306,17 @@ fn a_thousand_peers_show_a_later_state_in_a_few_round_trips_though_a_quarter_are
     let (behind, ahead) = (Machine::at(2).open().unwrap(), Machine::at(10).open().unwrap());
     simulate(0, async |host| {
         let sources = (0..999).map(|index| if index % 4 == 0 { silent } else { honest }(host, &ahead));
+        // It first asks for later terms, and gives the silent peers a second for that.
+        let (many, start) = (peers(host, sources.clone()), host.elapsed());
+        many.proposals().await.unwrap();
+        let for_terms = host.elapsed() - start;
         let (many, start) = (peers(host, sources), host.elapsed());
         assert!(matches!(many.secure(&behind, 3, &|_| ()).await, Ok(stepwise_chain::Supply::Offered)));
-        // It first asks for later terms, and gives the silent peers a second for that.
-        assert!(host.elapsed() - start < Duration::from_millis(1100), "{:?}", host.elapsed() - start);
+        let [whole, rest] = [host.elapsed() - start, host.elapsed() - start - for_terms];
+        assert!(
+            whole < Duration::from_millis(1100) && rest < Duration::from_millis(100),
+            "{rest:?} of {whole:?}"
+        );
     });
 }
 

@@ -37,6 +37,10 @@ pub fn check(record: &Record) -> Result<()> {
         (lag < EMPTY_AT_LAG).then(|| (time, entry.state.last_params().block_time() / parts, failed))
     };
     let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
+    for (entry, (header, times)) in record.chain.iter().zip(&paced) {
+        let has_cause = may_be_slowed || entry.is_disturbed || times.is_none_or(|(.., failed)| failed > 0);
+        ensure!(header.sweep_steps > 0 || has_cause, "block {} took no step, for no cause", header.height);
+    }
     for window in paced.windows(WINDOW_BLOCKS) {
         let Some(times) = window.iter().map(|it| it.1).collect::<Option<Vec<_>>>() else { continue };
         let (first, steps) = (window[0].0.height, Vec::from_iter(window.iter().map(|it| it.0.sweep_steps)));

@@ -45,17 +45,28 @@ impl Run {
 
     /// Whether a fault is on this machine or on one of its links.
     pub fn is_hit(&self, site: usize) -> bool {
-        self.suffers(site, |_| true)
+        self.suffered(site, |_| true).next().is_some()
     }
 
     /// The same, but for cuts from a validator that reaches nobody. Its absence must cost the others nothing.
     pub fn is_impeded(&self, site: usize) -> bool {
-        let is_cut = |from, to| from == to || self.effects.cuts.contains(&(from, to));
-        self.suffers(site, |peer| !self.world.validators().into_iter().all(|other| is_cut(peer, other)))
+        self.impediments(site).next().is_some()
     }
 
-    fn suffers(&self, site: usize, is_missed: impl Fn(usize) -> bool) -> bool {
-        self.active().any(|effect| match effect {
+    /// Whether it is off, paused, cut off or damaged. No other fault excuses lost time.
+    pub fn is_excused(&self, site: usize) -> bool {
+        use Effect::{Cut, Doomed, FailingDisk, Off, Paused};
+        self.impediments(site)
+            .any(|it| matches!(it, Off(_) | Paused(_) | Cut(..) | FailingDisk(_) | Doomed(_)))
+    }
+
+    fn impediments(&self, site: usize) -> impl Iterator<Item = Effect> {
+        let is_cut = |from, to| from == to || self.effects.cuts.contains(&(from, to));
+        self.suffered(site, move |peer| !self.world.validators().into_iter().all(|other| is_cut(peer, other)))
+    }
+
+    fn suffered(&self, site: usize, is_missed: impl Fn(usize) -> bool) -> impl Iterator<Item = Effect> {
+        self.active().filter(move |&effect| match effect {
             Effect::Twin => false,
             Effect::Congested => true,
             Effect::Cut(from, to) => from == site && is_missed(to) || to == site && is_missed(from),

@@ -76,7 +76,7 @@ impl Run {
         };
         let Some(holder) = validators.iter().copied().find(holds_it) else { return };
         for number in validators.into_iter().filter(|site| *site != holder) {
-            self.note_fault(number, FaultKind::DataLoss);
+            self.note_fault(number, FaultKind::Outage);
             let (site, watch) = (&mut self.cluster.sites[number], &mut self.watches[number]);
             Data::reset(&site.folders.disks()).expect("the disks were healed");
             let first = world.founding.folders.copy();

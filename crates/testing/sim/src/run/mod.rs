@@ -16,7 +16,7 @@ pub use world::World;
 use crate::{
     Character, Record, Scenario, Workload,
     cluster::{Cluster, RemoteWitness, Site},
-    faults::{self, Effects, liars},
+    faults::{self, Effect, Effects, liars},
 };
 use founding::Founding;
 use operators::Operators;
@@ -26,16 +26,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_host::{Task, sim::Sim};
 use stepwise_producer::pace::RECOVERY_BLOCKS;
 use stepwise_timekeeper::FaultKind;
-use stepwise_types::{Height, quorum};
+use stepwise_types::{Height, lag::stale_after, quorum};
 use watch::Watch;
 use watched::Watched;
 
 /// How often the machines are looked at.
 pub const TICK: Duration = Duration::from_millis(50);
-
-/// No validator may serve a state that was outdated this long ago. A node turns stale after 15 s
-/// without a block, and that block may itself have been held up for as long.
-const OUTDATED_AFTER: Duration = Duration::from_secs(31);
 
 pub struct Run {
     pub cluster: Cluster,
@@ -167,10 +163,14 @@ impl Run {
     /// A machine counts as hit from a fault until some blocks after it has caught up.
     fn follow_hits(&mut self, number: usize) {
         let (is_hit, latest) = (self.is_hit(number), self.world.latest.borrow().height());
+        let is_away = self.is_excused(number) || !self.cluster.sites[number].machine.is_running();
+        self.watches[number].is_returning |= is_away;
+        // A return takes several round trips, and in congestion each may take two blocks.
+        let is_held_up = self.watches[number].is_returning && self.is_under(Effect::Congested);
         // Damage does its harm when it is found. The checker of halts demands a cause for each.
         if self.watches[number].is_halted() {
             self.note_fault(number, FaultKind::DataLoss);
-        } else if self.is_impeded(number) || !self.cluster.sites[number].machine.is_running() {
+        } else if is_away || is_held_up {
             self.note_fault(number, FaultKind::Outage);
         }
         let watch = &mut self.watches[number];
@@ -195,6 +195,7 @@ impl Run {
             _ => watch.height.max(self.well_known),
         };
         tracing::info!(n = number, least, "starts");
+        watch.is_returning = true;
         world.least.lock()[number] = least;
         watch.before_start(&mut self.cluster.sites[number], watch.height.max(must_reach));
         self.cluster.start(number).await;
@@ -219,7 +220,9 @@ impl Run {
     fn outdate(&mut self) {
         let now = self.world.now();
         self.past.push_back((now, self.well_known));
-        while let Some((_, height)) = self.past.pop_front_if(|(time, _)| *time + OUTDATED_AFTER < now) {
+        // A node turns stale without a block, and that block may itself have been held up for as long.
+        let patience = 2 * stale_after(self.world.block_time()) + Duration::from_secs(1);
+        while let Some((_, height)) = self.past.pop_front_if(|(time, _)| *time + patience < now) {
             for site in self.world.seated() {
                 let least = &mut self.world.least.lock()[site];
                 *least = height.max(*least);

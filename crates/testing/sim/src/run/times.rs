@@ -25,17 +25,14 @@ impl Run {
         let (Some(health), Some(node)) = (&watch.health, world.endpoints[number].node()) else { return };
         let (height, has_seat) =
             (health.header.as_ref().map_or(0, |header| header.height), world.seated().contains(&number));
-        // A validator without a seat never answers, so it has caught up once it holds the tip. No block is sized for
-        // it, so it is away whenever it lacks one.
+        // A validator without a seat never answers, so it has caught up once it holds the tip.
         let holds_tip = height >= world.latest().height();
-        if !has_seat && !holds_tip {
-            world.record.lock().logs[number].suffer(FaultKind::Outage, now..now + TICK);
-        }
         let serves = match health.unavailable {
             Some(Unavailable::Waiting(Wait::NoSeat, _)) => !has_seat && holds_tip,
             ref unavailable => unavailable.is_none(),
         };
         let standing = Standing { height, serves, votes: has_seat.then_some(health.voting || has_backed) };
+        watch.is_returning &= !(serves && holds_tip && standing.votes != Some(false));
         if watch.standing.replace(standing) != Some(standing) {
             tracing::debug!(n = number, ?standing, why = ?health.unavailable);
         }

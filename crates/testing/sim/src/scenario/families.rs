@@ -211,7 +211,6 @@ impl Scenario {
             ],
             faults,
             longest_calm: usual.params.block_time() * pick(random, &[4, 10]),
-            longest_storm: 80 * usual.params.block_time(),
             accounts: 8,
             giant_holds: 4,
             longest_memo: 20,

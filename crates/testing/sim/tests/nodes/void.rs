@@ -124,11 +124,12 @@ fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
 
 #[test]
 fn the_tag_is_required_for_good_even_if_no_clock_shows_that_time_was_lost() {
-    for protocol in [Protocol::numbered(1).unwrap(), Protocol::newest()] {
+    let (first, newest) = (Protocol::numbered(1).unwrap(), Protocol::newest());
+    for (protocol, offset_ms) in [(first, -3_600_000), (newest, -3_600_000), (first, 0), (newest, 0)] {
         simulate_on(protocol, 4, 1, async |cluster| {
             cluster.reach(3, ALL).await;
             let old = lose_blocks(cluster, 60).await;
-            ALL.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
+            ALL.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(offset_ms));
             accept_the_loss(cluster).await;
             replay(cluster, &old).await;
             let verdict = cluster.node(0).submit(vec![untagged(cluster, cluster.held(0) + 50, "a4")]).await;
@@ -141,12 +142,18 @@ fn the_tag_is_required_for_good_even_if_no_clock_shows_that_time_was_lost() {
 
 #[test]
 fn slow_clocks_on_half_of_the_machines_bring_back_nothing_that_was_lost() {
-    simulate_on(Protocol::newest(), 4, 7, async |cluster| {
-        let old = lose_blocks(cluster, 60).await;
-        [2, 3].iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
-        accept_the_loss_as_0_6_0(cluster).await;
-        replay(cluster, &old).await;
-    });
+    for is_of_0_6_0 in [true, false] {
+        simulate_on(Protocol::newest(), 4, 7, async |cluster| {
+            let old = lose_blocks(cluster, 60).await;
+            [2, 3].iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
+            if is_of_0_6_0 {
+                accept_the_loss_as_0_6_0(cluster).await
+            } else {
+                accept_the_loss(cluster).await
+            }
+            replay(cluster, &old).await;
+        });
+    }
 }
 
 #[test]
@@ -255,16 +262,27 @@ fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
         let void = || node.void_after(node.serving().unwrap().header());
         cluster.reach(void().unwrap().through + 20, ALL).await;
         assert!(void().is_some_and(|void| void.through < cluster.held(0)));
-
-        cluster.split(&[&[0, 1], &[2, 3]]);
-        cluster.pass(2 * BLOCK_TIME).await;
-        let (nonce, call) = (Nonce::default().after(void()), transfer("a2", "a3", 1).to_string());
-        let payment =
-            Transaction::sign(&cluster.genesis.chain_id(), &member(), cluster.held(0) + 20, nonce, call);
-        let (expires, id) = (payment.expires, node.submit(vec![payment]).await.remove(0).unwrap());
-        cluster.pass(80 * BLOCK_TIME).await;
-        cluster.sim.heal();
-        cluster.reach(expires, ALL).await;
-        assert!(matches!(node.transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+        pay_in_an_outage(cluster).await;
     });
+    simulate_on(Protocol::newest(), 4, 5, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        accept_the_loss(cluster).await;
+        cluster.reach(cluster.held(0) + 60, ALL).await;
+        pay_in_an_outage(cluster).await;
+    });
+}
+
+async fn pay_in_an_outage(cluster: &Cluster) {
+    cluster.split(&[&[0, 1], &[2, 3]]);
+    cluster.pass(2 * BLOCK_TIME).await;
+    let node = cluster.node(0);
+    let void = node.void_after(node.serving().unwrap().header());
+    let (nonce, call) = (Nonce::default().after(void), transfer("a2", "a3", 1).to_string());
+    let payment =
+        Transaction::sign(&cluster.genesis.chain_id(), &member(), cluster.held(0) + 20, nonce, call);
+    let (expires, id) = (payment.expires, node.submit(vec![payment]).await.remove(0).unwrap());
+    cluster.pass(80 * BLOCK_TIME).await;
+    cluster.sim.heal();
+    cluster.reach(expires, ALL).await;
+    assert!(matches!(node.transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
 }

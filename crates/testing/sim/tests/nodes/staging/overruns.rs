@@ -203,6 +203,17 @@ fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
 }
 
 #[test]
+fn with_no_fault_every_validator_serves_throughout_a_migration() {
+    migrate([100; 4], async |cluster, _| {
+        assert_eq!(cluster.phase(0), Some(Phase::Migrating));
+        while cluster.phase(0) != Some(Phase::Finished) {
+            assert!((0..4).all(|index| cluster.height(index).is_some()));
+            cluster.pass(BLOCK_TIME / 10).await;
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue: healthy-validator-refuses-clients")]
 fn known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration() {
     migrate([100; 4], async |cluster, _| {

@@ -33,3 +33,20 @@ fn a_conversion_that_does_not_come_back_fails_and_a_wrong_inverse_garbles_no_new
     let meaning = &report.returned.as_ref().unwrap().meaning;
     assert!(meaning.answers_compared > 0 && meaning.changes.is_empty(), "{report}");
 }
+
+/// Its two mistakes cancel on the way there and back, so protocol 4 lets the call write the account.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_inverse_that_garbles_a_new_record_fails() {
+    let mut chain = Chain::on_protocol(4);
+    chain.is_quiet = true;
+    chain.waiting.push(r#"{"open":{"account":"new"}}"#.to_owned());
+    chain.block(Vec::new());
+    let options = RehearseOptions { rate: 0, recorded: Some(chain.node()), ..provisional() };
+    let report =
+        tokio::task::block_in_place(|| rehearse(&chain.ledger.path, &faulty("mirrored"), &options)).unwrap();
+    assert!(report.problems.iter().any(|it| it.contains("the return changes")), "{report}");
+    assert!(
+        report.returned.as_ref().unwrap().meaning.changes.keys().any(|it| it.contains("owner")),
+        "{report}"
+    );
+}
