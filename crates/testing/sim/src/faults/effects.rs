@@ -54,10 +54,10 @@ impl Run {
     }
 
     /// Whether it is off, paused, cut off or damaged. No other fault excuses lost time.
+    /// An overload counts as a pause, since it stops each of a block's blocking calls for up to a block time.
     pub fn is_excused(&self, site: usize) -> bool {
-        use Effect::{Cut, Doomed, FailingDisk, Off, Paused};
-        self.impediments(site)
-            .any(|it| matches!(it, Off(_) | Paused(_) | Cut(..) | FailingDisk(_) | Doomed(_)))
+        use Effect::{Congested, Skewed, Slow, WitnessDown};
+        self.impediments(site).any(|it| !matches!(it, Congested | Skewed(_) | Slow(_) | WitnessDown(_)))
     }
 
     fn impediments(&self, site: usize) -> impl Iterator<Item = Effect> {

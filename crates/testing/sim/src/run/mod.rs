@@ -16,7 +16,7 @@ pub use world::World;
 use crate::{
     Character, Record, Scenario, Workload,
     cluster::{Cluster, RemoteWitness, Site},
-    faults::{self, Effect, Effects, liars},
+    faults::{self, Effects, liars},
 };
 use founding::Founding;
 use operators::Operators;
@@ -163,14 +163,10 @@ impl Run {
     /// A machine counts as hit from a fault until some blocks after it has caught up.
     fn follow_hits(&mut self, number: usize) {
         let (is_hit, latest) = (self.is_hit(number), self.world.latest.borrow().height());
-        let is_away = self.is_excused(number) || !self.cluster.sites[number].machine.is_running();
-        self.watches[number].is_returning |= is_away;
-        // A return takes several round trips, and in congestion each may take two blocks.
-        let is_held_up = self.watches[number].is_returning && self.is_under(Effect::Congested);
         // Damage does its harm when it is found. The checker of halts demands a cause for each.
         if self.watches[number].is_halted() {
             self.note_fault(number, FaultKind::DataLoss);
-        } else if is_away || is_held_up {
+        } else if self.is_excused(number) || !self.cluster.sites[number].machine.is_running() {
             self.note_fault(number, FaultKind::Outage);
         }
         let watch = &mut self.watches[number];
@@ -195,7 +191,6 @@ impl Run {
             _ => watch.height.max(self.well_known),
         };
         tracing::info!(n = number, least, "starts");
-        watch.is_returning = true;
         world.least.lock()[number] = least;
         watch.before_start(&mut self.cluster.sites[number], watch.height.max(must_reach));
         self.cluster.start(number).await;

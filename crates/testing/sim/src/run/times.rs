@@ -32,7 +32,6 @@ impl Run {
             ref unavailable => unavailable.is_none(),
         };
         let standing = Standing { height, serves, votes: has_seat.then_some(health.voting || has_backed) };
-        watch.is_returning &= !(serves && holds_tip && standing.votes != Some(false));
         if watch.standing.replace(standing) != Some(standing) {
             tracing::debug!(n = number, ?standing, why = ?health.unavailable);
         }

@@ -74,8 +74,6 @@ pub struct Watch {
     /// The last block whose time this process has reported.
     pub(super) accounted: Height,
     pub(super) standing: Option<Standing>,
-    /// Whether it has yet to serve and vote after a start or an absence.
-    pub(super) is_returning: bool,
     /// How many of its key's votes were for a block.
     pub(super) backings: usize,
     halt: Option<Halt>,
@@ -253,7 +251,6 @@ impl Watch {
             catching_up_to: None,
             backings: 0,
             standing: None,
-            is_returning: true,
             accounted: 0,
             halt: None,
             panics: 0,

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 use stepwise_client::Client;
-use stepwise_types::api::{EndedUpgrade, Ending, Status};
+use stepwise_types::api::{EndedUpgrade, Status};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
