@@ -172,6 +172,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [second-reading-of-later-tests.md](decisions/second-reading-of-later-tests.md) | Second reading of the tests that changed with protocol 5's later fixes |
 | [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
 | [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
+| [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
 
 ## Bugs
 
@@ -281,6 +282,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
 | [any-treasury.md](bugs/checks/any-treasury.md) | Any member could own the treasury of `marrow-jobs` |
 | [moved-field-lost-its-invariant.md](bugs/checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
+| [fold-memory-near-its-limit.md](bugs/checks/fold-memory-near-its-limit.md) | A large account's fold took nearly all the memory that its test allows |
+| [tests-that-assumed-a-fast-follower.md](bugs/checks/tests-that-assumed-a-fast-follower.md) | Two tests assumed that a follower was fast |
+| [k162-devnet-upgrade-lapses.md](bugs/checks/k162-devnet-upgrade-lapses.md) | `devnet upgrade` succeeded, and its upgrade then lapsed on a busy machine (K162) |
 
 ### Clients
 

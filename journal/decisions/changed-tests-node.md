@@ -13,8 +13,4 @@
 | The fuzz target `roll-call` | Its seeds are today's call and reply. It waited for ever for an answer to the call of 0.6.0 |
 | `test_docs.py` | It reads the known issues from the README |
 
-## The 26 that 0.7.0 weakened
-
-- **The balancer** has six saves and six audits again, and `status` goes through it.
-- **The registers' histories** run 24 seeds again, and `disasters` 24 blocks. Its faults still end after 80 block times.
-- **The budget checker's excuses** are not restored. Without those for a wrong clock, a slow or overloaded machine and congestion, one of the 16 seeds of `migrations::a_few_seeds_keep_every_promise` failed: in seed 14 a node spent 878 ms on a block, of which it waited 736 ms for staging. That wait is untraced.
+[The tests that 0.7.0 weakened](restored-tests.md) have their own entry.

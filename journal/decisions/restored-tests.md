@@ -1,0 +1,29 @@
+# The 26 tests that 0.7.0 weakened
+
+The numbers are those of the review that found them.
+
+| # | Test | State |
+|---|---|---|
+| 2 | The run with every feature | **Not restored.** With its drawn costs, seed 0 meets [a known issue](../bugs/budget/step-that-cannot-be-staged.md): one step took 306 ms and its block 400, of 333. That has a failing test |
+| 3 | The simulator's excuses | In part: a wrong clock, held-back blocks, congestion and a silent witness excuse nothing. An overload still does. Without that, `way-back` 4 failed: a machine whose every blocking call took up to a block time applied no block for 49 s. Blaming that seed on congestion was a wrong guess |
+| 6 | No refusals in a migration with no fault | A simulated test demands it. `test_room.py` still asks again, since a slow machine meets [a known issue](../bugs/budget/slower-validator-overruns.md) |
+| 14 | The balancer | Restored: six saves and six audits, and `status` goes through it |
+| 15 | A thousand peers | Restored: the search for a state has 100 ms again, apart from the wait for later terms |
+| 17 | Further seeds until an event occurs | **Not restored.** A scenario cannot force a lie or a pace |
+| 18 | The `pace` checker | In part: each block with no step needs a cause. Short stretches still have no floor: with the floor of eight blocks, 7 of the first 13 seeds failed, mostly on one to six blocks after H. A slowing of 6 under a ceiling failed 1 of 48 (`migration` 39) |
+| 19 | Lapsed upgrades | [Fixed in the command](../bugs/checks/k162-devnet-upgrade-lapses.md), and the loops are gone |
+| 20 | `Discard` | In part: it earns no time for a download. Real losses of data still earn it without bound |
+| 21 | `load` without `--faults` | Restored: it excuses no wait, and judges falling behind. `without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait` became `without_a_list_nothing_excuses_a_wait` |
+| 22 | A garbling inverse | Restored, with a module whose two mistakes cancel |
+| 23 | Validators without a seat | Restored: they have the deadline of all others |
+| 24 | Staging's order, and void payments | Two of the engine's tests and three of recoveries also run under today's rules. Since protocol 4 a giant's steps are the first, so none is owed before them. Today no payment becomes void in the pool. The chunk's allowance is not tested under protocol 4: the test's ledger is used up first |
+| 25 | The registers' histories, and `disasters` | Restored: 24 seeds, 24 blocks, and the usual length of a storm |
+
+Rows 1, 4, 5, 7 to 9 and 16 are in [the budget's list](changed-tests-budget.md), 10 to 12 and 26 in [that of forks](changed-tests-forks.md), and 13 in [that of books](changed-tests-books.md). A row that those do not name is not restored.
+
+## Other changes
+
+| Test | Change |
+|---|---|
+| The simulator's check of outdated states (K154) | It allows twice `stale_after` and a second. That is 31 s as before, and more only if blocks take over 3 s |
+| Two with a follower | [They wait for it](../bugs/checks/tests-that-assumed-a-fast-follower.md) |
