@@ -19,6 +19,9 @@ pub const RANDOM_READ: u64 = 4_000;
 /// The first write to an item in a block: its page and the path above are hashed and stored again.
 pub const RANDOM_WRITE: u64 = 8_000;
 
+/// Looking up and storing the outcome of a long-lived transaction.
+pub const OUTCOME: u64 = RANDOM_READ + RANDOM_WRITE;
+
 /// The sweep passing an item.
 pub const SCAN: u64 = 60;
 

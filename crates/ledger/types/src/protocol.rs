@@ -97,6 +97,8 @@ pub struct Rules {
     pub fits_later_steps: bool,
     /// While an upgrade is provisional, a call fails if a return would give an account that it writes another owner.
     pub returns_to_owner: bool,
+    /// A long-lived transaction also weighs the outcome that the state keeps for it.
+    pub weighs_outcomes: bool,
 }
 
 impl Rules {
@@ -155,6 +157,7 @@ const PROTOCOL_1: Rules = Rules {
     binds_latest_ceiling: false,
     fits_later_steps: false,
     returns_to_owner: false,
+    weighs_outcomes: false,
 };
 
 /// Released with 0.5.0.
@@ -221,10 +224,11 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "83fccae1f99ee72ceacea2c1f97913f9239e899f75f78b716b84b8152983498e",
+    fingerprint: "2cd3448fb902734d9320db6e6d56f1440f589165afb13bf361929dc01a90080e",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
+    weighs_outcomes: true,
     ..PROTOCOL_4
 };
 

@@ -133,6 +133,7 @@ impl<'a> Calls<'a> {
         self.run_now(&Prepared {
             signer,
             call,
+            is_long_lived: false,
             gas: 0,
             places: Default::default(),
             accounts: Default::default(),
@@ -227,6 +228,7 @@ impl<'a> Calls<'a> {
         let weight = rules.transaction_weight
             + weight::CALL_BYTE * call.call.len() as u64
             + weight::of_gas(call.gas + gas)
+            + if call.is_long_lived && rules.weighs_outcomes { weight::OUTCOME } else { 0 }
             + self.ledger.weight(writes);
         if weight > self.room - self.weight || !self.journal.fits(call.signer, call.call, postings) {
             self.ledger.discard();
@@ -280,6 +282,18 @@ impl State {
                 blocked.push(matches!(deferred, Deferred::Parked(_) | Deferred::Building(_)));
             }
             Ok(blocked)
+        })
+    }
+
+    /// Tries all of `transactions` likewise, and says of each whether it has to wait.
+    pub fn try_each<'t>(
+        &self,
+        transactions: impl Iterator<Item = &'t Transaction>,
+    ) -> Result<Vec<bool>, Fault> {
+        self.trying(|calls| {
+            transactions
+                .map(|it| Ok(calls.run_alone(Signer::Member(it.signer), &it.call)?.is_err()))
+                .collect()
         })
     }
 

@@ -39,6 +39,8 @@ pub(crate) struct Batch<'c> {
 pub(super) struct Prepared<'c> {
     pub signer: Signer,
     pub call: &'c str,
+    /// Whether the state keeps its outcome.
+    pub is_long_lived: bool,
     pub gas: u64,
     pub places: Places,
     /// The number of each place's account.
@@ -77,7 +79,14 @@ impl<'a> Preparer<'a> {
             let hint = instance.prepare(call)?;
             // A call that fails here fails again when it runs, and that is its outcome.
             let places = hint.result.unwrap_or_default();
-            Ok(Prepared { signer, call, gas: hint.gas, places, accounts: SmallVec::new() })
+            Ok(Prepared {
+                signer,
+                call,
+                is_long_lived: transaction.starts.is_some(),
+                gas: hint.gas,
+                places,
+                accounts: SmallVec::new(),
+            })
         })?;
         let (known, mut new) = (self.fetched.len(), Vec::with_capacity(calls.len()));
         let least = calls.first().map_or(0, |call| call.places.names().count());

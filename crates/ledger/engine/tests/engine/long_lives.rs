@@ -1,7 +1,7 @@
 //! A transaction that names its start runs once in its long life, and the state tells how it ended.
 
 use crate::block_times::schedule;
-use stepwise_engine::Rejection;
+use stepwise_engine::{Rejection, weight};
 use stepwise_fixtures::ledger::{Chain, accounts, member, transfer};
 use stepwise_state::Range;
 use stepwise_types::{Height, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
@@ -81,10 +81,11 @@ fn its_outcome_counts_among_what_a_block_writes() {
 }
 
 #[test]
-#[should_panic(expected = "its outcome weighs nothing")]
-fn known_issue_a_long_lived_call_weighs_its_outcome() {
-    let mut chain = Chain::new(&accounts(2, 0));
-    let payments = [chain.sign(&transfer("a0", "a1", 1)), sign(&mut chain, 1, 5000, 1)];
-    let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).block.header.weight);
-    assert!(long > brief, "its outcome weighs nothing");
+fn a_long_lived_call_weighs_its_outcome() {
+    for (protocol, outcome) in [(4, 0), (5, weight::OUTCOME)] {
+        let mut chain = Chain::on_protocol(protocol, &accounts(2, 0));
+        let payments = [chain.sign(&transfer("a0", "a1", 1)), sign(&mut chain, 1, 5000, 1)];
+        let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).block.header.weight);
+        assert_eq!(long, brief + outcome, "in protocol {protocol}");
+    }
 }
