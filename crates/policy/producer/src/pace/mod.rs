@@ -47,6 +47,11 @@ const ENACTMENT_PERCENT: u32 = 25;
 /// The percent for steps that nobody can stage. A slower validator that is away offers nothing, yet must run them too.
 const UNSTAGEABLE_PERCENT: u32 = 25;
 
+/// Staged steps usually take less than the first percent. Dearer ones, such as those of an index, would fill every
+/// block to the target, where a short stall is an overrun. So they fill it only to the second.
+const ADOPTING_PERCENT: u32 = 15;
+const FILLING_PERCENT: u32 = 60;
+
 /// A block that took less than this percent says little about a large one.
 const SMALL_PERCENT: u32 = 25;
 
@@ -246,7 +251,7 @@ impl Pace {
         // However slow a step is, calls keep a share.
         let floor = Sweep { time: floor.time.min(self.share(AWAITED_PERCENT)), ..floor };
         Capacity {
-            transactions: self.room()(floor).unwrap_or(0).max(MIN_CALLS),
+            transactions: self.room(TARGET_PERCENT)(floor).unwrap_or(0).max(MIN_CALLS),
             floor: floor.steps,
             beside_step: self.beside_each(done.iter()),
         }
@@ -304,23 +309,27 @@ impl Pace {
         let is_modest = |sum: &Sweep| {
             sum.last.is_adopted
                 && self.cost_ns(sum, self.writing.expected()) <= nanos(self.share(ENACTMENT_PERCENT))
-                && self.room()(*sum).is_some_and(|room| u64::from(room) >= 2 * self.calls[0])
+                && self.room(TARGET_PERCENT)(*sum).is_some_and(|room| u64::from(room) >= 2 * self.calls[0])
         };
         let is_safe =
             |sum: &Sweep| (!sum.last.is_enactment || is_modest(sum)) && sum.bytes <= self.proven_bytes();
         let leaves_commit = |sum: &Sweep| sum.time + self.bare_commit <= self.share(TARGET_PERCENT);
         let spares_absent = |sum: &Sweep| sum.unstageable <= self.share(UNSTAGEABLE_PERCENT);
+        let (room, spare_room) = (self.room(TARGET_PERCENT), self.room(FILLING_PERCENT));
+        let is_dear = |sum: &Sweep| {
+            sum.last.is_adopted && !sum.last.is_awaited && sum.time > self.share(ADOPTING_PERCENT)
+        };
         sums(steps)
             .take_while(is_safe)
             .take_while(leaves_commit)
             .take_while(spares_absent)
-            .map_while(self.room())
+            .map_while(|sum| if is_dear(&sum) { spare_room(sum) } else { room(sum) })
             .collect()
     }
 
-    /// Gives the calls that fit beside a sweep, if the sweep itself fits.
-    fn room(&self) -> impl Fn(Sweep) -> Option<u32> {
-        let (target, writing_ns) = (nanos(self.share(TARGET_PERCENT)), self.writing.expected());
+    /// Gives the calls that fit beside a sweep in this percent of the budget, if the sweep itself fits.
+    fn room(&self, percent: u32) -> impl Fn(Sweep) -> Option<u32> {
+        let (target, writing_ns) = (nanos(self.share(percent)), self.writing.expected());
         let call_ns = self.call.expected() + writing_ns;
         move |sweep| {
             let calls = target.checked_sub(self.cost_ns(&sweep, writing_ns))? / call_ns;

@@ -293,10 +293,9 @@ fn known_issue_a_backlog_drains_beside_a_validator_at_half_speed() {
     assert!(!played.contains("BROKEN"), "known issue: payday-backlog: {played}");
 }
 
-/// Adopting a step that builds an index takes 8 ms, so such blocks always fill their planned time.
+/// Adopting a step that builds an index takes 8 ms, so such steps could fill all of a block's planned time.
 #[test]
-#[should_panic(expected = "known issue: index-overrun")]
-fn known_issue_a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built() {
+fn a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built() {
     let stalled = |adopt_us| {
         format!(
             "set all step_ms=30 adopt_us={adopt_us} \n warm 12 18000 \n set 3 stall_ms=700
@@ -304,8 +303,7 @@ fn known_issue_a_stall_that_other_migrations_absorb_fits_the_budget_while_an_ind
         )
     };
     check(&stalled(1500));
-    let played = play(&stalled(8000));
-    assert!(!played.contains("BROKEN"), "known issue: index-overrun: {played}");
+    check(&stalled(8000));
 }
 
 #[test]
