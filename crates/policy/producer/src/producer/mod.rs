@@ -24,6 +24,8 @@ pub struct Producer {
     staging: Option<Staging>,
     pace: Pace,
     peers: Peers,
+    /// The most calls in one of the last blocks before it started. A later block may hold just the onset of the traffic.
+    carried_before: u32,
     /// Whether it was founded with no validators, as in a rehearsal. It then waits for none, whichever a state names.
     is_alone: bool,
     standing: Standing,
@@ -79,6 +81,7 @@ impl Producer {
             staging: None,
             pace: Pace::new(&genesis.params),
             peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
+            carried_before: 0,
             is_alone: genesis.validators.is_empty(),
             standing: Standing::default(),
             fell_behind_at: 0,
@@ -112,7 +115,10 @@ impl Producer {
                 self.follow_terms(&state);
                 self.forks.reset(state);
             }
-            Event::Carried(calls) => self.peers.carry(calls),
+            Event::Carried(calls) => {
+                self.peers.carry(calls);
+                self.carried_before = self.peers.carried();
+            }
             Event::Tick(tip) => self.tick(tip),
             Event::Warmed if self.is_cold => {
                 (self.is_cold, self.needs_probe) = (false, true);
