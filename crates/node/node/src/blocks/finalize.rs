@@ -2,10 +2,14 @@
 
 use super::{commit::Commits, jobs::Jobs, warm::Warmth};
 use crate::{chain::Chain, env::Env, life::Life};
+use futures::{FutureExt, future::join};
 use std::sync::Arc;
-use stepwise_engine::State;
+use stepwise_engine::{State, size};
 use stepwise_producer::{Answer, Disagreement, Request};
 use stepwise_types::{Block, Seal};
+
+/// Downloading blocks of so many calls takes the processor from one that runs.
+const LARGE_CALLS: u64 = 1024;
 
 /// The way in for finalized blocks.
 pub struct Finalizer {
@@ -15,7 +19,7 @@ pub struct Finalizer {
     commits: Arc<Commits>,
     jobs: Arc<Jobs>,
     warmth: Arc<Warmth>,
-    /// Held while a block that the node has fetched by itself is run and stored.
+    /// Held while a block that the node has fetched by itself is run and stored, and the next is fetched.
     replaying: tokio::sync::Mutex<()>,
 }
 
@@ -82,13 +86,34 @@ impl Finalizer {
         self.chain.epochs().is_ok_and(|epochs| epochs.through(&state, None).is_err())
     }
 
-    /// The same as [`Self::finalize`] for a block that the node has fetched by itself. Consensus repairs none meanwhile.
-    pub async fn replay(self: &Arc<Self>, block: Block, seal: Option<Seal>) -> bool {
-        let _replaying = self.replaying.lock().await;
-        self.finalize(Arc::new(block), seal).await
+    /// The same as [`Self::finalize`] for a block that the node has fetched by itself. It gives the `next` if that
+    /// block is then held. Consensus repairs none while it runs.
+    ///
+    /// Large blocks run in turn with the download. Consensus, which would fetch them again, then waits unless that stalls.
+    pub async fn replay<T>(
+        self: &Arc<Self>,
+        block: Block,
+        seal: Option<Seal>,
+        mut next: impl Future<Output = T> + Unpin,
+    ) -> Option<T> {
+        let replaying = self.replaying.lock().await;
+        if size::in_calls(&block.body.transactions) < LARGE_CALLS {
+            let (is_held, fetched) =
+                join(self.finalize(Arc::new(block), seal).inspect(|_| drop(replaying)), next).await;
+            return is_held.then_some(fetched);
+        }
+        if !self.finalize(Arc::new(block), seal).await {
+            return None;
+        }
+        let fetched = self.env.host.timeout(self.env.block_time(), &mut next).await;
+        drop(replaying);
+        match fetched {
+            None => Some(next.await),
+            fetched => fetched,
+        }
     }
 
-    /// Whether a block that the node has fetched by itself is being run and stored.
+    /// Whether the node is fetching and running blocks by itself.
     pub fn is_replaying(&self) -> bool {
         self.replaying.try_lock().is_err()
     }

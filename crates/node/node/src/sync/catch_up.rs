@@ -13,7 +13,7 @@ use crate::{
     recovery::{Recoveries, Stranded},
     voting::Voting,
 };
-use futures::{StreamExt, future::join};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error, Peers, Result, Supply, Transfer};
@@ -134,10 +134,9 @@ impl CatchUp {
             self.life.tell(Event::HeardFinal(header.height));
             peers.archive_before(data, &header).await?;
             // The stream fetches and checks later blocks only while it is polled.
-            let is_held;
-            (is_held, next) = join(self.finalizer.replay(block, seal), blocks.next()).await;
-            if !is_held {
-                break;
+            match self.finalizer.replay(block, seal, blocks.next()).await {
+                Some(fetched) => next = fetched,
+                None => break,
             }
             if next.is_some()
                 && let Some(tip) = self.backlog.tip_to_skip_to(&mut replay, &header, data, peers).await?
