@@ -120,7 +120,9 @@ fn steps_of(cluster: &Cluster, height: Height) -> u32 {
 
 /// Node 3 has just come back after so many block times. It must be voting at the tip within ten more than that, and
 /// must keep its budget in each block `from` a height on. Only its waits for staging until then are left out.
-async fn catches_up(cluster: &Cluster, absence: u32, from: Height) {
+///
+/// It gives the longest of those blocks, with its wait.
+async fn catches_up(cluster: &Cluster, absence: u32, from: Height) -> Duration {
     let (start, node) = (cluster.host().elapsed(), cluster.node(3));
     let is_level = || node.work(cluster.held(0)).is_some_and(|it| !it.catching_up) && node.health().voting;
     cluster.until("caught up", || cluster.height(3) >= Some(cluster.held(0)) && node.health().voting).await;
@@ -134,6 +136,12 @@ async fn catches_up(cluster: &Cluster, absence: u32, from: Height) {
     assert!(works(cluster, 3, from..level).all(|work| !work.overruns(cluster.genesis.params.budget())));
     assert_within_budget(cluster, 3, level..level + 3);
     (0..3).for_each(|index| assert_within_budget(cluster, index, from..level + 3));
+    works(cluster, 3, from..level + 3).map(|work| work.total() + work.recovery).max().unwrap()
+}
+
+/// Counts a block's wait for staging, though the validator is catching up.
+fn fits_with_wait(longest: Duration) {
+    assert!(longest <= BLOCK_TIME / 3, "known issue: lost-staging: a block took {longest:?}");
 }
 
 /// These blocks must have taken nearly the 53 steps that a usual machine stages in a slot.

@@ -1,6 +1,6 @@
 //! Slow validators in migrations whose steps cost far more than their weight says.
 
-use super::{ALL, assert_within_budget, catches_up, steps_of, works};
+use super::{ALL, assert_within_budget, catches_up, fits_with_wait, steps_of, works};
 use crate::fold::{STEP_WEIGHT, authorize_fold, before_a_fold};
 use std::time::Duration;
 use stepwise_node::{Work, recorded_halt};
@@ -105,6 +105,16 @@ fn a_slow_validator_stages_the_first_step_of_a_fold_before_the_large_accounts() 
 
 #[test]
 fn very_dear_steps_just_after_a_state_sync_fit_the_budget() {
+    sync_before_dear_steps(drop);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_very_dear_step_just_after_a_state_sync_fits_the_budget() {
+    sync_before_dear_steps(fits_with_wait);
+}
+
+fn sync_before_dear_steps(check_longest: fn(Duration)) {
     simulate(async |cluster| {
         model(cluster, OTHERS, USUAL, 3);
         let enactment = cluster.upgrade_at_full_pace().await;
@@ -116,7 +126,7 @@ fn very_dear_steps_just_after_a_state_sync_fit_the_budget() {
         cluster.pass(BLOCK_TIME * 3 / 4).await;
         cluster.start(3).await;
         model(cluster, &[3], HALF_SPEED_AND_NOISY, 3);
-        catches_up(cluster, 4, enactment).await;
+        check_longest(catches_up(cluster, 4, enactment).await);
     });
 }
 
@@ -135,23 +145,29 @@ fn a_validator_that_waits_for_staging_after_damage_keeps_its_budget_and_catches_
         cluster.pass(BLOCK_TIME * 5 / 6).await;
         assert!(segments(cluster).iter().rev().any(|newest| damage(cluster, newest)));
         assert!(works(cluster, 3, enactment..enactment + 7).all(|work| work.total() <= BUDGET));
-        catches_up(cluster, 0, enactment + 7).await;
+        fits_with_wait(catches_up(cluster, 0, enactment + 7).await);
     });
 }
 
 /// It is slow, and replays in a slow moment.
 #[test]
 fn replayed_blocks_of_dear_steps_fit_the_budget() {
-    replay_dear_steps(0);
+    replay_dear_steps(0, drop);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_replayed_block_of_dear_steps_fits_the_budget_with_its_wait() {
+    replay_dear_steps(0, fits_with_wait);
 }
 
 #[test]
 fn a_returning_validator_whose_stager_is_held_up_abstains_until_it_is_free() {
-    replay_dear_steps(5);
+    replay_dear_steps(5, drop);
 }
 
 /// Node 3's stager is held up for so many block times after its return.
-fn replay_dear_steps(held_up: u32) {
+fn replay_dear_steps(held_up: u32, check_longest: fn(Duration)) {
     simulate(async |cluster| {
         model(cluster, OTHERS, NOISY, 6);
         model(cluster, &[3], HALF_SPEED, 6);
@@ -168,7 +184,7 @@ fn replay_dear_steps(held_up: u32) {
             assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
         }
         model(cluster, &[3], HALF_SPEED_AND_NOISY, 6);
-        catches_up(cluster, 15, enactment).await;
+        check_longest(catches_up(cluster, 15, enactment).await);
     });
 }
 

@@ -1,8 +1,10 @@
 //! Faults that could make a block pass the budget.
 
-use super::{ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, migrate, model, steps_of, works};
+use super::{
+    ALL, STEP_WEIGHT, assert_within_budget, catches_up, cost, fits_with_wait, migrate, model, steps_of, works,
+};
 use std::time::Duration;
-use stepwise_node::Limiter;
+use stepwise_node::{Halt, Limiter, recorded_halt};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
 use stepwise_state::Disk;
@@ -157,13 +159,23 @@ fn a_restarted_validator_with_a_starved_stager_abstains_and_sweeps_nothing() {
 /// One step takes node 3 nine tenths of its budget, and its commit a quarter.
 #[test]
 fn very_dear_steps_that_a_validator_missed_fit_its_budget_and_it_catches_up() {
+    miss_dear_steps(drop);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget() {
+    miss_dear_steps(fits_with_wait);
+}
+
+fn miss_dear_steps(check_longest: fn(Duration)) {
     let genesis = genesis_of(160_000, 40 * STEP_WEIGHT, STEP_WEIGHT);
     simulate_from(genesis, Protocol::newest(), 4, 31, async |cluster| {
         make_steps_dear(cluster, 1800);
         let enactment = cluster.upgrade_at_full_pace().await;
         cluster.reach(enactment - 2, ALL).await;
         isolate(cluster, 4).await;
-        catches_up(cluster, 4, enactment).await;
+        check_longest(catches_up(cluster, 4, enactment).await);
         assert!(steps_of(cluster, enactment + 1) > 1 && cluster.node(3).work(enactment + 1).is_some());
     });
 }
@@ -183,6 +195,8 @@ fn a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
             cost(effort, 200)
         });
         isolate(cluster, 3).await;
+        let halt = recorded_halt(&cluster.sites[3].folders.home);
+        assert!(matches!(halt, Some(Halt::Fault { damaged: false, .. })), "{halt:?}");
         cluster.pass(10 * BLOCK_TIME).await;
         let longest = works(cluster, 3, enactment..cluster.held(0)).map(|work| work.total()).max().unwrap();
         assert!(longest <= budget, "{longest:?} of {budget:?}");
@@ -190,15 +204,12 @@ fn a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget() {
     });
 }
 
-/// The wait counts here, though the validator is catching up.
 #[test]
 #[should_panic(expected = "known issue: lost-staging")]
 fn known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget() {
     migrate([100; 4], async |cluster, enactment| {
-        let budget = cluster.genesis.params.budget();
         restart_after_report(cluster, enactment).await;
-        let longest = longest_block(cluster, enactment).await;
-        assert!(longest <= budget, "known issue: lost-staging: {longest:?} of {budget:?}");
+        fits_with_wait(longest_block(cluster, enactment).await);
     });
 }
 
