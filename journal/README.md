@@ -209,6 +209,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [expiring-holds-shut-out-payments.md](bugs/budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
+| [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
 
 ### Checks
 
@@ -616,13 +617,14 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 | [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
 | [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expired in 250 ms blocks |
-| [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expires just after it (open) |
+| [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expired just after it |
 | [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
 | [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
-| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waits for half of its life (open) |
-| [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that is accepted with one or two blocks left expires (open) |
+| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waited for half of its life |
+| [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that was accepted with one or two blocks left expired |
 | [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (open) |
 | [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarts in a flood takes it for the usual volume (open) |
+| [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 
 ### Recovery
 

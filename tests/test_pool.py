@@ -3,13 +3,15 @@
 import json
 from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 from itertools import cycle
 
 import pytest
 from harness import eventually, fetch, released, running, stop
 from stepwise_client import Client, Key, calls
 
-PAYDAY = 6000
+PAYDAY = 18_000
+ARRAY = 6000
 
 
 def has_votes(api):
@@ -26,8 +28,10 @@ def go_back_to_the_release(devnet, index, stack):
 
 def send(api, transactions):
     """Gives those that got no 202, by the type of their answer."""
-    body = f"[{','.join(it.to_json() for it in transactions)}]".encode()
-    answers = json.loads(eventually("an answer", lambda: fetch(f"{api}/v1/transactions", body)))
+    texts, answers = [it.to_json() for it in transactions], []
+    for start in range(0, len(texts), ARRAY):
+        body = f"[{','.join(texts[start : start + ARRAY])}]".encode()
+        answers += json.loads(eventually("an answer", partial(fetch, f"{api}/v1/transactions", body)))
     assert all("id" in it or it["status"] in (429, 503) for it in answers)
     return {sent: it["type"] for sent, it in zip(transactions, answers, strict=True) if "id" not in it}
 
@@ -37,7 +41,7 @@ def send(api, transactions):
     "devnet", [{"block_time": "500ms", "options": ["--cores=1", "--protocol=3"]}], indirect=True
 )
 def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others(devnet, released_nodes):
-    # Blocks then hold about 1,200 calls.
+    # Blocks then hold up to 2,586 calls, so the payday takes seven at least.
     least = 4 * json.loads(fetch(f"{devnet.apis[0]}/v1/genesis"))["params"]["step_weight"]
     devnet.run("upgrade", "block-weight", least, "--key=net/operators")
     payer, other = (Key.load(devnet.folder / f"genesis/keys/{index}.key") for index in (0, 1))
@@ -47,7 +51,9 @@ def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others
         start = devnet.status_when("a status", bool)
         chain, call = start["chain_id"], calls.open_account("newcomer")
         payday = [payer.sign(call, chain, start["height"] + 90) for _ in range(PAYDAY)]
-        left = send(devnet.apis[0], payday)
+        client = Client(devnet.apis[:1], chain)
+        quiet = other.sign(calls.open_account("quiet"), chain, payday[0].expires)
+        left = send(devnet.apis[0], [*payday, quiet])
         assert set(left.values()) == {"urn:stepwise:queued"}
 
         pool = devnet.status_when(
@@ -55,8 +61,7 @@ def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others
         )
         assert pool["node"]["pool"]["members"][0]["member"] == payday[0].signer
         assert f'pool_member_waiting{{member="{payday[0].signer}"}}' in fetch(f"{devnet.apis[0]}/metrics")
-        client = Client(devnet.apis[:1], chain)
-        passed = client.settle(client.sign(other, calls.open_account("quiet")))
+        passed = client.settle(quiet)
 
         apis = cycle(devnet.apis)
 

@@ -7,3 +7,13 @@
 | The pace's model | Its leader runs 500 calls untimed, and not 4,096 | It follows the engine. No case changed |
 | `a_validator_whose_disk_fails_for_two_block_times_keeps_its_budget` | It was a known issue | It also demands that no block waits for staging |
 | `a_leader_does_not_read_the_entries_of_all_its_candidates`, `a_validator_that_restarts_after_its_report_keeps_its_budget_and_catches_up` | They share their setup with new tests | Workloads and assertions are the same |
+| The same test of a failing disk | It also demands that the node has halted, for a fault of its disk | Stricter |
+| The payday in `test_pool.py` | 18,000 calls in place of 6,000, in arrays of the old size. The other member's call is the last of the last array, and has the payday's expiry | Blocks hold up to 2,586 calls, not 1,200, so a right pool could end the payday before that call was signed. It now stands behind seven blocks or more, and must still pass them. The assertions are the same |
+| `a_burst_on_a_parked_item_keeps_nobody_out`, `a_call_with_two_blocks_left_after_its_repair_runs` | Calls on a parked item must get `queued`, not 202. The second was a known issue | That 202 was the bug. All must still run |
+| `with_one_block_left_a_transaction_is_accepted_only_while_it_can_make_that_block`, `a_transaction_that_reaches_no_leader_in_time_ends_as_expired` | A call with one or two blocks left must get `queued` | That 202 was the bug. What is kept must still run, or end as expired |
+| `a_repeat_is_accepted_and_runs_once_even_after_its_expiry` | Its calls have five blocks, not three | They need five for a 202. It repeats them in two more blocks |
+| `a_call_whose_last_block_comes_within_a_second_is_only_queued` | The first 202 comes at five blocks. A new case of 125 ms blocks keeps the rule of a second | Still exact |
+| `an_accepted_call_outlives_four_blocks_that_it_misses` | It was a known issue, with one call and one block | It demands exactly four 202s, and four blocks |
+| `in_a_long_overload_accepted_calls_run_soon`, `a_long_lived_call_weighs_its_outcome`, `a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built` | They were known issues | Same workloads. The weight is now exact, in protocols 4 and 5 |
+| `cases/staging.txt` | One recorded output has 71 steps at least, not 70 | No `expect` changed |
+| Four tests of waits for staging | Three share their scenarios with known issues that count the wait. The one after damage counts it itself | The workloads and the earlier assertions are the same |

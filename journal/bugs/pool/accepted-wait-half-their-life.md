@@ -1,10 +1,15 @@
-# In an overload, an accepted payment waits for half of its life (open)
+# In an overload, an accepted payment waited for half of its life
 
 **Found by** a model, testing 0.7.0 from outside. On 24 validators, 293 of 830 payments that got 202 waited for over five blocks, and some for 26.
 
-**Cause.** A node asks only whether a member is behind at that node, and among many nodes it seldom is. So together they promise more than blocks hold. That may be what lost 340 payments on 60 machines (K119).
+**Cause.** A node asked only whether a member was behind at that node, and among many nodes it seldom is. So together they promised more than blocks hold.
+A late accepted call was also forwarded by its arrival, so a resent one could be in no window. That may be what lost 340 payments on 60 machines (K119), which no run has repeated.
 
-**Tried.** In a backlog, promise only a quarter of the node's part of two blocks, and backdate a promised call that is about to be late. In the model, 95% then took up to five blocks, not 26.
-It is not in yet: built with other fixes, it left seed 7 of `migration` and seed 3 of `everything` failing, untraced. Reserves of a half and a third let queued payments expire after an outage.
+**Fix.** In a backlog, a node promises only a quarter of its part of two blocks. It backdates a promised call that is about to be late, so that leaders give it the first places. Late accepted calls are forwarded by their expiry.
+In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
 
-**Test.** `known_issue_in_a_long_overload_accepted_calls_run_soon`.
+**Tried.** Reserves of a half and a third let queued payments expire after an outage.
+
+**Cost.** In a backlog more calls get `queued`. They keep their places.
+
+**Tests.** `in_a_long_overload_accepted_calls_run_soon` and `a_late_accepted_call_is_sent_before_those_that_expire_after_it`.

@@ -6,9 +6,9 @@ use crate::{
     entry::{COMMON_COST, Entry, Label},
     queue::{Member, Queue},
 };
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, PublicKey};
+use stepwise_types::{Hash, Height, PublicKey};
 
 /// However small a member's share is, this many common calls count as within it.
 const LEAST_CALLS: u64 = 8;
@@ -18,6 +18,12 @@ pub const MARGIN: u64 = 7;
 
 /// With less time left, a call may not reach a leader before its last block is built.
 const LEAST_LIFE: Duration = Duration::from_secs(1);
+
+/// With fewer blocks left, one late leader or a short fault of this node may cost a call its life.
+const LEAST_BLOCKS: Height = 5;
+
+/// In a backlog, a node promises one in so many of the calls that it can run soon. More would starve the oldest.
+const RESERVE_DIVISOR: u64 = 4;
 
 /// A member's calls are tried once it has so many waiting: the next two, and then one in `TRIED_ONE_IN`.
 const TRIED_FROM: usize = 16;
@@ -58,8 +64,9 @@ impl Queue {
             self.latest += 1;
             let mut entry = Entry::new(checked, self.latest, Label::new(self.now, true));
             entry.load = entry.cost.max(self.tried_load(&entry.checked, weigh));
+            entry.uses_reserve = self.is_backlogged();
             let runs_soon = self.runs_soon(&entry);
-            (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon);
+            (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon && self.can_promise(&entry));
             if runs_soon {
                 self.accept_queued(&entry.checked.signer);
             }
@@ -74,6 +81,33 @@ impl Queue {
             let is_accepted = answer == Answer::Accepted;
             self.change(id, |entry| (entry.is_accepted, entry.is_promised) = (is_accepted, is_accepted));
         }
+    }
+
+    /// Promises nothing for a new transaction that has to sleep, before its client is answered. It keeps its place.
+    pub fn disclaim(&mut self, id: &Hash) -> Answer {
+        self.change(id, |entry| entry.is_promised = false);
+        Answer::Queued
+    }
+
+    /// Hastens each promised call that two more blocks would leave late, and its member's earlier ones with it.
+    pub(crate) fn keep_promises(&mut self) {
+        let (mut members, mut ids) = (BTreeSet::new(), Vec::new());
+        for entry in self.entries.values().rev().filter(|it| it.is_accepted && !it.is_hastened) {
+            if entry.is_promised && entry.is_late(self.height + 2, &self.size) {
+                members.insert(entry.checked.signer);
+            }
+            ids.extend(members.contains(&entry.checked.signer).then(|| entry.checked.id()));
+        }
+        ids.iter().rev().for_each(|id| self.change(id, Entry::hasten));
+    }
+
+    /// Whether a call that should run soon could still be hastened in time if it did not.
+    fn can_promise(&self, Entry { checked, load, uses_reserve, .. }: &Entry) -> bool {
+        let reserve = self.size.soon_blocks() * self.rate() / RESERVE_DIVISOR;
+        // A member's own calls count twice, so none can use up the reserve.
+        let own = self.members.get(&checked.signer).map_or(0, |it| it.load) + 2 * (load - COMMON_COST);
+        checked.expires >= self.height + LEAST_BLOCKS
+            && (!uses_reserve || self.sums.reserved_load + own < reserve)
     }
 
     fn runs_soon(&self, Entry { checked, load, .. }: &Entry) -> bool {

@@ -58,10 +58,14 @@ pub struct Entry {
     pub lapses: Height,
     /// The finalized height since which it has waited for nothing but its turn.
     pub ready_at: Height,
-    /// Whether blocks treat it as accepted. That includes a queued call whose member had a later one accepted.
+    /// Whether blocks treat it as accepted. That includes some whose clients were only told that they are queued.
     pub is_accepted: bool,
     /// Whether a client was told so.
     pub is_promised: bool,
+    /// Whether it came in a backlog, so that a promise for it counts against the node's reserve.
+    pub uses_reserve: bool,
+    /// Whether its arrival has been [backdated](Self::hasten).
+    pub is_hastened: bool,
     pub wait: Option<Wait>,
 }
 
@@ -80,6 +84,8 @@ impl Entry {
             ready_at: arrival.0,
             is_accepted,
             is_promised,
+            uses_reserve: false,
+            is_hastened: false,
             wait: None,
         }
     }
@@ -102,6 +108,11 @@ impl Entry {
     /// Whether half of the blocks between its arrival and when it is due have passed by `height`.
     pub fn is_overdue(&self, height: Height) -> bool {
         self.arrival.0.midpoint(self.due()) <= height
+    }
+
+    /// Backdates its arrival by half of the usual life, which makes it overdue to leaders of every release.
+    pub fn hasten(&mut self) {
+        (self.is_hastened, self.arrival.0) = (true, self.arrival.0.saturating_sub(PROMISED_EXPIRY / 2));
     }
 
     /// Whether leaders are to see it.

@@ -2,7 +2,7 @@
 //!
 //! The front is a window of the first calls by rounds, and a window of the oldest. A node needs both, since it sees
 //! only its own part of each member's queue. The nodes' rates add up to about a block, so a leader gets a few blocks
-//! however many nodes there are. Accepted calls go too, until they are late.
+//! however many nodes there are. Accepted calls go too: all until they are late, and then a window of those due first.
 //!
 //! Each member's allowance is sent first, so that another's flood fills neither the link nor the leader's room before it.
 
@@ -138,8 +138,9 @@ impl Queue {
             front.extend(first);
             outbox.spare = window.saturating_sub(sum);
         }
-        let (owed, mut sum) = (self.entries.values().filter(is_owed), 0);
-        front.extend(owed.take_while(|entry| add(&mut sum, entry.cost) < window));
+        let (mut owed, mut sum) = (Vec::from_iter(self.entries.values().filter(is_owed)), 0);
+        owed.sort_by_key(|entry| entry.due());
+        front.extend(owed.into_iter().take_while(|entry| add(&mut sum, entry.cost) < window));
         outbox.charged.clear();
         let front = by_arrival(front.into_iter()).into_iter();
         outbox.unsent = front.map(|entry| (outbox.charge(entry, self), entry.number)).collect();

@@ -85,6 +85,7 @@ pub struct Sums {
     pub accepted: u64,
     pub accepted_bytes: u64,
     pub accepted_load: u64,
+    pub reserved_load: u64,
     pub held_back: u64,
 }
 
@@ -158,6 +159,9 @@ impl Queue {
             member.is_behind = line.any(|it| it.is_late(height, &self.size));
         }
         self.is_backlogged = self.members.values().any(|member| member.is_behind);
+        if self.is_backlogged {
+            self.keep_promises();
+        }
         gone
     }
 
@@ -279,7 +283,7 @@ impl Queue {
 }
 
 /// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 10] {
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 11] {
     let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
     let (accepted, ready) = (entry.is_accepted.into(), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
@@ -294,6 +298,7 @@ fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a
         (&mut sums.accepted, accepted),
         (&mut sums.accepted_bytes, accepted * bytes),
         (&mut sums.accepted_load, accepted * load),
+        (&mut sums.reserved_load, u64::from(entry.is_promised && entry.uses_reserve) * load),
         (&mut sums.held_back, (!ready).into()),
     ]
 }

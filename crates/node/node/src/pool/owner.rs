@@ -158,7 +158,10 @@ impl Owner {
     /// Expects blocks of so many `calls`, holds back what the state keeps out, and lets go what it
     /// no longer does.
     fn follow(&mut self, state: State, calls: usize) {
-        if self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
+        // The next blocks may be built before this node has run a repair, so their leaders need its calls now.
+        let enacts_next =
+            state.system().pending.as_ref().is_some_and(|it| it.upgrade.height == state.height() + 1);
+        if enacts_next || self.state.as_ref().is_none_or(|last| may_have_repaired(last, &state)) {
             self.queue.wake();
         }
         self.queue.expect(BlockSize {

@@ -290,8 +290,7 @@ fn waits_of_the_accepted(validators: usize) -> Vec<Height> {
 }
 
 #[test]
-#[should_panic(expected = "95% took up to")]
-fn known_issue_in_a_long_overload_accepted_calls_run_soon() {
+fn in_a_long_overload_accepted_calls_run_soon() {
     for validators in [4, 24, 60] {
         let waits = waits_of_the_accepted(validators);
         let [most, all] = [95, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);

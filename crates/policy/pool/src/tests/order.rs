@@ -150,3 +150,19 @@ fn a_call_that_comes_behind_anothers_flood_is_sent_at_once_and_ahead_of_it() {
         assert!(queue.sent(2)[..10].contains(&300));
     }
 }
+
+/// Accepted calls that came earlier fill one window, and other members' queued ones the two others.
+#[test]
+fn a_late_accepted_call_is_sent_before_those_that_expire_after_it() {
+    let mut queue = queue_among(60);
+    for (member, numbers, expires, answer) in
+        [(1, 0..20, 51, Answer::Accepted), (2, 20..21, 20, Answer::Accepted), (3, 21..40, 15, Answer::Queued)]
+    {
+        for number in numbers {
+            assert!(queue.keep(signed(member * 100 + number as u16, number, expires, 2)));
+            queue.queue.overrule(&queue.id(number), answer);
+        }
+    }
+    (0..5).for_each(|_| drop(queue.run([])));
+    assert!(queue.sent(1).contains(&20));
+}

@@ -123,9 +123,10 @@ fn a_stall_of_two_seconds_between_short_blocks_queues_no_payment() {
     }
 }
 
+/// So is one with under five blocks left.
 #[test]
 fn a_call_whose_last_block_comes_within_a_second_is_only_queued() {
-    for (block_ms, least_blocks) in [(250, 4), (1000, 1), (6000, 1)] {
+    for (block_ms, least_blocks) in [(125, 8), (250, 5), (1000, 5), (6000, 5)] {
         let (mut queue, time) = (queue(), std::time::Duration::from_millis(block_ms));
         queue.expect(BlockSize { validators: 4, time, ..blocks_of(4 * TRAFFIC) });
         let first = (1..9).find(|&blocks| queue.insert(admitted(0, blocks, queue.height() + blocks)));

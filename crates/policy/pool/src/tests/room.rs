@@ -211,9 +211,9 @@ fn every_payment_gets_in_after_blocks_were_small_for_a_while() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: k124-accepted-near-expiry")]
-fn known_issue_an_accepted_call_outlives_one_block_that_it_misses() {
+fn an_accepted_call_outlives_four_blocks_that_it_misses() {
     let mut queue = queue_among(4);
-    queue.insert(admitted(0, 0, queue.height() + 1));
-    assert!(queue.run([]).is_empty(), "known issue: k124-accepted-near-expiry");
+    let accepted = (1..9).filter(|&blocks| queue.insert(admitted(0, blocks, queue.height() + blocks)));
+    assert_eq!(accepted.count(), 4);
+    assert!((0..4).all(|_| queue.run([]).is_empty()));
 }

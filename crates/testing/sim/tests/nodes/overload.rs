@@ -1,6 +1,7 @@
 //! More traffic than blocks hold, on enough validators that each has a small share of a block.
 
 mod blocked;
+mod first_traffic;
 mod large_blocks;
 mod relay;
 mod slow_validator;
@@ -316,7 +317,12 @@ fn with_one_block_left_a_transaction_is_accepted_only_while_it_can_make_that_blo
         let mut taken = Vec::new();
         for _ in 0..200 {
             let transaction = cluster.sign(cluster.height(0).unwrap() + 1, transfer("a0", "a1", 1));
-            taken.extend(cluster.node(0).submit(vec![transaction]).await.remove(0));
+            let id = transaction.id(&cluster.genesis.chain_id());
+            // It is taken without a promise.
+            match cluster.node(0).submit(vec![transaction]).await.remove(0) {
+                Err(Refused::Queued) => taken.push(id),
+                verdict => assert!(verdict.is_err()),
+            }
             cluster.pass(BLOCK_TIME / 20).await;
         }
         cluster.pass(2 * BLOCK_TIME).await;

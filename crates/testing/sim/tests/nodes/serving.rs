@@ -35,14 +35,14 @@ fn a_transfer_makes_the_very_next_block_from_any_node() {
 #[test]
 fn a_repeat_is_accepted_and_runs_once_even_after_its_expiry() {
     simulate(2, async |cluster| {
-        let expires = cluster.height(0).unwrap() + 3;
+        let expires = cluster.height(0).unwrap() + 5;
         let transaction = cluster.sign(expires, transfer("a0", "a1", 1));
         let overdraft = cluster.sign(expires, transfer("a2", "a1", u64::from(u32::MAX)));
         let late = cluster.sign(expires, transfer("a0", "a1", 1));
         let id = transaction.id(&cluster.genesis.chain_id());
         cluster.accepted.push(transaction.clone());
         let failing = cluster.node(0).submit(vec![overdraft]).await.remove(0).unwrap();
-        for height in expires - 3..expires + 3 {
+        for height in expires - 5..expires + 3 {
             cluster.reach(height, ALL).await;
             for &index in ALL {
                 assert_eq!(cluster.node(index).submit(vec![transaction.clone()]).await, [Ok(id)]);
@@ -68,7 +68,8 @@ fn a_transaction_that_reaches_no_leader_in_time_ends_as_expired() {
         let transaction = cluster.sign(height + 2, transfer("a0", "a1", 1));
         let machines: Vec<_> = cluster.sites.iter().map(|site| site.machine.clone()).collect();
         cluster.sim.partition(&machines[..1], &machines[1..]);
-        let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
+        let id = transaction.id(&cluster.genesis.chain_id());
+        assert_eq!(cluster.node(0).submit(vec![transaction]).await, [Err(Refused::Queued)]);
         cluster.reach(height + 3, &[1, 2, 3]).await;
         cluster.sim.heal();
         cluster.settle(ALL).await;
