@@ -2,6 +2,8 @@
 
 use crate::{
     Conversion, Fault, QueryError, State,
+    conversion::record,
+    inverse::Reverter,
     item::{Item, account_key},
     ledger::{Halted, Ledger},
     records,
@@ -19,6 +21,7 @@ pub struct Owners<'a> {
     state: &'a State,
     conversion: Option<Conversion>,
     instance: Instance,
+    reverter: Option<Reverter>,
 }
 
 impl State {
@@ -44,7 +47,12 @@ impl State {
 
     /// [`Self::owner_of`] for many accounts.
     pub fn owners(&self) -> Result<Owners<'_>, Fault> {
-        Ok(Owners { state: self, conversion: self.conversion()?, instance: self.runtime()?.instance()? })
+        Ok(Owners {
+            state: self,
+            conversion: self.conversion()?,
+            instance: self.runtime()?.instance()?,
+            reverter: None,
+        })
     }
 }
 
@@ -78,19 +86,34 @@ impl Owners<'_> {
         self.of_header(account, &Item::parse(Range::Headers, &key.0, &value)?)
     }
 
+    /// An account's owner now, and after a return. They differ if a provisional upgrade has given it away.
+    pub fn now_and_after_return(&mut self, account: &str) -> Result<[Option<PublicKey>; 2], Fault> {
+        let now = self.of(account)?;
+        if self.reverter.is_none() {
+            self.reverter = self.state.inverse()?.map(|inverse| inverse.reverter()).transpose()?;
+        }
+        let Some(reverter) = &mut self.reverter else { return Ok([now; 2]) };
+        let key = account_key(account);
+        let Some(value) = self.state.tree.get(Range::Headers, &key.0)? else { return Ok([now; 2]) };
+        let (header, mut body) = (Item::parse(Range::Headers, &key.0, &value)?, Vec::new());
+        if header.layout != self.state.system.layout {
+            body.extend(header.body);
+        } else if reverter.revert(record(&header, header.body), &mut body)?.failure.is_some() {
+            return Ok([now; 2]);
+        }
+        Ok([now, owner_in(&mut reverter.old, account, &body)?])
+    }
+
     /// The owner in a header's bytes, if the present module can read them.
     pub fn of_body(&self, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
         // Bytes of another layout may trap, which must not spoil the instance that is kept.
-        let row = self.state.runtime()?.instance()?.export(account, None, body)?.result;
-        Ok(row.ok().and_then(|row| row_owner(&row)))
+        owner_in(&mut self.state.runtime()?.instance()?, account, body)
     }
 
     /// [`Self::of`] for a caller that has the account's stored header.
     pub(crate) fn of_header(&mut self, account: &str, header: &Item<'_>) -> Result<Option<PublicKey>, Fault> {
         let state = self.state;
-        let owner = |instance: &mut Instance, body: &[u8]| {
-            Ok(instance.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
-        };
+        let owner = |instance: &mut Instance, body: &[u8]| owner_in(instance, account, body);
         let Some(migration) = state.system.open_migration().filter(|_| header.layout != state.system.layout)
         else {
             return owner(&mut self.instance, header.body);
@@ -104,4 +127,8 @@ impl Owners<'_> {
             _ => owner(&mut state.compiled(&migration.old_code)?.instance()?, header.body),
         }
     }
+}
+
+fn owner_in(module: &mut Instance, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
+    Ok(module.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
 }

@@ -191,6 +191,20 @@ fn money_that_a_conversion_takes_is_dated_at_the_upgrade_wherever_the_sweep_is()
 }
 
 #[test]
+#[should_panic(expected = "known issue: the index counts hidden conversions")]
+fn known_issue_a_statements_index_counts_no_conversion_that_its_reader_cannot_see() {
+    let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    ledger.prepare_code(Tally { gives: true, ..Tally::new(2, &[DUST]) }.code(), Mode::Final);
+    ledger.block(0, &[]);
+    let (chain, upgrade) = (whole(&ledger), ledger.state.height());
+    catch_up(&index, &chain);
+    let asked = StatementRequest { account: "a47".into(), ..request(upgrade, upgrade) };
+    let own = index.statement(&chain, &asked, &mut |call| Ok(call.call.contains("\"a47\""))).unwrap();
+    assert_eq!(own.page.calls[0].index, 0, "known issue: the index counts hidden conversions");
+}
+
+#[test]
 fn a_state_sync_leaves_a_gap_that_is_refused_until_its_blocks_are_there() {
     let (mut ledger, (_dir, index)) = (Ledger::new(&accounts(5, 2)), index());
     pay(&mut ledger, 12, 3);

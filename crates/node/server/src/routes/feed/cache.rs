@@ -17,6 +17,9 @@ const KEPT_BYTES: usize = 64 << 20;
 const KEPT_BLOCKS: usize = 64;
 const KEPT_OWNERS: usize = 200_000;
 
+/// An account's owner now, and after a return.
+pub type BothOwners = [Option<PublicKey>; 2];
+
 /// A block's calls.
 pub struct Listing {
     pub calls: Vec<RanCall>,
@@ -30,7 +33,7 @@ pub struct Cache {
     /// By their hashes, the least recently used first.
     blocks: Mutex<VecDeque<(Hash, Arc<Listing>)>>,
     /// The owners of accounts, and the block after which they were.
-    owners: Mutex<(Hash, HashMap<String, Option<PublicKey>>)>,
+    owners: Mutex<(Hash, HashMap<String, BothOwners>)>,
 }
 
 impl Cache {
@@ -71,19 +74,14 @@ impl Cache {
         Ok(Some(listing))
     }
 
-    /// An account's owner after the block `latest`, whose state `owners` reads.
-    pub fn owner(
-        &self,
-        latest: Hash,
-        owners: &mut Owners<'_>,
-        account: &str,
-    ) -> Result<Option<PublicKey>, Fault> {
+    /// An account's owners after the block `latest`, whose state `owners` reads.
+    pub fn owners(&self, latest: Hash, owners: &mut Owners<'_>, account: &str) -> Result<BothOwners, Fault> {
         if let (its, known) = &*self.owners.lock()
             && let Some(owner) = known.get(account).filter(|_| *its == latest)
         {
             return Ok(*owner);
         }
-        let owner = owners.of(account)?;
+        let owner = owners.now_and_after_return(account)?;
         let (its, known) = &mut *self.owners.lock();
         if std::mem::replace(its, latest) != latest || known.len() >= KEPT_OWNERS {
             known.clear();

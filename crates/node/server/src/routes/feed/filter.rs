@@ -1,6 +1,6 @@
 //! Chooses the calls and postings that a reader has asked for, and may see.
 
-use super::Cache;
+use super::{Cache, cache::BothOwners};
 use serde_json::Value;
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
@@ -64,7 +64,7 @@ impl<'a> Filter<'a> {
             return Ok(true);
         }
         for posting in call.postings.iter().flat_map(|it| it.iter(&call.call).flatten()) {
-            if self.wants(posting.account)? {
+            if self.wants(posting.account)? || self.is_undecided(posting.account)? {
                 return Ok(true);
             }
         }
@@ -98,7 +98,7 @@ impl<'a> Filter<'a> {
     /// Whether the reader may know what a conversion takes from an account.
     pub fn may_know_of(&mut self, account: &str) -> Result<bool, Fault> {
         let Some(reader) = self.subject.reader else { return Ok(true) };
-        Ok(self.cache.owner(self.latest, &mut self.owners, account)? == Some(reader))
+        Ok(self.owners_of(account)?.contains(&Some(reader)))
     }
 
     fn is_signer(&self, signer: Option<PublicKey>) -> bool {
@@ -109,14 +109,35 @@ impl<'a> Filter<'a> {
         Ok(match (&self.subject.account, self.subject.owner) {
             (Some(wanted), _) => wanted == id,
             (None, None) => true,
-            (None, owner) => self.cache.owner(self.latest, &mut self.owners, id)? == owner,
+            (None, owner) => self.owners_of(id)?[0] == owner,
         })
+    }
+
+    fn owners_of(&mut self, id: &str) -> Result<BothOwners, Fault> {
+        self.cache.owners(self.latest, &mut self.owners, id)
+    }
+
+    /// Whether a return from the provisional upgrade would give the account to the member, or take it away.
+    fn is_undecided(&mut self, id: &str) -> Result<bool, Fault> {
+        let member @ Some(_) = self.state.system().provisional().and(self.owner()) else { return Ok(false) };
+        let [now, returned] = self.owners_of(id)?;
+        Ok((now == member) != (returned == member))
     }
 
     /// Narrows a call, and says whether it concerns the subject.
     pub fn keeps(&mut self, call: &mut FinalCall) -> Result<Result<bool, Problem>, Fault> {
         if self.is_open() {
             return Ok(Ok(true));
+        }
+        for posting in call.postings.iter().flatten() {
+            if self.is_undecided(&posting.account)? {
+                let detail = format!(
+                    "a call in block {} posts to an account whose owner the provisional upgrade has changed. It waits \
+                     until the operators return or confirm",
+                    call.height
+                );
+                return Ok(Err(Problem::new(Cause::Parked, detail)));
+            }
         }
         let is_signer = self.is_signer(call.signer);
         match call.narrow(self, self.subject.reader, is_signer) {

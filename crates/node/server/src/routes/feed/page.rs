@@ -290,6 +290,27 @@ mod tests {
     }
 
     #[test]
+    fn a_members_feed_waits_at_an_account_that_a_provisional_upgrade_has_given_away() {
+        use stepwise_fixtures::ledger::{accounts, member, transfer, validator};
+        let (rows, bank) = (accounts(3, 0), member().public());
+        for (module, keeps_owners) in [("marrow-v2", true), ("faulty/marrow-v2-mirrored", false)] {
+            let mut chain = Chain::new(&rows);
+            chain.block(0, &[transfer("a1", "a2", 7)]);
+            chain.prepare_as(module, Mode::Provisional);
+            for steps in [0, u32::MAX] {
+                chain.block(steps, &[]);
+                let first =
+                    |owner| pages(&chain, 1, 9, &Subject { owner: Some(owner), ..Subject::default() });
+                match first(bank) {
+                    Ok(pages) => assert_eq!((keeps_owners, pages[0].calls.len()), (true, 1)),
+                    Err(problem) => assert!(!keeps_owners && problem.is(Cause::Parked)),
+                }
+                assert!(first(validator(8).public()).unwrap()[0].calls.is_empty());
+            }
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "known issue: one parked account stops every feed")]
     fn known_issue_a_parked_account_holds_up_no_other_accounts_feed() {
         let chain = upgraded(&Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) });
