@@ -590,7 +590,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
 | [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
 | [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
-| [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counts too few remote witnesses |
+| [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counted too few remote witnesses (K43) |
 | [feed-halts-on-failed-operators-call.md](bugs/operations/feed-halts-on-failed-operators-call.md) | Reading a failed operators' call halted every node |
 | [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
 | [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
@@ -678,7 +678,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [state-put-aside.md](bugs/recovery/state-put-aside.md) | Validators put their states aside for one that was lost |
 | [unsealed-download.md](bugs/recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
 | [waits-for-lost-tip.md](bugs/recovery/waits-for-lost-tip.md) | A node kept waiting for a tip that a loss had given up |
-| [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waits for ever (open) |
+| [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
+| [k24-join-replaces-live-mark.md](bugs/recovery/k24-join-replaces-live-mark.md) | An old home that joined an abandoned quorum replaced the live mark (K24) |
+| [k23-unproven-needs-no-word.md](bugs/recovery/k23-unproven-needs-no-word.md) | Operators could sign a recovery that was not proven safe without saying so (K23) |
 
 ### Restarts
 
@@ -707,7 +709,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [remade-home-releases-backups.md](bugs/restarts/remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
 | [restart-makes-backup-intact.md](bugs/restarts/restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
 | [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
-| [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refills a rebooted witness, and can fork the chain (open) |
+| [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refilled a rebooted witness, and forked the chain |
 | [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
 | [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
@@ -729,6 +731,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [hot-backups-stop-the-chain.md](bugs/restarts/hot-backups-stop-the-chain.md) | Two restored hot backups stopped the chain (also K69, K7) |
 | [k25-peers-without-marks.md](bugs/restarts/k25-peers-without-marks.md) | Peers of 0.6.0 counted without a mark (K25) |
 | [released-home-takes-its-receipt.md](bugs/restarts/released-home-takes-its-receipt.md) | A released home took its own receipt |
+| [word-waits-for-a-stopped-home.md](bugs/restarts/word-waits-for-a-stopped-home.md) | A word waited for a stopped home while it became untrue |
+| [k77-witness-and-validator-trust-anybody.md](bugs/restarts/k77-witness-and-validator-trust-anybody.md) | A validator trusted any witness, and a witness served anybody (K77, K3) |
+| [k26-memory-folder.md](bugs/restarts/k26-memory-folder.md) | The memory folder could be on a disk, or be taken by another user (K26, K9) |
+| [k18-restart-forgets-a-claim.md](bugs/restarts/k18-restart-forgets-a-claim.md) | A restart forgot a client's checkpoint from a later term (K18) |
+| [k146-votes-before-catching-up.md](bugs/restarts/k146-votes-before-catching-up.md) | A restored validator voted before it had the latest blocks (K146) |
 
 ### Storage
 

@@ -1,5 +1,7 @@
 """Fixtures that every test of the built program may use."""
 
+import tempfile
+
 import pytest
 from dashboard import opened
 from harness import Devnet
@@ -35,3 +37,9 @@ def pytest_collection_modifyitems(items):
             parameters = item.callspec.params if hasattr(item, "callspec") else {}
             variant = "".join(f"-{parameters[name]}" for name in shared if name in parameters)
             item.add_marker(pytest.mark.xdist_group(item.path.stem + variant))
+
+
+@pytest.fixture
+def empty_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield folder

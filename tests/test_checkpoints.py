@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import tempfile
 import time
 from contextlib import ExitStack
 
@@ -12,12 +11,6 @@ from harness import HANG_SECONDS, attempt, eventually, fetch, frozen, own_ports
 from stepwise_client import Client, Key, Succeeded, Unavailable, calls
 
 ANN = json.dumps({"account": {"account": "ann"}})
-
-
-@pytest.fixture
-def empty_memory():
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        yield folder
 
 
 def read(api, seen):

@@ -21,15 +21,15 @@ VALIDATORS = [name for name in SERVICES if name.startswith("validator")]
 
 
 class Host:
-    def __init__(self, folder):
-        self.folder, self.data = folder, folder / "data"
+    def __init__(self, folder, memories):
+        self.folder, self.data, self.memories = folder, folder / "data", memories
         self.data.mkdir()
         self.addresses = {name: f"127.0.0.{number}" for number, name in enumerate(SERVICES, 2)}
         self.ports = dict(zip(IMAGE["EXPOSE"].split(), own_ports(2), strict=True))
         self.reboot()
 
     def reboot(self):
-        self.memory = tempfile.mkdtemp(dir=self.folder)
+        self.memory = tempfile.mkdtemp(dir=self.memories)
 
     def translate(self, text, inside=None):
         own = dict.fromkeys(["0.0.0.0", "127.0.0.1"], self.addresses[inside]) if inside else {}
@@ -44,7 +44,7 @@ class Host:
         assert f"data:{IMAGE['WORKDIR']}" in service["volumes"]
         env = {key: self.translate(value, name) for key, value in service["environment"].items()}
         is_shared = f"/dev/shm:{env.get('STEPWISE_MEMORY_DIR')}" in service["volumes"]
-        env["STEPWISE_MEMORY_DIR"] = self.memory if is_shared else tempfile.mkdtemp(dir=self.folder)
+        env["STEPWISE_MEMORY_DIR"] = self.memory if is_shared else tempfile.mkdtemp(dir=self.memories)
         env["PATH"] = f"{PROGRAM.parent}:{os.defpath}"
         return {"cwd": self.data, "env": env}
 
@@ -72,8 +72,8 @@ class Host:
             yield
 
 
-def test_the_example_keeps_its_ledger_through_new_containers_and_a_reboot(tmp_path):
-    host = Host(tmp_path)
+def test_the_example_keeps_its_ledger_through_new_containers_and_a_reboot(tmp_path, empty_memory):
+    host = Host(tmp_path, empty_memory)
 
     def open_account(name):
         eventually("the follower", lambda: host.ask("follower", "status", "--timeout=1s"))

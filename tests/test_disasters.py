@@ -37,6 +37,12 @@ class Site(Devnet):
         for home in homes:
             self.stack.enter_context(running([PROGRAM, "node", "--home", home], home / "own.log"))
 
+    def tell(self, homes: list[Path], *word: str) -> None:
+        for home in homes:
+            api = self.apis[int(home.name.removeprefix("node"))]
+            eventually("its start", lambda api=api: fetch(f"{api}/livez"))
+            self.run("node", *word, "--home", home)
+
     def go_on(self, node: int, past: int = 0) -> int:
         """Waits for some more blocks, and gives the height."""
         height = max(past, self.status_when("a status", bool, node)["height"])
@@ -85,7 +91,7 @@ def has_stopped(api: str) -> bool:
 
 
 def test_a_named_node_below_the_end_must_be_on_its_history(
-    site: Site, monkeypatch: pytest.MonkeyPatch
+    site: Site, monkeypatch: pytest.MonkeyPatch, empty_memory: str
 ) -> None:
     folder, live = site.folder, site.apis[1:]
     behind, rival = (follower(site, folder / name) for name in ("behind", "rival"))
@@ -102,12 +108,10 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     stop(folder / "rival")
 
     # Backups that are vouched for on other machines fork the chain. The followers' upstream node stays off.
-    (folder / "memory").mkdir()
-    monkeypatch.setenv("STEPWISE_MEMORY_DIR", str(folder / "memory"))
+    monkeypatch.setenv("STEPWISE_MEMORY_DIR", empty_memory)
     backups = [folder / f"backup/node{index}" for index in (1, 2, 3)]
-    for home in backups:
-        site.run("node", "vouch", "--home", home)
     site.start(*backups, folder / "rival", folder / "behind")
+    site.tell(backups, "vouch")
     site.go_on(1, past=eventually("its height", lambda: height_of(rival)))
     site.run("snapshot", "save", "--node", live[0], "--out=last")
 
@@ -146,8 +150,9 @@ def lose_the_blocks_of(site: Site, work: Callable[[], object]) -> None:
     # With their marks, the backups would show whether any block was lost at all.
     for home in site.homes:
         site.run("node", "release", "--home", home)
-        site.run("node", "release", "--home", site.folder / "backup" / home.name, "--last-witness-is-gone")
-    site.start(*(site.folder / "backup" / home.name for home in site.homes))
+    backups = [site.folder / "backup" / home.name for home in site.homes]
+    site.start(*backups)
+    site.tell(backups, "release", "--last-witness-is-gone")
     eventually("a recovery", site.recover)
     site.go_on(0)
     assert site.run("upgrade", "status")["sequence"] == 0
@@ -265,8 +270,8 @@ def test_a_recovery_may_be_repeated_while_blocks_come_and_ends_no_later_stop(sit
     for home in site.homes[2:]:
         site.run("node", "release", "--home", home)
         shutil.rmtree(home / "consensus")
-        site.run("node", "release", "--home", home, "--last-witness-is-gone")
     site.start(*site.homes)
+    site.tell(site.homes[2:], "release", "--last-witness-is-gone")
     eventually("a recovery", site.recover)
     site.go_on(0, past=site.go_on(1))
     eventually("a repeat", lambda: site.ask("recover", "apply", "signed", apis=site.apis).returncode == 0)

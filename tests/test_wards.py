@@ -4,13 +4,13 @@ import json
 
 import pytest
 from harness import Devnet, eventually, follower, stop
-from test_witness import Machines, goes_on, node
+from test_witness import Machines, goes_on, name_witness, node
 
 
-def give_witness(devnet, machines, index, url):
+def give_witness(devnet, machines, index, witness, url):
     home = devnet.homes[index]
     stop(home)
-    (home / "config.toml").write_text(f'witness = "{url}"\n' + (home / "config.toml").read_text())
+    name_witness(home, witness, url)
     machines.start(home)
     goes_on(devnet.apis)
 
@@ -36,7 +36,7 @@ def test_a_witness_gets_no_leave_while_the_chain_may_need_its_ward(tmp_path, kin
         home, url = devnet.homes[1], devnet.apis[1]
         if kind == "follower":
             home, url = start_follower(devnet, machines)
-        give_witness(devnet, machines, 2, url)
+        give_witness(devnet, machines, 2, home, url)
 
         def is_refused():
             verdict = leave(machines, home)
@@ -52,7 +52,7 @@ def test_a_witness_gets_no_leave_while_the_chain_may_need_its_ward(tmp_path, kin
 
 def test_a_witnesss_leave_is_also_its_wards(tmp_path):
     with Devnet(tmp_path, accounts=50, validators=7) as devnet, Machines(tmp_path) as machines:
-        give_witness(devnet, machines, 2, devnet.apis[1])
+        give_witness(devnet, machines, 2, devnet.homes[1], devnet.apis[1])
         eventually("the witness's leave", lambda: leave(machines, devnet.homes[1])["may_stop"])
         assert not leave(machines, devnet.homes[3])["may_stop"]
 
@@ -61,7 +61,7 @@ def test_a_roster_lapses_if_too_few_of_it_can_reach_their_witness(tmp_path):
     with Devnet(tmp_path, accounts=50, validators=7) as devnet, Machines(tmp_path) as machines:
         home, url = start_follower(devnet, machines)
         for index in (4, 5):
-            give_witness(devnet, machines, index, url)
+            give_witness(devnet, machines, index, home, url)
         stop(home)
         eventually("their silence", lambda: not any(node(api)["voting"] for api in devnet.apis[4:6]))
         removal = f"--remove-validator={node(devnet.apis[6])['identity']}"

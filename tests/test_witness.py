@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import tempfile
@@ -9,7 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import PROGRAM, attempt, eventually, fetch, follower, running, stepwise, stop
+from harness import PROGRAM, attempt, eventually, fetch, follower, frozen, own_ports, running, stepwise, stop
 from test_ceremony import Ceremony
 
 
@@ -19,9 +20,10 @@ class Machines(ExitStack):
     def __init__(self, folder):
         super().__init__()
         self.folder, self.memories = folder, {}
+        self.tmpfs = self.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
 
     def reboot(self, home):
-        self.memories[home] = tempfile.mkdtemp(dir=self.folder)
+        self.memories[home] = tempfile.mkdtemp(dir=self.tmpfs)
 
     def on(self, home):
         return {
@@ -58,6 +60,11 @@ def machines(tmp_path):
 
 def node(api):
     return json.loads(fetch(f"{api}/v1/node") or "{}")
+
+
+def name_witness(home, witness, url):
+    key, config = stepwise("node", "witness", "--home", witness)["witness_key"], home / "config.toml"
+    config.write_text(f'witness = "{url}"\nwitness_key = "{key}"\n{config.read_text()}')
 
 
 def goes_on(apis, past=0):
@@ -173,8 +180,8 @@ def test_a_follower_without_upstream_is_a_witness_and_a_missing_memory_is_report
     machines.start(home)
     goes_on(devnet.apis)
     devnet.run("devnet", "down", "--dir=net")
-    for config in (it / "config.toml" for it in devnet.homes):
-        config.write_text(f'witness = "http://{api}"\n{config.read_text()}')
+    for validator in devnet.homes:
+        name_witness(validator, home, f"http://{api}")
     machines.start(*devnet.homes)
     height = goes_on(devnet.apis)
 
@@ -245,7 +252,7 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
 
     old, apis = devnet.homes[:3], devnet.apis[:3]
     new = [shutil.copytree(home, devnet.folder / f"new-{home.name}") for home in old]
-    for left, home in zip(old, new):
+    for left, home, api in zip(old, new, apis):
         machines.reboot(home)
         # Both machines have this one's id, so the home is told that its last machine had another.
         trail = json.loads((home / "witness.json").read_text()) | {"holder": {"machine": "00" * 32}}
@@ -253,8 +260,9 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
         refused = machines.node("vouch", home)
         assert refused.returncode == 1 and "stepwise node release" in refused.stderr
         receipt = json.loads(machines.node("release", left).stdout)["receipt"]
+        machines.start(home)
+        eventually("its API", lambda api=api: node(api))
         assert machines.node("vouch", home, "--receipt", receipt).returncode == 0
-    machines.start(*new)
     goes_on(apis, height)
 
     for home in new:
@@ -350,9 +358,10 @@ def backup_that_was_shown_a_later_term(devnet, machines):
     goes_on(devnet.apis)
     machines.cut_power(*lost)
     backup = shutil.copytree(home, devnet.folder / "backup")
-    for it in lost:
-        machines.node("release", it, "--last-witness-is-gone")
     machines.start(*lost)
+    for it, url in zip(lost, devnet.apis):
+        eventually("its API", lambda url=url: node(url))
+        assert machines.node("release", it, "--last-witness-is-gone").returncode == 0
     accept_loss(devnet)
     goes_on(devnet.apis)
     query = ["query", '{"account":{"account":"nobody"}}', "--seen", devnet.folder / "seen", "--node", api]
@@ -372,10 +381,74 @@ def test_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(devnet, mach
     assert refused.returncode == 1 and "whose seal it cannot check" in refused.stderr, refused.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a checkpoint carries no handovers")
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
-def test_known_issue_a_checkpoint_from_a_later_term_stops_vouching_after_a_restart(devnet, machines):
+def test_a_checkpoint_from_a_later_term_stops_vouching_after_a_restart(devnet, machines):
     backup = backup_that_was_shown_a_later_term(devnet, machines)
     stop(backup)
     machines.start(backup)
-    assert machines.node("vouch", backup).returncode == 1, "the word was taken"
+    eventually("its API", lambda: node(devnet.apis[0]))
+    refused = machines.node("vouch", backup)
+    assert refused.returncode == 1 and "whose seal it cannot check" in refused.stderr, refused.stderr
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_no_word_is_left_for_a_stopped_home(devnet, machines):
+    goes_on(devnet.apis)
+    machines.cut_power(devnet.homes[0])
+    for command in ("vouch", "release"):
+        refused = machines.node(command, devnet.homes[0], "--last-witness-is-gone")
+        assert refused.returncode == 1 and "only a running node" in refused.stderr, refused.stderr
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_validator_and_a_witness_need_each_others_keys(devnet, machines):
+    home, api, witness = devnet.homes[0], devnet.apis[0], devnet.folder / "witness"
+    address, config = f"127.0.0.1:{own_ports(1)[0]}", home / "config.toml"
+    key = stepwise("node", "witness", "--home", witness, "--api", address)["witness_key"]
+    machines.start(witness)
+    for line, reason in [
+        (f'witness = "http://{address}"', "no `witness_key`"),
+        (f'witness_key = "{key}"', "was not given this validator"),
+    ]:
+        stop(home)
+        config.write_text(f"{line}\n{config.read_text()}")
+        machines.start(home)
+        waits(api, reason)
+    stepwise("node", "witness", "--home", witness, "--validator", node(api)["identity"])
+    goes_on(devnet.apis)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_a_frozen_process_that_was_replaced_does_not_refill_its_rebooted_witness(devnet, machines):
+    home, api = devnet.homes[0], devnet.apis[0]
+    witness = Path(json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"][0]["home"])
+    stop(home)
+    standby = shutil.copytree(home, devnet.folder / "standby")
+    machines.start(home)
+    goes_on(devnet.apis)
+    settings, ports = (standby / "config.toml").read_text(), own_ports(2)
+    for name, port in zip(("api", "listen"), ports):
+        settings = re.sub(f"(?m)^{name} = .*", f'{name} = "127.0.0.1:{port}"', settings)
+    (standby / "config.toml").write_text(f'address = "127.0.0.1:{ports[1]}"\n{settings}')
+    with frozen(int((home / "node.pid").read_text())):
+        machines.start(standby)
+        goes_on([f"http://127.0.0.1:{ports[0]}"])
+        machines.cut_power(standby, witness)
+        machines.start(witness)
+    eventually("its end", lambda: "another process has used" in (home / "node.log").read_text())
+    assert not node(api).get("voting")
+    assert not list(Path(machines.memories[witness]).glob("*/by-*")), "the witness holds a mark"
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_recovery_that_is_not_proven_safe_is_signed_only_with_open_eyes(devnet, machines):
+    goes_on(devnet.apis)
+    chain = devnet.run("status")["chain_id"]
+    machines.cut_power(*devnet.homes[:2])
+    machines.start(*devnet.homes[:2])
+    draft = ["recover", "draft", "--node", ",".join(devnet.apis), "--chain-id", chain, "--out=draft"]
+    eventually("a draft", lambda: attempt(*draft, cwd=devnet.folder).returncode == 0)
+    sign = ["recover", "sign", "draft", "--key=net/operators", "--out=signed"]
+    refused = attempt(*sign, cwd=devnet.folder)
+    assert refused.returncode == 3 and "not proven safe" in refused.stderr, refused.stderr
+    assert devnet.run(*sign, "--accept-loss")["loss"] == "unproven"

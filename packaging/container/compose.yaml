@@ -34,14 +34,16 @@ services:
         rm -rf new && mkdir new && cd new
         stepwise genesis generate --accounts 10000 --seed 1 --out genesis
         stepwise keys new --count 4 --out operators
+        for i in 0 1 2 3; do stepwise node witness --home witness$$i --api 0.0.0.0:7700; done >witnesses.txt
         stepwise node init --genesis genesis --operators operators/public.txt --out homes \
+          $$(sed -n 's/^witness key /--witness-key=/p' witnesses.txt) \
           --block-time 1s --notice-blocks 10 --api 0.0.0.0:7700 \
           --hosts validator0:7701,validator1:7701,validator2:7701,validator3:7701 \
           --witness http://witness0:7700,http://witness1:7700,http://witness2:7700,http://witness3:7700 >founded.txt
         mv homes/* . && rmdir homes
         for i in 0 1 2 3; do
           stepwise node seed --home node$$i --genesis genesis
-          stepwise node witness --home witness$$i --api 0.0.0.0:7700
+          stepwise node witness --home witness$$i $$(sed -nE 's/^([0-9a-f]{64}) = .*/--validator=\1/p' node0/config.toml)
         done
         cd .. && mv new net
 

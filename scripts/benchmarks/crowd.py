@@ -209,7 +209,6 @@ class Crowd(Day):
         return roots["roots_agree"] and roots["nodes"] == len(logs) and not overruns
 
     def local(self) -> bool:
-        os.environ["STEPWISE_MEMORY_DIR"] = str(self.folder)
         hosts = [f"127.0.0.{number + 1}" for number in range(self.options.machines)]
         self.write_homes(hosts, "127.0.0.1:7700")
         for host in hosts:

@@ -17,7 +17,7 @@ SETTLING_SECONDS = 12
 
 def measure(program: Path, validators: int, seconds: int, folder: Path) -> tuple[float, float]:
     """Gives the median validator's milliseconds of processor time and kilobytes sent, for one block."""
-    os.environ.update(STEPWISE_MEMORY_DIR=str(folder), MIMALLOC_ALLOW_THP="0")
+    os.environ.update(MIMALLOC_ALLOW_THP="0")
 
     def start(line: str) -> subprocess.Popen[bytes]:
         command = [str(program), "--json", *line.split()]

@@ -1,6 +1,7 @@
 """Takes the two client machines through the steps of docs/reference/wide-area.md, in the current folder.
 
-prepare  writes the genesis, the validators' folders and the newcomer's keys, on the first machine
+prepare  writes the genesis, the validators' folders and the newcomer's keys, on the first machine. It needs
+         witnesses.txt, with a URL and a key on each line. Give the witnesses their validators afterwards
 seed     writes the genesis, its rows and a follower's home, on the second. It needs a copy of hosts/*.txt
 watch    runs the follower and record.py there, until the fold has finished
 send     founds the chain from the first, runs `load`, passes the motions and runs `verify`
@@ -84,7 +85,8 @@ def export(snapshot: str, file: str) -> None:
 def prepare() -> None:
     generate()
     call("keys new --count 4 --out operators")
-    witnesses = " ".join(f"--witness {url}" for url in Path("witnesses.txt").read_text().split())
+    pairs = map(str.split, Path("witnesses.txt").read_text().splitlines())
+    witnesses = " ".join(f"--witness {url} --witness-key {key}" for url, key in pairs)
     line = "deploy init --hosts hosts.txt --genesis genesis --operators operators/public.txt --out hosts"
     line += " --api 0.0.0.0:7700 --api-open"
     founded = call(f"{line} --cores 2 --notice-blocks {NOTICE_BLOCKS} {witnesses}")

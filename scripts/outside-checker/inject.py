@@ -98,7 +98,8 @@ class Validator:
             chain = ask(OPTIONS.follower, "/v1/status")["chain_id"]
             command = [OPTIONS.stepwise, "node", "join", "--home", self.home, "--keys", OPTIONS.newcomer]
             command += ["--peers", old / "config.toml", "--node", OPTIONS.follower, "--chain-id", chain]
-            command += ["--witness", tomllib.loads((old / "config.toml").read_text())["witness"]]
+            settings = tomllib.loads((old / "config.toml").read_text())
+            command += ["--witness", settings["witness"], "--witness-key", settings["witness_key"]]
             subprocess.run([*command, "--api", api], check=True, stdout=subprocess.DEVNULL)
             config = self.home / "config.toml"
             config.write_text(config.read_text().replace("api_open = false", "api_open = true"))

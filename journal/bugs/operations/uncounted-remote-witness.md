@@ -1,10 +1,10 @@
-# A restarted validator counts too few remote witnesses
+# A restarted validator counted too few remote witnesses (K43)
 
-`node ready` on a rebuilt validator counted 2 remote witnesses where there were 3. This is still open.
+- **Found by** a model in an operator's trial. `node ready` on a rebuilt validator counted 2 remote witnesses where there were 3.
+- **Cause.** A validator learnt of a peer's witness only in a roll call, and stopped calling once it voted.
+- **Fix.** It also calls each voting peer that has not answered it yet, if it knows of any remote witness.
+- **Test.** `a_validator_counts_the_remote_witness_of_a_peer_that_connects_late`.
+- **A first form** called them in any case. That moved the simulator's events, and seed 24 of `way_back` then overran its budget: a validator that had just restarted ran four steps that it had not staged. That is a fault of staging, which the condition avoids meeting and does not fix.
+- **Wrong guess.** That the roll call drops replies that come after a quorum's.
 
-The first guess was that the roll call drops replies that come after a quorum's. It does not, since its nonce changes only with a testimony to a recovery.
-But a validator learns of a peer's witness only from a call or a reply, and stops calling once it votes. A peer that connects after that is not counted until one of the two calls again.
-The test reproduces that with a partition. Nothing recorded whether it was also the cause in the operator's trial.
-
-Nothing but the report reads the count. A fix needs a message on each new connection, which was too large a change for a release candidate.
-Until then the line says how many are "known to have" a remote witness, and that the chain "may need" its operators.
+The line still says that the chain "may need" its operators, since a peer that has been off all along may have a remote witness.

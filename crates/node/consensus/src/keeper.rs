@@ -84,8 +84,9 @@ impl Keeper {
 
     async fn write(&self, write: Write) {
         match self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await {
-            Some(()) => self.signer.lock().written(write),
-            None => {
+            Ok(()) => self.signer.lock().written(write),
+            Err(WitnessError::Replaced) => self.signer.lock().refused(),
+            Err(_) => {
                 self.host.sleep(RETRY_PAUSE).await;
                 self.fetch().await;
             }
@@ -93,27 +94,26 @@ impl Keeper {
     }
 
     async fn fetch(&self) {
-        if let Some(mark) = self.ask(|| self.witness.read()).await {
+        if let Ok(mark) = self.ask(|| self.witness.read()).await {
             self.signer.lock().found(mark);
         }
     }
 
-    /// Asks until the witness answers, and gives `None` after a conflict. One lost request is no trouble yet.
+    /// Asks until the witness answers. One lost request is no trouble yet.
     async fn ask<T, F: Future<Output = Result<T, WitnessError>>>(
         &self,
         request: impl Fn() -> F,
-    ) -> Option<T> {
+    ) -> Result<T, WitnessError> {
         let mut has_failed = false;
         loop {
             match request().await {
-                Ok(answer) => return Some(answer),
-                Err(WitnessError::Conflict) => return None,
                 Err(WitnessError::Unreachable(_)) if !has_failed => has_failed = true,
                 Err(WitnessError::Unreachable(reason)) => {
                     self.signer.lock().unreachable(reason);
                     self.answers.send_replace(());
                     self.host.sleep(RETRY_PAUSE).await;
                 }
+                answer => return answer,
             }
         }
     }

@@ -56,6 +56,8 @@ pub struct Status {
     /// The highest final height heard of. `None` until enough validators have answered since the start
     /// to rule out a higher one.
     pub tip: Option<Height>,
+    /// Whether a quorum has answered that holds certificates for all its votes. Until then the tip may be too low.
+    pub is_current: bool,
     /// Whether it votes in the current view.
     pub signing: bool,
     /// Whether the others can count on it: it votes, or would if the chain stalled. One that has lost
@@ -153,6 +155,7 @@ impl Voter {
         Status {
             view: committee.chain_view(view),
             tip: findings.is_answered.then(|| progress.certificates().height()),
+            is_current: findings.is_current,
             signing: gate.is_open(view),
             dependable: is_confirmed && self.post.standing() > Standing::Joining,
             connected: attendance.connected().into_iter().collect(),

@@ -29,7 +29,7 @@ pub struct Config {
     pub address: Option<String>,
     /// The URL of the node that holds a validator's mark. By default its own machine's memory does.
     pub witness: Option<String>,
-    /// That node's key. By default the validator keeps to the key that first answered at the URL.
+    /// That node's key. The validator trusts no other.
     pub witness_key: Option<PublicKey>,
     /// The URLs of the nodes that a follower reads from and relays to.
     pub upstream: Vec<String>,

@@ -85,6 +85,12 @@ pub fn check_votable(epochs: &Epochs, parent: &State, block: &Block) -> Result<(
     if !returns && time_ms < parent_ms.saturating_add(block_time_ms) {
         return Err("its stamp is before its slot");
     }
+    check_void(epochs, parent, block)
+}
+
+/// The last of those rules.
+pub fn check_void(epochs: &Epochs, parent: &State, block: &Block) -> Result<(), &'static str> {
+    let Header { height, time_ms, .. } = block.header;
     let void = epochs.void_at(height, time_ms, parent.genesis_document().params.block_time_ms);
     if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
         return Err("it has a transaction that an accepted loss made void");

@@ -22,14 +22,6 @@ use stepwise_types::{
 };
 use tokio::sync::watch;
 
-fn claim_refusal(height: Height) -> String {
-    format!(
-        "a client has shown block {height}, which this home lacks and whose seal it cannot check. The home may be from \
-         before a recovery or a change of validators. If that checkpoint is forged or of another chain, keep its sender \
-         from the API and restart the node"
-    )
-}
-
 /// A validator or follower. Clones are handles to the same node, which [`Node::run`] drives.
 #[derive(Clone)]
 pub struct Node(Arc<Parts>);
@@ -93,11 +85,9 @@ impl Node {
     }
 
     /// Keeps a validator below `height` from taking an operator's word, since a client has shown it a seal of that height
-    /// which it cannot check. Anybody can forge one, so this ends with the run, and no peer is told.
+    /// which it cannot check. It blocks.
     pub fn note_claim(&self, height: Height) {
-        if self.0.env.identity.is_some() {
-            self.0.voting.note_claim(height);
-        }
+        self.0.voting.claims.note(height);
     }
 
     /// The node's condition.
@@ -109,7 +99,7 @@ impl Node {
                 Some(disputed @ Unavailable::Disputed) => Some(disputed.to_string()),
                 _ => voting.voter().and_then(|voter| voter.word_refusal()).map(|it| it.to_string()),
             }
-            .or_else(|| voting.open_claim().map(claim_refusal)),
+            .or_else(|| voting.claims.refusal()),
             unavailable,
             identity: env.identity,
             header: state.as_ref().map(|state| state.header().clone()),

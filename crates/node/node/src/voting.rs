@@ -1,11 +1,11 @@
 //! A validator's part in consensus, as consensus last reported it.
 
-use crate::{env::Env, life::Life};
+use crate::{env::Env, life::Life, recovery::Claims};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 use stepwise_consensus::{Committee, Status, Voter};
 use stepwise_lifecycle::Phase;
-use stepwise_types::{Height, PublicKey, quorum};
+use stepwise_types::{PublicKey, quorum};
 
 /// What a validator does in the term that it has reached.
 #[derive(Clone, Default)]
@@ -24,6 +24,7 @@ pub struct Voting {
     life: Arc<Life>,
     /// It is never held over another lock.
     term: Mutex<InTerm>,
+    pub claims: Claims,
 }
 
 #[derive(Default)]
@@ -34,13 +35,11 @@ struct InTerm {
     /// The last report of a voter.
     status: Option<Status>,
     has_fetched: bool,
-    /// The highest block that a client has shown with a seal that the node cannot check, since it last served.
-    claimed: Height,
 }
 
 impl Voting {
     pub fn new(env: Arc<Env>, life: Arc<Life>) -> Self {
-        Self { env, life, term: Mutex::default() }
+        Self { claims: Claims::recall(env.clone(), life.clone()), env, life, term: Mutex::default() }
     }
 
     /// Notes that the validator begins to join a term. The last term's voter stays until it has.
@@ -83,23 +82,6 @@ impl Voting {
     /// Whether such blocks have come since the last call.
     pub fn take_fetched(&self) -> bool {
         std::mem::take(&mut self.term.lock().has_fetched)
-    }
-
-    /// Notes a client's block whose seal may be forged, or of a term that this home has lost.
-    pub fn note_claim(&self, height: Height) {
-        let mut term = self.term.lock();
-        term.claimed = term.claimed.max(height);
-    }
-
-    /// The height of such a block, if the node has not reached it. No operator's word counts for as long.
-    pub fn open_claim(&self) -> Option<Height> {
-        let claimed = self.term.lock().claimed;
-        (claimed > self.life.height()).then_some(claimed)
-    }
-
-    /// Forgets those blocks, since a quorum has shown how far the chain is.
-    pub fn forget_claims(&self) {
-        self.term.lock().claimed = 0;
     }
 
     /// Stops signing for the rest of the run.

@@ -120,11 +120,14 @@ pub async fn show(app: &App, SealedHeader { header, seal }: SealedHeader) -> Res
 /// tell a true one from a forged one.
 async fn show_later(app: &App, sealed: SealedHeader) -> Result<(), Refusal> {
     if show(app, sealed.clone()).await? == Relation::Unknown {
-        let (epochs, height) = (app.node.epochs()?, sealed.header.height);
-        let verdict = app.proofs.read(&app.node, move || Ok::<_, Error>(judge(&epochs, &sealed, false)));
-        if let Verdict::Unknown = verdict.await? {
-            app.node.note_claim(height);
-        }
+        let (epochs, node) = (app.node.epochs()?, app.node.clone());
+        let weigh = move || {
+            if let Verdict::Unknown = judge(&epochs, &sealed, false) {
+                node.note_claim(sealed.header.height);
+            }
+            Ok::<_, Error>(())
+        };
+        app.proofs.read(&app.node, weigh).await?;
     }
     Ok(())
 }

@@ -45,6 +45,10 @@ pub struct Custody {
     trouble: Option<Trouble>,
 }
 
+fn says_nothing(mark: &Mark) -> bool {
+    mark.past == Past::Unknown
+}
+
 impl Custody {
     /// Whether the witness has said what it holds, and still answers.
     pub fn is_usable(&self) -> bool {
@@ -95,6 +99,8 @@ impl Custody {
     pub fn next_write(&mut self, complete: impl FnOnce(Mark) -> Mark) -> Option<Write> {
         let is_due = self.stored < self.revision && self.trouble != Some(Trouble::Superseded);
         let new = complete(self.wanted.as_ref().filter(|_| is_due)?.clone());
+        let earlier = self.attempted.unwrap_or(new.token);
+        let new = new.written_by(&earlier);
         self.attempted = Some(new.token);
         Some(Write { expected: self.held.clone(), new, revision: self.revision })
     }
@@ -127,13 +133,25 @@ impl Custody {
         }
     }
 
+    /// Notes that the witness is empty, and that its last writer was another process.
+    pub fn refused(&mut self) {
+        self.found(None);
+        if self.relies_on_claim() {
+            self.trouble = Some(Trouble::Superseded);
+        }
+    }
+
+    /// Whether this process may have acted on a mark, so that it cannot go on with another.
+    fn relies_on_claim(&self) -> bool {
+        self.phase == Phase::Claimed && (self.voted > 0 || !self.held.as_ref().is_some_and(says_nothing))
+    }
+
     pub fn found(&mut self, found: Option<Mark>) {
         if self.trouble == Some(Trouble::Superseded) {
             return;
         }
         self.trouble = None;
-        let says_nothing = |mark: &Mark| mark.past == Past::Unknown;
-        if self.phase != Phase::Claimed || self.voted == 0 && self.held.as_ref().is_some_and(says_nothing) {
+        if !self.relies_on_claim() {
             if self.phase == Phase::Unread || found != self.held {
                 (self.phase, self.stored) = (Phase::Read, self.revision);
                 (self.held, self.wanted) = (found.clone(), found);
@@ -142,7 +160,7 @@ impl Custody {
             return;
         }
         let Some(found) = found else {
-            // The witness has rebooted, and this process knows all that it held.
+            // The witness has rebooted. It takes the mark back only if no other process has written since.
             self.touch();
             return;
         };

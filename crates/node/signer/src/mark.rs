@@ -5,10 +5,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_trust::{Committee, Term};
 use stepwise_types::{Hash, Height};
 
+/// How a token begins whose next bytes are a [`Writer`].
+const NAMES_WRITER: [u8; 4] = *b"run:";
+
+/// Names the process that wrote a mark. Commands and 0.7.0 have no name.
+pub type Writer = Option<[u8; 6]>;
+
 /// A bound on everything that a key has signed. It lives in memory only, so no disk image holds an old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
-    /// Changes with every write, so that a process which was resumed from a snapshot fails its next one.
+    /// Changes with every write, so that a process which was resumed from a snapshot fails its next one. It also names the process.
     pub token: [u8; 16],
     /// What the key has signed.
     pub past: Past,
@@ -57,6 +63,18 @@ impl Mark {
     /// The mark of a key that has just been made. There must never be two of them for one key.
     pub fn first() -> Self {
         Self::new(Past::Unused, 0)
+    }
+
+    /// The process that wrote it.
+    pub fn writer(&self) -> Writer {
+        self.token.strip_prefix(&NAMES_WRITER)?.first_chunk().copied()
+    }
+
+    /// Makes its fresh token name the process that wrote the token `earlier`.
+    pub(crate) fn written_by(mut self, earlier: &[u8; 16]) -> Self {
+        self.token[..4].copy_from_slice(&NAMES_WRITER);
+        self.token[4..10].copy_from_slice(&earlier[4..10]);
+        self
     }
 
     pub(crate) fn new(past: Past, number: u32) -> Self {

@@ -1,6 +1,6 @@
 //! The keeper of a mark, and what operators do with one.
 
-use crate::{Mark, Past};
+use crate::{Mark, Past, Writer};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -14,6 +14,9 @@ pub enum WitnessError {
     /// It holds another mark than the caller expected.
     #[error("the witness holds another mark for this key")]
     Conflict,
+    /// It is empty, and does not know the caller as the last process that wrote to it.
+    #[error("the witness has lost its mark, and another process may have written since this one")]
+    Replaced,
 }
 
 /// Holds one validator's mark on one chain, in memory that no reboot and no disk image preserves.
@@ -21,8 +24,8 @@ pub trait Witness: Send + Sync {
     /// The mark. `None` means that nothing is known of the key's votes.
     fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>>;
 
-    /// Atomically stores `new` if the witness is empty or holds `expected`. It also succeeds if it holds `new`, so
-    /// that a call may be repeated.
+    /// Atomically stores `new` if the witness holds `expected`, or has lost a mark of the same [`Writer`]. It also
+    /// succeeds if it holds `new`, so that a call may be repeated.
     fn swap<'a>(
         &'a self,
         expected: Option<&'a Mark>,
@@ -41,7 +44,7 @@ pub trait Witness: Send + Sync {
 }
 
 /// Says that the validator's home is its latest, and that no other witness holds its mark. Its node then makes a mark
-/// from the vote record, at once if it runs. It does not if the home has never voted, or lacks a vote that is known.
+/// from the vote record. It does not if the home has never voted, or lacks a vote that is known.
 pub async fn vouch(witness: &dyn Witness) -> Result<(), WitnessError> {
     let held = witness.read().await?;
     let vouched = Mark { is_vouched: true, ..held.clone().unwrap_or(Mark::new(Past::Unknown, 0)) };
@@ -50,22 +53,25 @@ pub async fn vouch(witness: &dyn Witness) -> Result<(), WitnessError> {
 
 /// A witness inside this process, for simulations. It starts empty, and its clones are the same witness.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryWitness(Arc<Mutex<Option<Mark>>>);
+pub struct MemoryWitness {
+    held: Arc<Mutex<Option<Mark>>>,
+    last_writer: Arc<Mutex<Writer>>,
+}
 
 impl MemoryWitness {
     /// The witness of a key that has just been made.
     pub fn with_first_mark() -> Self {
-        Self(Arc::new(Mutex::new(Some(Mark::first()))))
+        Self { held: Arc::new(Mutex::new(Some(Mark::first()))), ..Self::default() }
     }
 
     /// What it holds.
     pub fn get(&self) -> Option<Mark> {
-        self.0.lock().clone()
+        self.held.lock().clone()
     }
 
     /// Replaces what it holds: with nothing as a reboot does, or with an old mark as a resumed snapshot does.
     pub fn set(&self, mark: Option<Mark>) {
-        *self.0.lock() = mark;
+        *self.held.lock() = mark;
     }
 }
 
@@ -80,11 +86,14 @@ impl Witness for MemoryWitness {
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
         Box::pin(async move {
-            let mut held = self.0.lock();
+            let (mut held, writer) = (self.held.lock(), new.and_then(Mark::writer));
             if ![None, expected, new].contains(&held.as_ref()) {
                 return Err(WitnessError::Conflict);
             }
-            *held = new.cloned();
+            if held.is_none() && expected.is_some() && *self.last_writer.lock() != writer {
+                return Err(WitnessError::Replaced);
+            }
+            (*held, *self.last_writer.lock()) = (new.cloned(), writer);
             Ok(())
         })
     }

@@ -7,11 +7,10 @@ use crate::{
     trail::{Holder, Trail, UNRELEASED, bar_unwitnessed_votes},
     unusable,
     wire::{self, Answer, Ask, Claim, Deed},
-    word::{Saying, Word},
+    word::{Saying, Words},
 };
 use futures::future::BoxFuture;
 use std::{
-    collections::BTreeSet,
     path::PathBuf,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
 };
@@ -27,16 +26,13 @@ pub struct Custody {
     owner: Owner,
     identity: SecretKey,
     local: Slot,
-    latest: Word,
-    released: Word,
+    words: parking_lot::Mutex<Words>,
     /// Whether this is the validator's own process, and no command.
     is_node: bool,
     /// A witness that is a validator does not count, since a power cut on all validators hits it too.
     is_remote: AtomicBool,
-    /// Names this process to whoever brings the first mark.
+    /// Names this process to whoever brings the first mark or a word.
     run: Hash,
-    /// The nonces of the signed words that it has taken.
-    heard: parking_lot::Mutex<BTreeSet<Hash>>,
     /// Whether this process has seen no mark yet. Only then may it take one from elsewhere.
     lacks_mark: AtomicBool,
     state: Mutex<State>,
@@ -51,8 +47,6 @@ struct State {
     carried: Option<Mark>,
     /// The remote witness that last had the mark, until it has been asked for it.
     previous: Option<Remote>,
-    /// Whether the next read is to pass on an operator's word.
-    has_word: bool,
 }
 
 impl Custody {
@@ -68,9 +62,8 @@ impl Custody {
         let (config, trail) = (home.config(), Trail::read(home.dir())?);
         let connect = |url| Remote::new(url, config.witness_key, owner, identity.clone());
         let mut remote = config.witness.as_deref().map(connect).transpose()?;
-        if let (Some(remote), Some(Trail { holder: Holder::Node { url, key }, .. })) = (&mut remote, &trail)
-            && url == remote.client.secret_url()
-        {
+        if let (Some(remote), Some(Trail { holder: Holder::Node { key, .. }, .. })) = (&mut remote, &trail) {
+            // 0.7.0 needed no `witness_key`.
             remote.key.get_or_insert(*key);
         }
         let previous = match &trail {
@@ -84,22 +77,13 @@ impl Custody {
             home: home.dir().to_owned(),
             owner,
             identity,
-            latest: Word::new(Saying::Latest, memory.clone(), owner, home.dir()),
-            released: Word::new(Saying::Released, memory.clone(), owner, home.dir()),
+            words: Default::default(),
             is_node: false,
             local: Slot::own(memory, owner),
             is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
-            heard: Default::default(),
             lacks_mark: AtomicBool::new(true),
-            state: Mutex::new(State {
-                remote,
-                trail,
-                is_settled: false,
-                carried: None,
-                previous,
-                has_word: false,
-            }),
+            state: Mutex::new(State { remote, trail, is_settled: false, carried: None, previous }),
         })
     }
 
@@ -117,61 +101,24 @@ impl Custody {
         Ok(bounds_votes(mark.as_ref()))
     }
 
-    fn word(&self, saying: Saying) -> &Word {
-        match saying {
-            Saying::Latest => &self.latest,
-            Saying::Released => &self.released,
-        }
-    }
-
-    /// Notes an operator's word for the next start of this stopped home, as it is now.
-    pub fn leave_word(&self, saying: Saying) -> Result<(), WitnessError> {
-        self.word(saying).give(None).map_err(unusable)
-    }
-
     /// Gives an operator's word to the run of the validator that answers `client`. It fails unless that takes it.
     pub async fn tell(&self, saying: Saying, client: &Client) -> Result<(), WitnessError> {
-        let greet = async || match wire::exchange(client, Ask::Greet).await? {
+        let run = match wire::exchange(client, Ask::Greet).await? {
             wire::Reply { answer: Answer::Validator { chain_id, run, .. }, signer: identity, .. }
                 if self.owner == (Owner { chain_id, identity }) =>
             {
-                Ok(run)
+                run
             }
-            _ => Err(unusable(format_args!("{} is another node than this home's", client.url()))),
+            _ => return Err(unusable(format_args!("{} is another node than this home's", client.url()))),
         };
-        let (word, run) = (self.word(saying), greet().await?);
-        // The command then shares the node's witness, and need not share its memory.
-        if self.state.lock().await.remote.is_some() {
-            let nonce = Hash(rand::random());
-            let signature = Claim::Word { saying, run, nonce }.sign(&self.identity);
-            return wire::exchange(client, Ask::Tell { saying, nonce, signature }).await.map(drop);
-        }
-        word.give(Some(run)).map_err(unusable)?;
-        if greet().await? == run && !word.waits(Some(run)) {
-            return Ok(());
-        }
-        Err(unusable(format_args!(
-            "the node did not take your word. It has just restarted, or its memory folder is not {}",
-            self.memory().path().display()
-        )))
+        let nonce = Hash(rand::random());
+        let signature = Claim::Word { saying, run, nonce }.sign(&self.identity);
+        wire::exchange(client, Ask::Tell { saying, nonce, signature }).await.map(drop)
     }
 
-    /// Whether an operator has vouched for this stopped home.
-    pub fn has_word(&self) -> bool {
-        self.latest.waits(None)
-    }
-
-    /// Makes this the custody of the validator's process, which takes the words that were left for its home. The node
-    /// calls this before it opens its consensus data.
-    pub fn hearing_word(mut self) -> Self {
-        self.take_words(None);
-        (self.is_node, self.state.get_mut().has_word) = (true, self.latest.is_taken());
-        self
-    }
-
-    fn take_words(&self, run: Option<Hash>) {
-        self.latest.take(run);
-        self.released.take(run);
+    /// Makes this the custody of the validator's own process.
+    pub fn of_node(self) -> Self {
+        Self { is_node: true, ..self }
     }
 
     /// Fails if an earlier witness may still hold the mark. `receipt` is from [`Custody::release`].
@@ -206,8 +153,6 @@ impl Custody {
     pub async fn release(&self) -> Result<String, WitnessError> {
         let mut state = self.state.lock().await;
         let trail = state.trail.clone().ok_or_else(|| unusable("this home has never had a mark"))?;
-        // A word that waits would make a new mark at the next start.
-        self.latest.erase().and_then(|()| self.released.erase()).map_err(unusable)?;
         let is_own = |mark: &Mark| bounds_votes(Some(mark)) && mark.number >= trail.number;
         let erased = match &trail.holder {
             Holder::Node { url, key } => {
@@ -250,9 +195,8 @@ impl Custody {
         self.owner.chain_id
     }
 
-    /// Names this run, and takes any word that was given for it.
+    /// Names this run.
     pub(crate) fn greeting(&self) -> (Answer, SecretKey) {
-        self.take_words(Some(self.run));
         let (chain_id, lacks_mark) = (self.owner.chain_id, self.lacks_mark.load(SeqCst));
         (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.identity.clone())
     }
@@ -267,9 +211,7 @@ impl Custody {
         if !(Claim::Word { saying, run: self.run, nonce }).is_signed(&self.owner.identity, signature) {
             return Err(unusable("the node did not take your word, since it has just restarted"));
         }
-        if self.heard.lock().insert(nonce) {
-            self.word(saying).hear();
-        }
+        self.words.lock().hear(saying, nonce);
         Ok(())
     }
 
@@ -339,7 +281,8 @@ impl Custody {
         if is_void && !state.is_settled && bounds_votes(Some(mark)) {
             return Some(tombstone());
         }
-        (mark.is_vouched && !self.latest.is_taken()).then(|| Mark { is_vouched: false, ..mark.clone() })
+        (mark.is_vouched && !self.words.lock().has(Saying::Latest))
+            .then(|| Mark { is_vouched: false, ..mark.clone() })
     }
 
     /// Notes in the home where its mark is, before any vote depends on that witness.
@@ -359,12 +302,6 @@ impl Custody {
 impl Witness for Custody {
     fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>> {
         Box::pin(async {
-            let has_word = std::mem::take(&mut self.state.lock().await.has_word);
-            if has_word {
-                let passed = stepwise_signer::vouch(self).await;
-                self.state.lock().await.has_word = passed.is_err();
-                passed?;
-            }
             let state = &mut *self.state.lock().await;
             let mut mark = self.fetch(state).await?;
             if let Some(right) =
@@ -390,11 +327,19 @@ impl Witness for Custody {
             let state = &mut *self.state.lock().await;
             let number = |mark: Option<&Mark>| mark.filter(|it| bounds_votes(Some(it))).map(|it| it.number);
             if !state.is_settled && bounds_votes(new) {
-                // This uses up the key's ticket, and learns a remote witness's key.
+                // This uses up the key's ticket.
                 self.fetch(state).await?;
                 self.settle(state)?;
             }
-            self.store(state, &Swap::new(expected, new)).await?;
+            let is_vouched = |mark: Option<&Mark>| mark.is_some_and(|it| it.is_vouched);
+            let swap = Swap::new(expected, new);
+            match &mut state.remote {
+                // A command that was held up must not bring an old mark to a witness that has rebooted.
+                Some(remote) if !self.is_node && is_vouched(expected) != is_vouched(new) => {
+                    remote.swap_once(&swap).await?
+                }
+                _ => self.store(state, &swap).await?,
+            }
             // A write that failed must not void the mark that stays.
             if let Some(number) = number(new)
                 && state.trail.as_ref().is_some_and(|trail| trail.number != number)
@@ -402,10 +347,10 @@ impl Witness for Custody {
                 state.trail = Some(Trail::begin(self.holder(state), number).write(&self.home)?);
             }
             if number(new) > number(expected) {
-                self.released.use_up();
+                self.words.lock().use_up(Saying::Released);
             }
-            if expected.is_some_and(|it| it.is_vouched) && new.is_some_and(|it| !it.is_vouched) {
-                self.latest.use_up();
+            if is_vouched(expected) && !is_vouched(new) {
+                self.words.lock().use_up(Saying::Latest);
             }
             Ok(())
         })
@@ -416,6 +361,6 @@ impl Witness for Custody {
     }
 
     fn unreleased(&self) -> Option<String> {
-        (!self.released.is_taken()).then(|| UNRELEASED.to_owned())
+        (!self.words.lock().has(Saying::Released)).then(|| UNRELEASED.to_owned())
     }
 }

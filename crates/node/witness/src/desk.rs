@@ -1,8 +1,8 @@
 //! A node's end of `POST /v1/witness`. It needs no ledger, so it answers whatever state its node is in.
 
 use crate::{
-    Custody, Memory,
-    slot::Slot,
+    Custody, Memory, Wards,
+    slot::{Owner, Slot, Swap},
     wire::{Answer, Ask, Claim, Keep, Outcome, Reply, Request},
 };
 use parking_lot::Mutex;
@@ -12,15 +12,12 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_signer::Mark;
+use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::{
     Hash, PublicKey, SecretKey,
     api::{Cause, Problem},
     encode,
 };
-
-/// Beyond this many marks, a witness takes only those of its own chain's validators. The route bounds each one's size.
-pub const OPEN_SLOTS: usize = 64;
 
 type IsValidator = Box<dyn Fn(Hash, PublicKey) -> bool + Send + Sync>;
 
@@ -55,7 +52,7 @@ fn failure(reason: impl Display) -> Problem {
 }
 
 impl Desk {
-    /// The desk of the node in `home`. `is_validator` says whether it knows a key to have a seat on a chain.
+    /// The desk of the node in `home`. It serves its [`Wards`], and keys that `is_validator` knows to have a seat on a chain.
     pub fn new(
         home: &Path,
         memory: Memory,
@@ -111,17 +108,30 @@ impl Desk {
             closed => closed.insert(self.open()?),
         };
         let name = format!("{}{}", keeper.prefix, keep.owner);
-        let has_room = keeper.marks.contains_key(&name) || keeper.marks.len() < OPEN_SLOTS;
+        let (wards, Owner { chain_id, identity }) = (Wards::of(&self.home), keep.owner);
+        // 0.7.0 kept no record of its wards but their marks.
+        if !(keeper.marks.contains_key(&name)
+            || wards.has(keep.owner)
+            || (self.is_validator)(chain_id, identity))
+        {
+            return Err(refusal(
+                Cause::Forbidden,
+                format_args!(
+                    "this witness was not given this validator. On its machine, run `stepwise node witness --home DIR \
+                     --validator {identity}`"
+                ),
+            ));
+        }
         let (held, mut challenge) =
             keeper.marks.get(&name).cloned().unwrap_or((None, keeper.first_challenge));
-        let outcome = match &keep.swap {
+        let check = |swap: &Swap| swap.check(&held, || wards.last_writer(keep.owner)?);
+        let outcome = match keep.swap.as_ref().map(|swap| (swap, check(swap))) {
             None => Outcome::Holds(held),
             Some(_) if keep.challenge != challenge => Outcome::Outdated,
-            Some(swap) if !swap.applies_to(&held) => Outcome::Conflict,
-            Some(_) if !has_room && !(self.is_validator)(keep.owner.chain_id, keep.owner.identity) => {
-                return Err(failure("this witness has room only for the validators of its own chain"));
-            }
-            Some(swap) => {
+            Some((_, Err(WitnessError::Replaced))) => Outcome::Replaced,
+            Some((_, Err(_))) => Outcome::Conflict,
+            Some((swap, Ok(()))) => {
+                wards.note_writer(keep.owner, swap.writer()).map_err(failure)?;
                 if let Err(error) = self.slot(&name).put(swap.new.as_ref())
                     && !matches!(self.memory.path().try_exists(), Ok(false))
                 {
@@ -138,7 +148,7 @@ impl Desk {
     }
 
     fn slot(&self, name: &str) -> Slot {
-        Slot { memory: self.memory.clone(), name: name.to_owned() }
+        Slot::new(self.memory.clone(), name.to_owned())
     }
 
     fn open(&self) -> Result<Keeper, Problem> {

@@ -14,6 +14,7 @@ mod memory;
 mod remote;
 mod slot;
 mod trail;
+mod wards;
 mod wire;
 mod word;
 
@@ -22,6 +23,7 @@ pub use custody::Custody;
 pub use desk::Desk;
 pub use first::{Delivery, deliver_first_mark, note_new_key, pass_first_mark};
 pub use memory::{MEMORY_VARIABLE, Memory};
+pub use wards::Wards;
 pub use word::Saying;
 
 use std::fmt::Display;

@@ -23,8 +23,6 @@ const TMPFS_MAGIC: raw::FsWord = 0x0102_1994;
 pub struct Memory {
     folder: PathBuf,
     user: u32,
-    /// Only a folder that the operator has named may be on a disk.
-    is_named: bool,
 }
 
 impl Memory {
@@ -41,23 +39,23 @@ impl Memory {
 
     fn of_user(user: u32) -> io::Result<Self> {
         match env::var_os(MEMORY_VARIABLE).filter(|it| !it.is_empty()) {
-            Some(root) => Self::new(root.as_ref(), user, true),
+            Some(root) => Self::new(root.as_ref(), user),
             None if fs::metadata(RESERVED).is_ok_and(|it| it.uid() == user) => {
-                Self::new(RESERVED.as_ref(), user, false)
+                Self::new(RESERVED.as_ref(), user)
             }
-            None => Self::new(SHARED.as_ref(), user, false),
+            None => Self::new(SHARED.as_ref(), user),
         }
     }
 
     /// This user's memory on a machine whose [`MEMORY_VARIABLE`] is `root`.
     pub fn at(root: &Path) -> io::Result<Self> {
-        Self::new(root, rustix::process::geteuid().as_raw(), true)
+        Self::new(root, rustix::process::geteuid().as_raw())
     }
 
-    fn new(root: &Path, user: u32, is_named: bool) -> io::Result<Self> {
+    fn new(root: &Path, user: u32) -> io::Result<Self> {
         let boot =
             fs::read_to_string(BOOT_ID).map_err(|error| io::Error::other(format!("{BOOT_ID}: {error}")))?;
-        Ok(Self { folder: root.join(format!("stepwise-{user}-{}", boot.trim())), user, is_named })
+        Ok(Self { folder: choose_folder(root, &format!("stepwise-{user}-{}", boot.trim()), user), user })
     }
 
     /// Fails if the folder cannot be used.
@@ -74,11 +72,6 @@ impl Memory {
         self.user
     }
 
-    /// Whether the folder is on a disk, so that restoring that disk without a reboot would restore it too.
-    pub fn is_on_disk(&self) -> io::Result<bool> {
-        self.with(Folder::is_on_disk)
-    }
-
     /// Does `work` in the folder. The folder is opened anew each time, since it may have been cleared.
     pub(crate) fn with<T>(&self, work: impl FnOnce(&Folder) -> io::Result<T>) -> io::Result<T> {
         self.open().and_then(|folder| work(&folder)).map_err(|error| {
@@ -92,13 +85,7 @@ impl Memory {
     /// The same, while no other process or thread works on the file `name`.
     pub(crate) fn locked<T>(&self, name: &str, work: impl FnOnce(&Folder) -> io::Result<T>) -> io::Result<T> {
         self.with(|folder| {
-            let name = format!("{name}.lock");
-            let lock = match folder.create(&name) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-                    folder.open(&name, OFlags::RDONLY)?
-                }
-                lock => lock?,
-            };
+            let lock = folder.open_in_place(&format!("{name}.lock"))?;
             lock.lock()?;
             work(folder)
         })
@@ -134,11 +121,28 @@ impl Memory {
         if facts.uid() != self.user || facts.mode() & 0o022 != 0 {
             return Err(io::Error::other("another user can write to it"));
         }
-        if !self.is_named && folder.is_on_disk()? {
-            return Err(io::Error::other("it is on a disk"));
+        if raw::fstatfs(&folder.dir)?.f_type != TMPFS_MAGIC {
+            return Err(io::Error::other("it is on a disk, whose backup could bring back an old mark"));
         }
         Ok(folder)
     }
+}
+
+/// Anybody can take `name` in a shared `root` first. The user's folder then gets an ending that nobody can guess.
+fn choose_folder(root: &Path, name: &str, user: u32) -> PathBuf {
+    let is_own = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == user);
+    let find = || {
+        let entries = fs::read_dir(root).into_iter().flatten().flatten();
+        let named = entries.filter(|it| it.file_name().to_string_lossy().starts_with(name));
+        named.map(|it| it.path()).filter(is_own).min()
+    };
+    let plain = root.join(name);
+    if plain.symlink_metadata().is_ok() && !is_own(&plain) && find().is_none() {
+        let folder = root.join(format!("{name}-{:016x}", rand::random::<u64>()));
+        // If this fails, using the plain name reports the trouble.
+        let _ = Memory { folder, user }.open();
+    }
+    find().unwrap_or(plain)
 }
 
 /// The open folder. Root may work in another user's, so no link is followed.
@@ -171,17 +175,21 @@ impl Folder {
         }
     }
 
+    /// Opens a file that is never replaced, and makes it if it is missing.
+    pub fn open_in_place(&self, name: &str) -> io::Result<File> {
+        match self.create(name) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => self.open(name, OFlags::RDWR),
+            file => file,
+        }
+    }
+
     fn create(&self, name: &str) -> io::Result<File> {
-        let file = self.open(name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let file = self.open(name, OFlags::RDWR | OFlags::CREATE | OFlags::EXCL)?;
         fchown(&file, Some(self.user), None).map(|()| file)
     }
 
     fn open(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         Ok(raw::openat(&self.dir, name, flags, Mode::RUSR | Mode::WUSR)?.into())
-    }
-
-    fn is_on_disk(&self) -> io::Result<bool> {
-        Ok(raw::fstatfs(&self.dir)?.f_type != TMPFS_MAGIC)
     }
 }

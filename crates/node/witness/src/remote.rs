@@ -13,9 +13,12 @@ use stepwise_types::{Hash, PublicKey, SecretKey};
 /// Enough to connect across the world, with TLS.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
+const KEYLESS: &str = "config.toml names a witness but no `witness_key`. Set it to the key that `stepwise node witness \
+    --home DIR` prints on the witness's machine, and restart this node";
+
 pub struct Remote {
     pub client: Client,
-    /// The witness's key. Unless it is known beforehand, the first reply settles it.
+    /// The witness's key. Without it, nothing is asked.
     pub key: Option<PublicKey>,
     /// Whether it last said that it is a validator of the same chain.
     pub is_peer: bool,
@@ -48,6 +51,7 @@ impl Remote {
             match self.ask(Some(swap.clone())).await? {
                 Outcome::Swapped => return Ok(()),
                 Outcome::Conflict => return Err(WitnessError::Conflict),
+                Outcome::Replaced => return Err(WitnessError::Replaced),
                 Outcome::Outdated => {}
                 Outcome::Holds(_) => return Err(wire::improper(&self.client)),
             }
@@ -58,25 +62,30 @@ impl Remote {
     /// Erases the mark, and gives it. The write is not repeated, so of several callers only one gets it.
     pub async fn take_if(&mut self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
         let Some(held) = self.read().await?.filter(is_wanted) else { return Ok(None) };
-        match self.ask(Some(Swap::new(Some(&held), Some(&tombstone())))).await? {
-            Outcome::Swapped => Ok(Some(held)),
+        self.swap_once(&Swap::new(Some(&held), Some(&tombstone()))).await.map(|()| Some(held))
+    }
+
+    /// Fails if the witness has restarted or taken any write since its last reply.
+    pub async fn swap_once(&mut self, swap: &Swap) -> Result<(), WitnessError> {
+        match self.ask(Some(swap.clone())).await? {
+            Outcome::Swapped => Ok(()),
             _ => Err(WitnessError::Conflict),
         }
     }
 
     async fn ask(&mut self, swap: Option<Swap>) -> Result<Outcome, WitnessError> {
+        let key = self.key.ok_or_else(|| unusable(KEYLESS))?;
         let keep = Keep { owner: self.owner, challenge: self.challenge, swap };
         let signature = Claim::Keep(&keep).sign(&self.identity);
         let reply = wire::exchange(&self.client, Ask::Keep(keep, signature)).await?;
         let Answer::Kept { outcome, challenge, is_peer } = reply.answer else {
             return Err(wire::improper(&self.client));
         };
-        if *self.key.get_or_insert(reply.signer) != reply.signer {
+        if key != reply.signer {
             return Err(unusable(format_args!(
                 "another node than this validator's witness answers at {}. If you have replaced the witness, set \
-                 `witness_key = \"{}\"` in config.toml",
-                self.client.url(),
-                reply.signer
+                 `witness_key` in config.toml to the new one's key",
+                self.client.url()
             )));
         }
         (self.challenge, self.is_peer) = (challenge, is_peer);

@@ -2,8 +2,14 @@
 
 use crate::{Memory, memory::Folder, unusable};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::{fmt, io};
-use stepwise_signer::{MARGIN, Mark, Past, Place, WitnessError};
+use parking_lot::Mutex;
+use std::{
+    fmt,
+    fs::File,
+    io::{self, Seek},
+    os::unix::fs::FileExt,
+};
+use stepwise_signer::{MARGIN, Mark, Past, Place, WitnessError, Writer};
 use stepwise_types::{Hash, PublicKey, encode};
 
 /// Whose mark it is.
@@ -31,8 +37,22 @@ impl Swap {
         Self { expected: Hash::of(&encode(&expected)), new: new.cloned() }
     }
 
-    pub fn applies_to(&self, held: &Option<Mark>) -> bool {
-        held.is_none() || *held == self.new || Hash::of(&encode(held)) == self.expected
+    pub fn writer(&self) -> Writer {
+        self.new.as_ref()?.writer()
+    }
+
+    /// Whether a witness may make it. Only the last process that wrote knows all that a lost mark held.
+    pub fn check(
+        &self,
+        held: &Option<Mark>,
+        last_writer: impl FnOnce() -> Writer,
+    ) -> Result<(), WitnessError> {
+        match held {
+            _ if *held == self.new || Hash::of(&encode(held)) == self.expected => Ok(()),
+            Some(_) => Err(WitnessError::Conflict),
+            None if last_writer() == self.writer() => Ok(()),
+            None => Err(WitnessError::Replaced),
+        }
     }
 }
 
@@ -52,7 +72,7 @@ pub fn is_unused(mark: &Mark) -> bool {
     has_no_vote && mark.number == 0 && mark.joins == Default::default()
 }
 
-/// Stays where a mark was taken. A process that still runs would fill an empty witness again, but this stops it.
+/// Stays where a mark was taken. It stops a process that still runs.
 pub fn tombstone() -> Mark {
     Mark { token: rand::random(), past: Past::Unknown, ..Mark::first() }
 }
@@ -60,13 +80,19 @@ pub fn tombstone() -> Mark {
 /// The file for one mark.
 pub struct Slot {
     pub memory: Memory,
-    pub name: String,
+    name: String,
+    /// The file in which each process that takes over names itself. It stays readable if the folder is cleared.
+    register: Mutex<Option<File>>,
 }
 
 impl Slot {
+    pub fn new(memory: Memory, name: String) -> Self {
+        Self { memory, name, register: Mutex::default() }
+    }
+
     /// Where a validator that has no remote witness keeps its mark.
     pub fn own(memory: Memory, owner: Owner) -> Self {
-        Self { memory, name: format!("mark-{owner}") }
+        Self::new(memory, format!("mark-{owner}"))
     }
 
     pub fn read(&self) -> Result<Option<Mark>, WitnessError> {
@@ -74,12 +100,29 @@ impl Slot {
     }
 
     pub fn swap(&self, swap: &Swap) -> Result<(), WitnessError> {
-        let swapped =
-            self.memory.locked(&self.name, |folder| match swap.applies_to(&self.read_in(folder)?) {
-                true => self.put_in(folder, swap.new.as_ref()).map(|()| true),
-                false => Ok(false),
-            });
-        if swapped.map_err(unusable)? { Ok(()) } else { Err(WitnessError::Conflict) }
+        let make = |folder: &Folder| {
+            let held = self.read_in(folder)?;
+            let verdict = swap.check(&held, || self.last_writer());
+            if verdict.is_ok() {
+                if held.is_none_or(|held| held.writer() != swap.writer()) {
+                    self.note_writer(folder, swap.writer())?;
+                }
+                self.put_in(folder, swap.new.as_ref())?;
+            }
+            Ok(verdict)
+        };
+        self.memory.locked(&self.name, make).map_err(unusable)?
+    }
+
+    fn last_writer(&self) -> Writer {
+        let register = self.register.lock();
+        let mut file = register.as_ref()?;
+        file.rewind().and_then(|()| Writer::deserialize_reader(&mut file)).ok()?
+    }
+
+    fn note_writer(&self, folder: &Folder, writer: Writer) -> io::Result<()> {
+        let file = folder.open_in_place(&format!("{}.writer", self.name))?;
+        self.register.lock().insert(file).write_all_at(&encode(&writer), 0)
     }
 
     /// Erases the mark, and gives it. Of several callers, only one gets it.

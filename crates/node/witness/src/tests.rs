@@ -1,26 +1,27 @@
 //! Validators and witnesses on made-up machines, which talk over real HTTP.
 
 use crate::{
-    desk::OPEN_SLOTS,
     remote::Remote,
     slot::{Owner, Swap},
     *,
 };
 use axum::{body::Bytes, http::StatusCode, routing::post};
 use parking_lot::Mutex;
-use std::{fs, os::unix::fs::PermissionsExt, sync::Arc, time::Duration};
+use std::{fs, os::unix::fs::PermissionsExt, path::Path, sync::Arc, time::Duration};
 use stepwise_client::Client;
 use stepwise_home::{Config, Home, Site};
-use stepwise_signer::{Mark, Witness};
-use stepwise_types::{Genesis, Hash, Params, SecretKey};
-use tempfile::{TempDir, tempdir};
+use stepwise_signer::{Mark, Signer, Trouble, Witness};
+use stepwise_types::{Genesis, Hash, Params, PublicKey, SecretKey};
+use tempfile::{TempDir, tempdir, tempdir_in};
+
+const STRANGE: Hash = Hash([0; 32]);
 
 /// A machine's memory. A new one stands for a reboot.
 struct Machine(TempDir);
 
 impl Machine {
     fn new() -> Self {
-        Self(tempdir().unwrap())
+        Self(tempdir_in("/dev/shm").unwrap())
     }
 
     fn memory(&self) -> Memory {
@@ -62,13 +63,14 @@ impl Machine {
 
     /// Starts the validator's own process, with its API.
     async fn start(&self, home: &Home) -> (Arc<Custody>, Client) {
-        let custody = Arc::new(Custody::open_in(home, self.memory()).unwrap().hearing_word());
+        let custody = Arc::new(Custody::open_in(home, self.memory()).unwrap().of_node());
         let desk = Desk::new(home.dir(), self.memory(), Some(custody.clone()), |_, _| false);
         (custody, serve(desk).await.0)
     }
 
+    /// A follower of any chain but [`STRANGE`].
     fn desk(&self, home: &TempDir) -> Desk {
-        Desk::new(home.path(), self.memory(), None, |chain_id, _| chain_id == Hash([7; 32]))
+        Desk::new(home.path(), self.memory(), None, |chain_id, _| chain_id != STRANGE)
     }
 }
 
@@ -95,8 +97,14 @@ async fn serve(desk: Desk) -> (Client, Arc<Mutex<Address>>) {
     (client, address)
 }
 
-fn witnessed(mut home: Home, client: &Client) -> Home {
-    home.configure(Config { witness: Some(client.url().to_owned()), ..home.config().clone() }).unwrap();
+fn key_of(witness: impl AsRef<Path>) -> PublicKey {
+    stepwise_home::witness_key(witness.as_ref()).unwrap().public()
+}
+
+fn witnessed(mut home: Home, client: &Client, folder: impl AsRef<Path>) -> Home {
+    let witness_key = Some(key_of(folder));
+    home.configure(Config { witness: Some(client.url().to_owned()), witness_key, ..home.config().clone() })
+        .unwrap();
     home
 }
 
@@ -148,7 +156,7 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
     let (client, address) = serve(far.desk(&folder)).await;
     let plain = machine.found();
     advance(&machine.run(&plain), 1).await;
-    let home = witnessed(plain.clone(), &client);
+    let home = witnessed(plain.clone(), &client, &folder);
     let running = machine.run(&home);
     assert_eq!(running.read().await, Ok(Some(mark(1))));
     assert!(lacks_mark(&machine.run(&plain)).await, "no copy stays behind");
@@ -183,8 +191,8 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
 async fn only_an_unused_mark_follows_to_another_witness_and_a_release_stops_the_old_process() {
     let (machine, far, folders) = (Machine::new(), Machine::new(), [tempdir().unwrap(), tempdir().unwrap()]);
     let plain = machine.found();
-    let first = witnessed(plain.clone(), &serve(far.desk(&folders[0])).await.0);
-    let second = witnessed(plain.clone(), &serve(far.desk(&folders[1])).await.0);
+    let first = witnessed(plain.clone(), &serve(far.desk(&folders[0])).await.0, &folders[0]);
+    let second = witnessed(plain.clone(), &serve(far.desk(&folders[1])).await.0, &folders[1]);
     let old = machine.run(&first);
     advance(&old, 0).await;
     let new = machine.run(&second);
@@ -214,43 +222,30 @@ async fn no_file_in_a_home_lets_a_recovery_give_a_mark_and_a_word_for_that_serve
         }
         let ((running, api), command) = (elsewhere.start(&home).await, elsewhere.run(&home));
         assert!(command.check_receipt("00").await.is_err());
-        assert!(machine.run(&home).tell(Saying::Released, &api).await.is_err(), "it has another memory");
         assert!(lacks_mark(&running).await && running.unreleased().unwrap().contains("is-gone"));
         command.tell(Saying::Released, &api).await.unwrap();
         assert!(lacks_mark(&running).await && running.unreleased().is_none());
         assert!(elsewhere.start(&home).await.0.unreleased().is_some());
         advance(&running, 2).await;
         assert!(running.unreleased().is_some());
-
-        command.leave_word(Saying::Released).unwrap();
-        assert!(elsewhere.start(&home).await.0.unreleased().is_none());
-        assert!(elsewhere.start(&home).await.0.unreleased().is_some());
     }
 }
 
 #[tokio::test]
 async fn a_word_that_its_process_did_not_use_passes_to_no_other() {
-    for is_running in [false, true] {
-        let (maker, machine) = (Machine::new(), Machine::new());
-        let home = maker.found();
-        let command = machine.run(&home);
-        if !is_running {
-            command.leave_word(Saying::Latest).unwrap();
-        }
-        let (first, api) = machine.start(&home).await;
-        if is_running {
-            command.tell(Saying::Latest, &api).await.unwrap();
-            stepwise_signer::vouch(&*command).await.unwrap();
-        }
-        assert!(first.read().await.unwrap().unwrap().is_vouched);
-        assert!(!machine.start(&home).await.0.read().await.unwrap().unwrap().is_vouched);
-    }
+    let (maker, machine) = (Machine::new(), Machine::new());
+    let home = maker.found();
+    let (command, (first, api)) = (machine.run(&home), machine.start(&home).await);
+    command.tell(Saying::Latest, &api).await.unwrap();
+    stepwise_signer::vouch(&*command).await.unwrap();
+    assert!(first.read().await.unwrap().unwrap().is_vouched);
+    assert!(!machine.start(&home).await.0.read().await.unwrap().unwrap().is_vouched);
 }
 
 #[tokio::test]
 async fn with_a_remote_witness_a_word_needs_no_shared_memory_and_cannot_be_replayed() {
     let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
-    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0, &folder);
     let desk = |custody| Desk::new(home.dir(), machine.memory(), Some(custody), |_, _| false);
     let running = machine.run(&home);
     let (api, address) = serve(desk(running.clone())).await;
@@ -287,28 +282,12 @@ async fn a_release_fails_unless_it_erases_the_homes_own_mark() {
 }
 
 #[tokio::test]
-async fn a_word_for_a_stopped_home_serves_once_and_not_for_a_backup() {
-    let (maker, rebooted) = (Machine::new(), Machine::new());
-    let home = maker.found();
-    let votes = home.consensus_dir().join("votes");
-    fs::create_dir_all(&votes).unwrap();
-    fs::write(votes.join("0"), "latest").unwrap();
-    rebooted.run(&home).leave_word(Saying::Latest).unwrap();
-    for (content, is_heard) in [("backup", false), ("latest", true)] {
-        fs::write(votes.join("0"), content).unwrap();
-        let node = Custody::open_in(&home, rebooted.memory()).unwrap().hearing_word();
-        assert_eq!(node.read().await.unwrap().is_some_and(|mark| mark.is_vouched), is_heard);
-    }
-    assert!(!rebooted.run(&home).has_word());
-}
-
-#[tokio::test]
 async fn a_validator_is_no_witness_against_a_power_cut_on_all() {
     let (machine, folder) = (Machine::new(), tempdir().unwrap());
     let home = machine.found();
-    let own = Desk::new(home.dir(), machine.memory(), Some(machine.run(&home)), |_, _| false);
-    for (desk, is_remote) in [(own, false), (machine.desk(&folder), true)] {
-        let custody = machine.run(&witnessed(home.clone(), &serve(desk).await.0));
+    let own = Desk::new(home.dir(), machine.memory(), Some(machine.run(&home)), |_, _| true);
+    for (desk, dir, is_remote) in [(own, home.dir(), false), (machine.desk(&folder), folder.path(), true)] {
+        let custody = machine.run(&witnessed(home.clone(), &serve(desk).await.0, dir));
         custody.read().await.unwrap();
         assert_eq!(custody.is_remote(), is_remote);
     }
@@ -318,7 +297,7 @@ async fn a_validator_is_no_witness_against_a_power_cut_on_all() {
 async fn neither_end_takes_a_replay_or_a_stranger() {
     let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
     let (client, address) = serve(far.desk(&folder)).await;
-    let home = witnessed(machine.found(), &client);
+    let home = witnessed(machine.found(), &client, &folder);
     advance(&machine.run(&home), 1).await;
     machine.run(&home).release().await.unwrap();
     let seen = address.lock().seen.clone();
@@ -345,23 +324,29 @@ async fn neither_end_takes_a_replay_or_a_stranger() {
 }
 
 #[tokio::test]
-async fn strangers_get_bounded_room_and_cannot_keep_out_a_validator() {
-    let (far, folder) = (Machine::new(), tempdir().unwrap());
+async fn a_witness_serves_only_its_chains_validators_those_it_was_given_and_those_it_had() {
+    let (far, rebooted, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
     let (client, address) = serve(far.desk(&folder)).await;
-    let store = async |chain: u8, seed: u8| {
-        let key = SecretKey::from_seed([seed; 32]);
-        let owner = Owner { chain_id: Hash([chain; 32]), identity: key.public() };
-        Remote::new(client.url(), None, owner, key)
-            .unwrap()
-            .swap(&Swap::new(None, Some(&mark(1))))
-            .await
-            .is_ok()
+    let key = |seed| SecretKey::from_seed([seed; 32]);
+    let store = async |chain_id, seed| {
+        let owner = Owner { chain_id, identity: key(seed).public() };
+        let mut remote = Remote::new(client.url(), Some(key_of(&folder)), owner, key(seed)).unwrap();
+        remote.swap(&Swap::new(None, Some(&mark(1)))).await.is_ok()
     };
-    for seed in 0..OPEN_SLOTS as u8 {
-        assert!(store(0, seed).await);
-    }
-    address.lock().desk = far.desk(&folder);
-    assert_eq!([store(0, 200).await, store(0, 0).await, store(7, 200).await], [false, true, true]);
+    far.memory().check().unwrap();
+    let left_by_0_7_0 = format!("by-{}-{}-on-{STRANGE}", key_of(&folder), key(2).public());
+    fs::write(far.memory().path().join(left_by_0_7_0), stepwise_types::encode(&mark(1))).unwrap();
+    assert_eq!(
+        [store(STRANGE, 1).await, store(STRANGE, 2).await, store(Hash([7; 32]), 3).await],
+        [false, true, true]
+    );
+    Wards::of(folder.path()).admit(key(1).public()).unwrap();
+    assert!(store(STRANGE, 1).await);
+    address.lock().desk = rebooted.desk(&folder);
+    assert_eq!(
+        [store(STRANGE, 1).await, store(STRANGE, 2).await, store(STRANGE, 3).await],
+        [true, true, false]
+    );
 }
 
 #[tokio::test]
@@ -456,37 +441,107 @@ fn marks_messages_and_files_keep_their_format() {
 #[tokio::test]
 async fn a_release_at_a_remote_witness_fails_unless_it_erases_a_mark() {
     let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
-    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0, &folder);
     advance(&machine.run(&home), 1).await;
     let copy = machine.run(&home);
     machine.run(&home).release().await.unwrap();
     assert!(copy.release().await.unwrap_err().to_string().contains("nothing was erased"));
 }
 
-/// A home that has voted, and its machine after a reboot, where a word waits for it.
-async fn vouched_while_stopped(maker: &Machine) -> (Home, Machine) {
-    let (home, rebooted) = (maker.found(), Machine::new());
-    advance(&maker.run(&home), 1).await;
-    rebooted.run(&home).leave_word(Saying::Latest).unwrap();
-    (home, rebooted)
+#[tokio::test]
+async fn a_validator_trusts_only_a_witness_whose_key_it_was_given_or_has_used() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0, &folder);
+    let mut keyless = home.clone();
+    keyless.configure(Config { witness_key: None, ..home.config().clone() }).unwrap();
+    assert!(refusal(&machine.run(&keyless)).await.contains("no `witness_key`"));
+    advance(&machine.run(&home), 1).await;
+    assert_eq!(machine.run(&keyless).read().await, Ok(Some(mark(1))));
+}
+
+#[test]
+fn a_named_memory_folder_must_be_on_a_tmpfs() {
+    let beside_the_program = tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let kind = |path: &Path| rustix::fs::statfs(path).unwrap().f_type;
+    let is_on_disk = kind(beside_the_program.path()) != kind("/dev/shm".as_ref());
+    let verdict = Memory::at(beside_the_program.path()).unwrap().check();
+    assert_eq!(verdict.is_err_and(|error| error.to_string().contains("on a disk")), is_on_disk);
 }
 
 #[tokio::test]
-async fn a_release_takes_back_a_word_that_waits() {
-    let maker = Machine::new();
-    let (home, rebooted) = vouched_while_stopped(&maker).await;
-    assert!(rebooted.run(&home).release().await.is_err() && !rebooted.run(&home).has_word());
+async fn a_memory_is_usable_although_something_else_took_its_name_first() {
+    let (machine, other) = (Machine::new(), Machine::new());
+    let taken = machine.memory().path().to_owned();
+    // Only root can make a folder of another user.
+    fs::create_dir(&taken).unwrap();
+    if std::os::unix::fs::chown(&taken, Some(machine.memory().user() + 1), None).is_err() {
+        fs::remove_dir(&taken).unwrap();
+        std::os::unix::fs::symlink(other.0.path(), &taken).unwrap();
+    }
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    assert_eq!(fs::read_dir(&taken).unwrap().count(), 0);
+    fs::remove_dir_all(taken).unwrap();
+    assert_eq!(machine.run(&home).read().await, Ok(Some(mark(1))));
+}
+
+/// A validator's process: its signer, and the custody that takes its writes.
+struct Process(Signer, Arc<Custody>);
+
+impl Process {
+    async fn start(machine: &Machine, home: &Home) -> Self {
+        let custody = machine.start(home).await.0;
+        let mut signer = Signer::new(home.keys().unwrap().clone(), home.genesis().chain_id());
+        signer.found(custody.read().await.unwrap());
+        let mut process = Self(signer, custody);
+        assert!(process.writes().await);
+        process
+    }
+
+    async fn writes(&mut self) -> bool {
+        let revision = self.0.touch();
+        let write = self.0.next_write(rand::random).unwrap();
+        match self.1.swap(write.expected.as_ref(), Some(&write.new)).await {
+            Ok(()) => self.0.written(write),
+            Err(WitnessError::Replaced) => self.0.refused(),
+            Err(error) => panic!("{error}"),
+        }
+        self.0.has_stored(revision)
+    }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an outdated word counts")]
-async fn known_issue_a_word_for_a_stopped_home_lapses_once_a_copy_has_run() {
-    let (maker, elsewhere) = (Machine::new(), Machine::new());
-    let (home, rebooted) = vouched_while_stopped(&maker).await;
-    let left_behind = Custody::open_in(&home, rebooted.memory()).unwrap();
-    advance(&elsewhere.run(&home), 2).await;
-    let mark = left_behind.hearing_word().read().await.unwrap();
-    assert!(!mark.is_some_and(|it| it.is_vouched), "known issue: an outdated word counts");
+async fn a_process_that_was_replaced_while_cut_off_does_not_refill_a_rebooted_witness() {
+    for is_remote in [true, false] {
+        let (machine, far, rebooted, folder) =
+            (Machine::new(), Machine::new(), Machine::new(), tempdir().unwrap());
+        let (client, address) = serve(far.desk(&folder)).await;
+        let home = if is_remote { witnessed(machine.found(), &client, &folder) } else { machine.found() };
+        let (mut old, mut new) =
+            (Process::start(&machine, &home).await, Process::start(&machine, &home).await);
+        assert!(new.writes().await);
+        address.lock().desk = rebooted.desk(&folder);
+        fs::remove_dir_all(machine.memory().path()).unwrap();
+        assert!(!old.writes().await && lacks_mark(&machine.run(&home)).await);
+        assert_eq!(old.0.trouble(), Some(&Trouble::Superseded));
+        assert!(new.writes().await && !lacks_mark(&machine.run(&home)).await);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a replaced process brings back its old mark")]
+async fn known_issue_a_replaced_process_does_not_refill_a_witness_that_boots_an_image_of_its_time() {
+    let (machine, far, rebooted, folder) =
+        (Machine::new(), Machine::new(), Machine::new(), tempdir().unwrap());
+    let (client, address) = serve(far.desk(&folder)).await;
+    let home = witnessed(machine.found(), &client, &folder);
+    let mut old = Process::start(&machine, &home).await;
+    let record = fs::read_dir(folder.path().join("wards")).unwrap().next().unwrap().unwrap().path();
+    let image = fs::read(&record).unwrap();
+    Process::start(&machine, &home).await;
+    fs::write(record, image).unwrap();
+    address.lock().desk = rebooted.desk(&folder);
+    assert!(!old.writes().await, "known issue: a replaced process brings back its old mark");
 }
 
 #[tokio::test]
@@ -496,47 +551,4 @@ async fn known_issue_vouching_on_an_exact_clone_asks_for_a_release() {
     let home = machine.found();
     advance(&machine.run(&home), 1).await;
     assert!(clone.run(&home).check_released(None).await.is_err(), "known issue: a clone passes for a reboot");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a word is left where nobody reads it")]
-async fn known_issue_a_word_for_a_stopped_home_reaches_its_node_or_is_refused() {
-    let (machine, other_folder) = (Machine::new(), Machine::new());
-    let home = machine.found();
-    advance(&machine.run(&home), 1).await;
-    let is_refused = other_folder.run(&home).leave_word(Saying::Released).is_err();
-    let is_heard = machine.start(&home).await.0.unreleased().is_none();
-    assert!(is_refused || is_heard, "known issue: a word is left where nobody reads it");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: a restored folder brings back an old mark")]
-async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
-    let machine = Machine::new();
-    let home = machine.found();
-    advance(&machine.run(&home), 1).await;
-    let paths = fs::read_dir(machine.memory().path()).unwrap().map(|it| it.unwrap().path());
-    let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
-    advance(&machine.run(&home), 2).await;
-    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: any validator and any witness accept each other")]
-async fn known_issue_a_validator_and_a_witness_need_each_others_keys() {
-    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
-    let home = witnessed(machine.found(), &serve(far.desk(&folder)).await.0);
-    let stored = machine.run(&home).read().await;
-    assert!(stored.is_err(), "known issue: any validator and any witness accept each other");
-}
-
-#[test]
-#[should_panic(expected = "known issue: whoever takes the folder's name stops the votes")]
-fn known_issue_a_memory_is_usable_although_another_user_made_its_folder_first() {
-    let machine = Machine::new();
-    let memory = machine.memory();
-    fs::create_dir(memory.path()).unwrap();
-    fs::set_permissions(memory.path(), fs::Permissions::from_mode(0o777)).unwrap();
-    assert!(machine.memory().check().is_ok(), "known issue: whoever takes the folder's name stops the votes");
 }

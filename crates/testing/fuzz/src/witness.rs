@@ -31,9 +31,10 @@ pub fn requests() -> Vec<Vec<u8>> {
 /// The input is a whole request, and then a change that a validator signs. Only the second may store a mark, and a
 /// restarted witness gives that mark back.
 pub fn request(input: &[u8]) {
-    let machine = tempfile::tempdir().unwrap();
+    let machine = tempfile::tempdir_in("/dev/shm").unwrap();
     std::fs::write(machine.path().join("witness.key"), "01".repeat(32)).unwrap();
-    let start = || Desk::new(machine.path(), Memory::at(machine.path()).unwrap(), None, |_, _| false);
+    let start =
+        || Desk::new(machine.path(), Memory::at(machine.path()).unwrap(), None, |chain, _| chain == CHAIN);
     let read = |desk: &Desk| {
         let reply = desk.answer(&keep(Hash::default(), &[0])).unwrap();
         <(Option<Mark>, Hash)>::deserialize(&mut reply.strip_prefix(HOLDS).unwrap()).unwrap()

@@ -83,9 +83,9 @@ pub struct Seat {
     #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
     api: SocketAddr,
     /// A node of yours in another region that holds the validator's mark, so that a power cut needs no person
-    #[arg(long, value_name = "URL")]
+    #[arg(long, value_name = "URL", requires = "witness_key")]
     pub witness: Option<Client>,
-    /// The key that `node witness` printed for it [default: the key that first answers at the URL]
+    /// The key that `node witness` printed for it
     #[arg(long, value_name = "HEX", requires = "witness")]
     witness_key: Option<PublicKey>,
 }

@@ -28,6 +28,9 @@ pub struct Founding {
     /// Nodes on other machines that hold the validators' marks, so that a power cut needs no person. They are used in turn
     #[arg(long = "witness", value_delimiter = ',', value_name = "URL")]
     witnesses: Vec<Client>,
+    /// The keys that `node witness` printed for them, in the same order
+    #[arg(long = "witness-key", value_delimiter = ',', value_name = "HEX")]
+    witness_keys: Vec<PublicKey>,
     /// The network's parameters
     #[command(flatten)]
     pub terms: Terms,
@@ -65,6 +68,7 @@ impl Terms {
 impl Founding {
     /// Writes a home for each site.
     pub fn found(&self, sites: &[Site], template: &Config) -> anyhow::Result<Vec<Home>> {
+        ensure!(self.witnesses.len() == self.witness_keys.len(), "give one --witness-key for each --witness");
         let params = self.terms.params()?;
         let snapshot = open_genesis(&self.genesis)?;
         let mut homes = found(
@@ -74,9 +78,12 @@ impl Founding {
             sites,
             template,
         )?;
-        for (home, witness) in homes.iter_mut().zip(self.witnesses.iter().cycle()) {
+        for (home, (witness, key)) in
+            homes.iter_mut().zip(self.witnesses.iter().zip(&self.witness_keys).cycle())
+        {
             home.configure(Config {
                 witness: Some(witness.secret_url().to_owned()),
+                witness_key: Some(*key),
                 ..home.config().clone()
             })?;
         }

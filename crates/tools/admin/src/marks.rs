@@ -1,7 +1,7 @@
 //! What operators do about a validator's mark: `node vouch` and `node release`.
 
 use crate::{may_stop::own_node, processes::local_client};
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::time::{Duration, Instant};
 use stepwise_client::Nodes;
 use stepwise_consensus::check_word;
@@ -16,6 +16,9 @@ use tokio::{task::spawn_blocking, time::sleep};
 /// after its start.
 const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(50);
+const START: Duration = Duration::from_secs(2);
+
+const STOPPED: &str = "only a running node takes your word. Start it, and run this again";
 
 /// Why the witness that last held a moved home's mark holds it no longer.
 #[derive(clap::Args)]
@@ -34,17 +37,14 @@ impl LastWitness {
     pub const GONE: Self = Self { receipt: None, last_witness_is_gone: true };
 }
 
-/// Whether the validator's witness holds a mark that bounds its votes, or its node will make one on an operator's word.
+/// Whether the validator's witness holds a mark that bounds its votes.
 pub async fn has_mark(home: &Home) -> Result<bool> {
-    let custody = Custody::open(home)?;
-    Ok(custody.read().await?.is_some_and(|mark| mark.past != Past::Unknown) || custody.has_word())
+    Ok(Custody::open(home)?.read().await?.is_some_and(|mark| mark.past != Past::Unknown))
 }
 
-/// Takes an operator's word that a validator's home is its latest. A stopped node acts on it at its next start.
+/// Gives a running validator an operator's word that its home is its latest.
 /// It says whether the witness already held a mark with its last vote, which no word overrules.
 pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
-    let is_running = running_pid(home.dir())?.is_some();
-    let _lock = (!is_running).then(|| home.lock_as_owner()).transpose()?;
     let custody = Custody::open(home)?;
     let mark = custody.read().await?;
     if mark.as_ref().is_some_and(|mark| mark.past == Past::Unused) {
@@ -54,12 +54,31 @@ pub async fn vouch(home: &Home, last: &LastWitness) -> Result<bool> {
     if !last.last_witness_is_gone {
         custody.check_released(last.receipt.as_deref()).await?;
     }
-    if is_running {
-        return tell_node(home, &custody).await.map(|()| had_mark);
+    if !is_running_soon(home).await? {
+        check_record(home).await?;
+        ensure!(had_mark, STOPPED);
+        return Ok(true);
     }
-    refusal(home, mark).await?.map_or(Ok(()), |refusal| Err(refuse(refusal)))?;
-    custody.leave_word(Saying::Latest)?;
-    Ok(had_mark)
+    tell_node(home, &custody).await.map(|()| had_mark)
+}
+
+/// Fails if a stopped home's vote record rules out any word for it.
+pub async fn check_record(home: &Home) -> Result<()> {
+    let _lock = home.lock_as_owner()?;
+    let mark = Custody::open(home)?.read().await?;
+    refusal(home, mark).await?.map_or(Ok(()), |refusal| Err(refuse(refusal)))
+}
+
+/// A node that has only just been started has yet to lock its home.
+async fn is_running_soon(home: &Home) -> Result<bool> {
+    let deadline = Instant::now() + START;
+    while running_pid(home.dir())?.is_none() {
+        if Instant::now() > deadline {
+            return Ok(false);
+        }
+        sleep(POLL).await;
+    }
+    Ok(true)
 }
 
 /// Why a stopped home cannot be the one that wrote `mark`.
@@ -92,7 +111,10 @@ async fn tell_node(home: &Home, custody: &Custody) -> Result<()> {
             ),
             Ok(None) if !mark.is_vouched => return Ok(()),
             _ if Instant::now() < deadline => continue,
-            Ok(None) => anyhow!("the node has not acted on it. Stop the node, vouch again, and start it"),
+            Ok(None) => anyhow!(
+                "the node has not acted on your word. See `stepwise node ready`, and give this command the node's {}",
+                stepwise_witness::MEMORY_VARIABLE
+            ),
             Err(error) => error.context("the node's API does not say whether your word counts"),
         };
         let withdrawn = Mark { is_vouched: false, ..mark.clone() };
@@ -130,10 +152,8 @@ pub async fn release(home: &Home, last: &LastWitness) -> Result<Option<String>> 
         if let Some(receipt) = &last.receipt {
             custody.check_receipt(receipt).await?;
         }
-        match running_pid(home.dir())? {
-            Some(_) => tell(home, &custody, Saying::Released).await?,
-            None => custody.leave_word(Saying::Released)?,
-        }
+        ensure!(is_running_soon(home).await?, STOPPED);
+        tell(home, &custody, Saying::Released).await?;
         return Ok(None);
     }
     let lock = (!custody.has_changed_witness().await).then(|| home.lock()).transpose()?;

@@ -127,13 +127,11 @@ impl Expected {
 
 async fn witness(home: &Home) -> anyhow::Result<Check> {
     let custody = Custody::open(home)?;
-    let (memory, held) = (custody.memory(), if custody.holds_mark().await? { "its mark" } else { "no mark" });
-    let detail = match (&home.config().witness, memory.is_on_disk()?) {
-        (Some(url), _) => format!("{} holds {held}", without_login(url)),
-        (None, false) => format!("this machine's memory holds {held}"),
-        (None, true) => {
-            format!("{} holds {held}. It is on a disk, which is safe only in tests", memory.path().display())
-        }
+    custody.memory().check()?;
+    let held = if custody.holds_mark().await? { "its mark" } else { "no mark" };
+    let detail = match &home.config().witness {
+        Some(url) => format!("{} holds {held}", without_login(url)),
+        None => format!("this machine's memory holds {held}"),
     };
     Ok(check("witness", true, detail))
 }

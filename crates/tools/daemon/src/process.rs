@@ -77,7 +77,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         };
         let stopped = stop_requested(stop_with_stdin)?;
         let custody =
-            home.keys().map(|_| Custody::open(home).map(Custody::hearing_word).map(Arc::new)).transpose()?;
+            home.keys().map(|_| Custody::open(home).map(Custody::of_node).map(Arc::new)).transpose()?;
         let desk = witness::desk(home, &node, custody.clone())?;
         let role = role(&host, home, custody).await?;
         tracing::info!(%api, chain = %node.chain_id(), "started");

@@ -6,7 +6,7 @@ use sd_notify::NotifyState;
 use std::sync::Arc;
 use stepwise_home::{Config, Home, WitnessHome, witness_key};
 use stepwise_node::Node;
-use stepwise_witness::{Custody, Desk, Memory};
+use stepwise_witness::{Custody, Desk, Memory, Wards};
 use tokio::{net::TcpListener, runtime};
 
 /// The desk of a follower, or of the validator with this custody.
@@ -15,6 +15,7 @@ pub fn desk(
     node: &Node,
     custody: Option<Arc<Custody>>,
 ) -> anyhow::Result<stepwise_server::Desk> {
+    Wards::of(home.dir()).served_on(node.chain_id()).into_iter().for_each(|ward| node.has_witnessed(ward));
     let (node, told) = (node.clone(), node.clone());
     let desk = Desk::new(home.dir(), Memory::of(home.dir())?, custody, move |chain_id, identity| {
         let is_founder = node.genesis().validators.iter().any(|it| it.identity == identity);

@@ -77,13 +77,15 @@ impl Peers {
         // All nodes of a stalled chain ask this, so one peer is tried first.
         let choice = usize::from(u16::from_le_bytes(self.host().random())) % peers.len().max(1);
         let &first = peers.get(choice)?;
-        let (side, tip) = self.abandons(first, ours).await?;
+        let (side, tip) = self.abandons(first, ours).await??;
+        let answers = join_all(peers.iter().map(|&peer| self.abandons(peer, ours))).await;
+        let answers = Vec::from_iter(answers.into_iter().flatten());
         let needed = match self.identity(first) {
-            None => peers.len(),
+            // An upstream node may be off for good.
+            None => answers.len().max(1),
             Some(_) if side == Side::Either => self.epochs().latest().committee.quorum(),
             Some(_) => self.witnesses(),
         };
-        let answers = join_all(peers.iter().map(|&peer| self.abandons(peer, ours))).await;
         if answers.iter().flatten().filter(|(it, _)| [side, Side::Ours].contains(it)).count() < needed {
             tracing::warn!("a peer is on another branch: a recovery gave up either its home or this one");
             return None;
@@ -91,12 +93,13 @@ impl Peers {
         Some((first, tip))
     }
 
-    /// A peer's latest block, if its history shows that ours was abandoned, or may have been.
-    async fn abandons(&self, peer: Peer, ours: &Epochs) -> Option<(Side, Sealed)> {
+    /// A peer's latest block, if its history shows that ours was abandoned, or may have been. The outer `None` means that
+    /// it shows no block.
+    async fn abandons(&self, peer: Peer, ours: &Epochs) -> Option<Option<(Side, Sealed)>> {
         let Ok(Response::Tip(Some(tip))) = self.ask(peer, Request::Tip).await else { return None };
         match self.relate_branches(peer, ours.clone(), (*tip).clone()).await {
-            Relation::Abandoned(side @ (Side::Ours | Side::Either)) => Some((side, *tip)),
-            _ => None,
+            Relation::Abandoned(side @ (Side::Ours | Side::Either)) => Some(Some((side, *tip))),
+            _ => Some(None),
         }
     }
 

@@ -103,6 +103,7 @@ impl Caller {
         let Post { host, link, gate, pacer, .. } = self.post.clone();
         let (timeouts, mut stored) = (pacer.timeouts(), gate.keeper.answers());
         let (mut call_at, mut pause, mut announced) = (host.elapsed(), timeouts.roll_call, self.own_number());
+        let mut greet_at = call_at;
         loop {
             let is_settled = self.is_settled();
             tokio::select! {
@@ -139,6 +140,10 @@ impl Caller {
                     pause = pacer.timeouts().last_roll_call.min(2 * pause);
                 }
             }
+            if self.is_settled() && host.elapsed() >= greet_at {
+                self.call_latecomers();
+                greet_at = host.elapsed() + pacer.timeouts().last_roll_call;
+            }
             self.answer_questions(end).await;
         }
     }
@@ -170,11 +175,26 @@ impl Caller {
         self.post.attendance.spare().is_some() && !self.post.gate.read(is_fetching)
     }
 
-    fn call(&self) {
-        let Post { committee, index, link, gate, pacer, progress, .. } = &self.post;
+    /// Asks the voters that have connected since the roll call where their witnesses are. If no member of a quorum has
+    /// a remote one, the rest cannot make a difference.
+    fn call_latecomers(&self) {
+        let Post { committee, link, gate, attendance, .. } = &self.post;
+        if attendance.remotely_witnessed() == 0 && !gate.keeper.is_remote() {
+            return;
+        }
+        let is_unheard = |peer: &PublicKey| committee.index(peer).is_some_and(|it| !self.heard.contains(&it));
+        for peer in attendance.voters().into_iter().filter(is_unheard) {
+            if let Some(call) = self.own_call().filter(|call| call.is_signing) {
+                link.send(peer, encode(&Message::Call(call)).into());
+            }
+        }
+    }
+
+    fn own_call(&self) -> Option<Call> {
+        let Post { committee, index, gate, pacer, .. } = &self.post;
         let (view, standing) = (pacer.view().0, self.post.standing());
         let is_signing = gate.is_open(view.max(stepwise_signer::MARGIN + 1));
-        let call = gate.read(|signer| {
+        gate.read(|signer| {
             Some(Call {
                 nonce: self.nonce(signer),
                 standing,
@@ -183,8 +203,12 @@ impl Caller {
                 join: signer.joins().0.get(&committee.members()[*index]).cloned(),
                 numbers: committee.members().iter().map(|member| signer.joins().number(member)).collect(),
             })
-        });
-        let Some(call) = call else { return };
+        })
+    }
+
+    fn call(&self) {
+        let Post { link, gate, pacer, progress, .. } = &self.post;
+        let (view, Some(call)) = (pacer.view().0, self.own_call()) else { return };
         let is_down = gate.read(|signer| matches!(signer.trouble(), Some(Trouble::Unreachable(_))));
         let excuse = is_down.then_some(Message::WitnessIsDown);
         for message in excuse.into_iter().chain([Message::Call(call)]) {

@@ -215,8 +215,7 @@ fn a_witness_from_a_snapshot_or_a_false_word_can_contradict_a_vote_that_nobody_s
 }
 
 #[test]
-#[should_panic(expected = "known issue: a remote witness is not counted")]
-fn known_issue_a_validator_counts_the_remote_witness_of_a_peer_that_connects_late() {
+fn a_validator_counts_the_remote_witness_of_a_peer_that_connects_late() {
     run(7, 4, BLOCK_TIME, async |cluster| {
         cluster.nodes.iter().for_each(|node| node.behaviour.lock().is_witness_remote = true);
         cluster.start(0..4);
@@ -232,7 +231,7 @@ fn known_issue_a_validator_counts_the_remote_witness_of_a_peer_that_connects_lat
         cluster.sim.heal();
         cluster.advance(20).await;
         assert_eq!(cluster.nodes[0].status().unwrap().connected.len(), 3);
-        assert_eq!(count(), 4, "known issue: a remote witness is not counted");
+        assert_eq!(count(), 4);
     });
 }
 

@@ -48,7 +48,9 @@ impl Seating {
         data: &Data,
         is_seated: &watch::Sender<bool>,
     ) -> Result<Infallible> {
-        let (mut heights, mut joined, mut first_tip) = (self.life.heights(), None, None);
+        let (mut heights, mut joined) = (self.life.heights(), None);
+        // With whether an informed quorum showed it.
+        let mut first_tip: Option<(Height, bool)> = None;
         let mut logged = (None, self.env.host.elapsed());
         // The height, and since when the node has been at it.
         let mut idle = (None, self.env.host.elapsed());
@@ -57,11 +59,11 @@ impl Seating {
         loop {
             let unavailable = self.life.serving().err();
             if unavailable.is_none() {
-                self.voting.forget_claims();
+                self.voting.claims.forget();
             }
             let may_lack_block = self.env.host.elapsed() < heard_at
                 || unavailable == Some(Unavailable::Disputed)
-                || self.voting.open_claim().is_some();
+                || self.voting.claims.refusal().is_some();
             if std::mem::replace(&mut defers_word, may_lack_block) != defers_word {
                 network.defer_word(defers_word);
             }
@@ -80,8 +82,10 @@ impl Seating {
                 if let Some(wait @ Wait::Superseded) = status.wait {
                     return Err(Error::Fault(wait.to_string()));
                 }
-                first_tip = first_tip.or(status.tip);
-                self.heed(&voter, status, first_tip, data);
+                if first_tip.is_none_or(|(_, was_current)| !was_current && status.is_current) {
+                    first_tip = status.tip.map(|tip| (tip, status.is_current));
+                }
+                self.heed(&voter, status, first_tip.map(|(tip, _)| tip), data);
                 let is_stuck =
                     height == idle.0 && self.env.host.elapsed() >= idle.1 + 2 * self.env.block_time();
                 if is_stuck || height != idle.0 {
@@ -166,7 +170,7 @@ impl Seating {
 
     fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
         self.life.tell(Event::HeardFinal(status.tip.unwrap_or(0)));
-        let wait = status.wait.clone();
+        let (wait, is_current) = (status.wait.clone(), status.is_current);
         self.voting.reported(status);
         self.life.tell(Event::Waits(wait));
         let (status, state) = self.life.snapshot();
@@ -184,7 +188,7 @@ impl Seating {
         if let Some(end) = end {
             voter.expect_end(end);
         }
-        if is_level {
+        if is_level && is_current {
             voter.caught_up();
         }
     }

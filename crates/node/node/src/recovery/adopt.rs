@@ -6,7 +6,8 @@
 
 use super::{files::RecoveryFiles, losses::Losses, testimony::Testifier};
 use crate::{
-    chain::{Chain, check_votable},
+    chain::{Chain, check_void, check_votable},
+    clock::Clock,
     env::Env,
     health::{Refused, Unavailable},
     life::Life,
@@ -22,6 +23,9 @@ use stepwise_types::Block;
 /// How long a recovery waits for the blocks that only it can vouch for. They are fetched after that too.
 const LEVEL_PATIENCE: Duration = Duration::from_secs(20);
 
+/// How far a kept block's stamp may be ahead of this validator's clock.
+const STAMP_SLACK_MS: u64 = 60_000;
+
 fn rejected(reason: impl ToString) -> Refused {
     Refused::Rejected(reason.to_string())
 }
@@ -31,6 +35,7 @@ pub struct Recoveries {
     pub env: Arc<Env>,
     pub chain: Arc<Chain>,
     pub life: Arc<Life>,
+    pub clock: Arc<Clock>,
     pub voting: Arc<Voting>,
     pub files: Arc<RecoveryFiles>,
     pub losses: Arc<Losses>,
@@ -120,8 +125,9 @@ impl Recoveries {
                 if !recovery.keeps(&blocks) {
                     return Err(rejected("the blocks are not those that the recovery keeps"));
                 }
-                let epochs = data.continued_by(&handovers).extended(&handovers).map_err(rejected)?;
-                this.check_valid(&epochs, &blocks)?;
+                let (earlier, last) = handovers.split_at(handovers.len() - 1);
+                let before = data.continued_by(&handovers).extended(earlier).map_err(rejected)?;
+                this.check_valid(&before, &before.extended(last).map_err(rejected)?, &blocks)?;
                 let end_term = || {
                     this.end_term(&data, term, voted, &basis, &blocks)?;
                     if gives_up_terms { this.files.note_given_up(kept_term, recovery.hash()) } else { Ok(()) }
@@ -135,8 +141,9 @@ impl Recoveries {
     }
 
     /// Judges the kept blocks as a voter in the new term will. That term may begin with no others, so one that a Byzantine
-    /// validator made up would stop the chain for good.
-    fn check_valid(&self, epochs: &Epochs, blocks: &[Arc<Block>]) -> Result<(), Refused> {
+    /// validator made up would stop the chain for good. Those voters ask no clock, and exempt what a loss keeps from the rule
+    /// of the loss `before`, so both are checked here.
+    fn check_valid(&self, before: &Epochs, epochs: &Epochs, blocks: &[Arc<Block>]) -> Result<(), Refused> {
         let held = self.life.state().ok_or(Unavailable::Syncing)?;
         let run = |state: State, block: &Arc<Block>| {
             let invalid = |reason: &str| {
@@ -149,6 +156,11 @@ impl Recoveries {
                 return Err(invalid("it belongs to another epoch"));
             }
             check_votable(epochs, &state, block).map_err(invalid)?;
+            check_void(before, &state, block).map_err(invalid)?;
+            let slot_ms = state.header().time_ms.saturating_add(state.params().block_time_ms);
+            if block.header.time_ms > slot_ms.max(self.clock.now_ms()).saturating_add(STAMP_SLACK_MS) {
+                return Err(invalid("by this validator's clock, its stamp is in the future"));
+            }
             match state.draft().map_err(|fault| self.life.fault(fault))?.apply(block) {
                 Ok(applied) => Ok(applied.state),
                 Err(ApplyError::Fault(fault)) => Err(self.life.fault(fault).into()),

@@ -1,6 +1,7 @@
 //! A node's part in recovering a stopped chain: it testifies, and then takes the operators' word.
 
 mod adopt;
+mod claims;
 mod files;
 mod losses;
 mod seals;
@@ -8,6 +9,7 @@ mod stranded;
 mod testimony;
 
 pub use adopt::Recoveries;
+pub use claims::Claims;
 pub use files::RecoveryFiles;
 pub use losses::Losses;
 pub use seals::Seals;

@@ -95,7 +95,7 @@ impl Parts {
         let files = part!(RecoveryFiles { env });
         let losses = part!(Losses::new(life, pool));
         let testifier = part!(Testifier::new(env, chain, life, voting, files));
-        let recoveries = part!(Recoveries { env, chain, life, voting, files, losses, testifier });
+        let recoveries = part!(Recoveries { env, chain, life, clock, voting, files, losses, testifier });
         let seals = part!(Seals::new(env, chain, life));
         let stranded = part!(Stranded { env, chain, voting, files });
 

@@ -14,6 +14,10 @@ use stepwise_types::{Hash, Height, PublicKey};
 /// Join numbers follow the clock up to here, which leaves room to count on whatever a clock says.
 const LAST_DATED_NUMBER: u64 = 0xf000_0000;
 
+const OTHER_BRANCH: &str = "its witness holds a mark of another branch than the one that its peers are on. If a \
+    recovery gave up the peers' branch, stop them and this node. If it gave up the mark's, run `stepwise node release \
+    --last-witness-is-gone` here";
+
 /// What consensus has seen of the present term.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sight {
@@ -88,6 +92,12 @@ enum Activity {
     Stopped,
 }
 
+/// Whether a mark is of a branch that does not lead to the term.
+fn is_foreign(mark: Option<&Mark>, term: Option<&Committee>) -> bool {
+    let Some(Mark { past: Past::In(place), .. }) = mark else { return false };
+    place.branch.is_some() && !term.is_some_and(|term| term.descends_from(place.branch))
+}
+
 impl Signer {
     /// A signer that has yet to read its witness.
     pub fn new(keys: Keys, chain_id: Hash) -> Self {
@@ -108,10 +118,18 @@ impl Signer {
         self.unreleased = remedy;
     }
 
-    /// That answer, if it keeps a recovery from giving this validator a mark.
+    /// The remedy, if that answer keeps a recovery or a join from giving this validator a mark.
     pub fn awaited_release(&self) -> Option<String> {
-        let named = self.sitting.as_ref().filter(|sitting| sitting.entry == Entry::Named)?;
-        self.unreleased.clone().filter(|_| self.place_of(self.custody.wanted(), &named.committee).is_none())
+        let Sitting { committee, entry, .. } = self.sitting.as_ref()?;
+        if *entry == Entry::Named && self.place_of(self.custody.wanted(), committee).is_none() {
+            return self.unreleased.clone();
+        }
+        (self.guards_mark(committee) && self.has_informed_quorum(0)).then(|| OTHER_BRANCH.to_owned())
+    }
+
+    /// Whether the mark holds votes on another branch than the committee's. Only an operator knows which is live.
+    fn guards_mark(&self, committee: &Committee) -> bool {
+        self.unreleased.is_some() && is_foreign(self.custody.wanted(), Some(committee))
     }
 
     /// The write that the witness is to make next. No earlier one may have had the `token`.
@@ -124,8 +142,7 @@ impl Signer {
 
     /// Whether the mark is of a branch that this home does not know. To claim it would only stop the home that does.
     fn finds_foreign_mark(&self) -> bool {
-        let Some(Mark { past: Past::In(place), .. }) = self.custody.untouched() else { return false };
-        place.branch.is_some() && !self.known.as_ref().is_some_and(|known| known.descends_from(place.branch))
+        is_foreign(self.custody.untouched(), self.known.as_ref())
     }
 
     /// Notes that the node has reached a term. If the mark is only now claimed, it gives the revision of that write.
@@ -138,6 +155,11 @@ impl Signer {
     /// Notes that the witness has made a write.
     pub fn written(&mut self, write: Write) {
         self.custody.written(write);
+    }
+
+    /// Notes [`crate::WitnessError::Replaced`].
+    pub fn refused(&mut self) {
+        self.custody.refused();
     }
 
     /// Notes that the witness does not answer.
@@ -215,7 +237,7 @@ impl Signer {
     pub fn stand_by(&mut self, committee: &Committee, last: Height, is_open: bool, now_ms: u64) -> bool {
         self.reach(committee);
         let holds = |place: Option<Place>| place.is_some_and(|place| place.horizon < last);
-        if is_open && self.custody.is_usable() {
+        if is_open && self.custody.is_usable() && !self.guards_mark(committee) {
             self.is_current = true;
             if !holds(self.place_of(self.custody.wanted(), committee)) {
                 let place = Place { horizon: last.saturating_sub(1), ..Place::start(committee) };

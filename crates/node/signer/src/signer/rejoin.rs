@@ -153,6 +153,12 @@ impl Signer {
         is_true
     }
 
+    /// Whether a quorum of informed others has acknowledged this join number.
+    pub(super) fn has_informed_quorum(&self, number: u32) -> bool {
+        let sitting = self.sitting();
+        sitting.answers.count(Standing::Informed, number, &self.joins) >= sitting.committee.quorum()
+    }
+
     /// Makes a new mark above all earlier votes, once a quorum of the others has voided the earlier marks.
     fn join(&mut self, sight: &Sight, now_ms: u64) {
         let sitting = self.sitting();
@@ -162,15 +168,12 @@ impl Signer {
             let number = self.take_number(now_ms);
             return self.custody.want(Past::In(start), number);
         }
-        let has_quorum = |number| {
-            sitting.answers.count(Standing::Informed, number, &self.joins) >= sitting.committee.quorum()
-        };
-        if self.is_ahead() || !has_quorum(0) {
+        if self.is_ahead() || self.guards_mark(&sitting.committee) || !self.has_informed_quorum(0) {
             return;
         }
         match sitting.joining.filter(|number| *number == self.joins.number(&self.identity)) {
             None => self.sitting_mut().joining = Some(self.take_number(now_ms)),
-            Some(number) if has_quorum(number) => {
+            Some(number) if self.has_informed_quorum(number) => {
                 let floor = (sight.certified + MARGIN).max(sight.shown);
                 tracing::info!(view = floor, "made a new mark");
                 self.custody.want(Past::In(Place { floor, horizon: sight.reach, ..start }), number);

@@ -313,24 +313,26 @@ fn an_old_home_leaves_alone_a_mark_of_a_branch_that_it_does_not_know() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a replaced process brings back its old mark")]
-fn known_issue_a_process_that_was_replaced_while_cut_off_does_not_refill_a_rebooted_witness() {
-    let mut old = Signer::new(keys(0), founders().chain_id());
-    old.found(mark(&founders(), 5, 4));
-    let claim = old.next_write(|| [1; 16]).unwrap();
-    old.written(claim);
-    // Its successor votes meanwhile, and then the witness reboots.
-    old.unreachable("it is cut off".into());
-    old.found(None);
-    assert!(old.next_write(|| [2; 16]).is_none(), "known issue: a replaced process brings back its old mark");
+fn a_process_whose_witness_reboots_before_its_first_write_has_no_mark() {
+    let mut signer = Signer::new(keys(0), founders().chain_id());
+    signer.found(mark(&founders(), 5, 4));
+    signer.next_write(|| [1; 16]).unwrap();
+    signer.refused();
+    assert!(signer.trouble().is_none() && signer.next_write(|| [2; 16]).is_none());
 }
 
 #[test]
-#[should_panic(expected = "known issue: a join replaces the live mark")]
-fn known_issue_an_old_home_that_joins_an_abandoned_quorum_keeps_the_live_mark() {
+fn an_old_home_that_joins_an_abandoned_quorum_keeps_the_live_mark() {
     let live = mark(&branch_after(&founders(), 1), 5, 4);
     let mut old = Signer::started(live.clone(), &founders(), Recorded::default());
+    old.set_unreleased(Some("no operator has said anything".into()));
+    assert_eq!(old.awaited_release(), None);
     old.hears(1..6, Informed, 0);
     old.hears(1..6, Informed, 1);
-    assert!(old.custody.wanted() == live.as_ref(), "known issue: a join replaces the live mark");
+    assert!(!old.stand_by(&founders(), 30, true, 0));
+    assert_eq!((old.custody.wanted(), old.joins.number(&identity(0))), (live.as_ref(), 0));
+    assert!(old.awaited_release().unwrap().contains("another branch"));
+    old.set_unreleased(None);
+    (0..2).for_each(|_| old.settle());
+    assert_eq!(old.standing(&SIGHT), Joining);
 }

@@ -171,7 +171,8 @@ fn found(
     for (index, (home, port)) in homes.iter_mut().zip(witness_ports).enumerate() {
         let witness = homes::WitnessHome::create(&witness_home(dir, index), port.address)?;
         let api = format!("http://{}", port.address);
-        home.configure(Config { witness: Some(api.clone()), ..home.config().clone() })?;
+        let witness_key = Some(homes::witness_key(&witness.dir)?.public());
+        home.configure(Config { witness: Some(api.clone()), witness_key, ..home.config().clone() })?;
         witnesses.push(Validator { home: witness.dir, api, pid: None, identity: None });
     }
     eprintln!("Copying the state to {validators} validators");

@@ -2,7 +2,8 @@
 
 use super::{Devnet, ports};
 use anyhow::{Context, Result, ensure};
-use std::{path::Path, time::Duration};
+use futures::{FutureExt, future::join_all};
+use std::{future::pending, path::Path, time::Duration};
 use stepwise_admin::{
     marks::{self, LastWitness},
     processes::{Lifetime, Processes, running, stop},
@@ -10,7 +11,7 @@ use stepwise_admin::{
 use stepwise_client::Client;
 use stepwise_home::{Home, running_pid};
 use stepwise_types::faults;
-use stepwise_witness::Memory;
+use stepwise_witness::{Memory, Wards};
 
 impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
@@ -37,23 +38,36 @@ impl Devnet {
         Ok(started)
     }
 
+    /// Starts the devnet for good. With `vouch`, it says for each home that has lost its mark that it is the latest.
+    pub async fn bring_up(&mut self, program: &Path, vouch: bool) -> Result<()> {
+        let unmarked = self.homes_to_vouch_for(program, vouch).await?;
+        let words = join_all(unmarked.iter().map(vouch_until_marked)).then(|_| pending());
+        tokio::select! {
+            biased;
+            started = self.start(program, Lifetime::Detached) => started.map(drop),
+            never = words => never,
+        }
+    }
+
     /// Brings up the witnesses, and fails if so many marks are lost that the validators would wait for a person.
-    /// With `vouch`, it says for each home that has lost its mark that it is the latest.
-    pub async fn secure_marks(&mut self, program: &Path, vouch: bool) -> Result<()> {
+    async fn homes_to_vouch_for(&mut self, program: &Path, vouch: bool) -> Result<Vec<Home>> {
         self.start_witnesses(program, Lifetime::Detached).await?;
-        let mut lost = 0;
+        let (mut lost, mut unmarked) = (0, Vec::new());
         for node in &self.nodes {
             // A home that does not open is reported by its node.
             let Ok(home) = Home::open(&node.home) else { continue };
             if marks::has_mark(&home).await? {
                 continue;
             }
+            let is_stopped = running_pid(&node.home)?.is_none();
             if !vouch {
                 // One that runs may be of 0.6.0, which has no marks.
-                lost += usize::from(running_pid(&node.home)?.is_none());
-            } else if let Err(error) = marks::vouch(&home, &LastWitness::GONE).await {
+                lost += usize::from(is_stopped);
+            } else if is_stopped && let Err(error) = marks::check_record(&home).await {
                 eprintln!("Cannot vouch for {}: {error:#}", node.home.display());
                 lost += 1;
+            } else {
+                unmarked.push(home);
             }
         }
         let dir = self.dir.display();
@@ -68,12 +82,15 @@ impl Devnet {
             lost <= faults(self.nodes.len()),
             "{lost} validators cannot show that their homes are their latest. {remedy}"
         );
-        Ok(())
+        Ok(unmarked)
     }
 
     pub(super) async fn start_witnesses(&mut self, program: &Path, lifetime: Lifetime) -> Result<()> {
         if self.witnesses.is_empty() {
             return Ok(());
+        }
+        for (witness, node) in self.witnesses.iter().zip(&self.nodes) {
+            node.identity.map_or(Ok(()), |identity| Wards::of(&witness.home).admit(identity))?;
         }
         let mut started = Processes::start(&mut self.witnesses, program, lifetime)?;
         started
@@ -101,6 +118,20 @@ impl Devnet {
     pub fn stop(&self) -> Result<usize> {
         let validators = self.nodes.iter().chain(self.rival.as_ref().map(|(_, node)| node));
         Ok(stop(&Vec::from_iter(validators.cloned()))? + stop(&self.witnesses)?)
+    }
+}
+
+/// A node takes no word before it runs, or while it lacks a block that it has been shown.
+async fn vouch_until_marked(home: &Home) {
+    let mut said = String::new();
+    while !marks::has_mark(home).await.unwrap_or(false) {
+        if matches!(running_pid(home.dir()), Ok(Some(_)))
+            && let Err(error) = marks::vouch(home, &LastWitness::GONE).await
+            && std::mem::replace(&mut said, format!("{error:#}")) != said
+        {
+            eprintln!("Cannot vouch for {} yet: {said}", home.dir().display());
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
     }
 }
 

@@ -258,16 +258,15 @@ fn the_same_backups_recovered_twice_give_two_branches() {
 
 #[test]
 fn a_new_home_that_has_learnt_only_the_terms_of_a_given_up_branch_halts() {
-    see_a_misled_follower_halt(&[0], "it has not halted");
+    see_a_misled_follower_halt(&[0]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: misled-follower")]
-fn known_issue_a_misled_follower_halts_although_one_upstream_node_is_off() {
-    see_a_misled_follower_halt(&[0, 1, 2, 3, 4], "known issue: misled-follower");
+fn a_misled_follower_halts_although_one_upstream_node_is_off() {
+    see_a_misled_follower_halt(&[0, 1, 2, 3, 4]);
 }
 
-fn see_a_misled_follower_halt(upstream: &[usize], otherwise: &str) {
+fn see_a_misled_follower_halt(upstream: &[usize]) {
     each_way(async |cluster, backups, _| {
         let (new, all) = (cluster.newcomers(1, FOUNDERS).await, &[0, 1, 2, 3, 4]);
         cluster.change(all, &new, &[]).await;
@@ -283,7 +282,10 @@ fn see_a_misled_follower_halt(upstream: &[usize], otherwise: &str) {
         cluster.start(follower).await;
         cluster.pass(20 * BLOCK_TIME).await;
         let halt = recorded_halt(&cluster.sites[follower].folders.home);
-        assert!(halt.is_some_and(|halt| halt.to_string().contains("A recovery gave up")), "{otherwise}");
+        assert!(
+            halt.is_some_and(|halt| halt.to_string().contains("A recovery gave up")),
+            "it has not halted"
+        );
     });
 }
 
@@ -297,5 +299,45 @@ fn newcomers_whose_machines_remember_a_given_up_epoch_vote_in_the_new_one() {
         cluster.start_all(&new).await;
         cluster.change(all, &new, &[]).await;
         cluster.all_vote(all).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it took a given-up block")]
+fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_blocks() {
+    each_way(async |cluster, backups, length| {
+        cluster.grow(length).await;
+        cluster.crash(3).await;
+        let old = cluster.add(cluster.sites[3].folders.copy());
+        go_back(cluster, FOUNDERS, backups).await;
+        let new = cluster.add(Folders::default());
+        cluster.sites[new].settings.upstream = vec![old];
+        cluster.split(&[FOUNDERS, &[old, new]]);
+        cluster.start_all(&[old, new]).await;
+        cluster.pass(60 * BLOCK_TIME).await;
+        assert!(cluster.held(new) < length, "known issue: it took a given-up block");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it applied a given-up block")]
+fn known_issue_a_validator_applies_no_given_up_block_from_its_consensus_data() {
+    each_way(async |cluster, _, _| {
+        cluster.crash_all(FOUNDERS).await;
+        let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
+        let ledger = cluster.sites[3].folders.copy();
+        cluster.start_all(FOUNDERS).await;
+        cluster.all_vote(FOUNDERS).await;
+        let lost = cluster.held(3) + 3;
+        cluster.reach(lost, FOUNDERS).await;
+        cluster.crash(3).await;
+        cluster.sites[3].folders = ledger;
+        lose(cluster, &[0, 1, 2], &backups).await;
+        cluster.start_all(&[0, 1, 2]).await;
+        recover(cluster, &[0, 1, 2], |_| ()).await;
+        cluster.split(&[&[0, 1, 2], &[3]]);
+        cluster.start(3).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(cluster.held(3) < lost, "known issue: it applied a given-up block");
     });
 }

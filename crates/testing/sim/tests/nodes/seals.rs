@@ -240,3 +240,70 @@ fn a_former_quorums_seal_stops_nobody_not_even_a_node_that_has_yet_to_learn_that
         cluster.reach(cluster.held(1) + 3, &[0, follower]).await;
     });
 }
+
+/// To the fork, the seal looks like the former quorum's above.
+#[test]
+#[should_panic(expected = "known issue: the fork goes on")]
+fn known_issue_a_lost_block_stops_a_fork_that_has_changed_its_validators() {
+    simulate(2, async |cluster| {
+        let lost = lose(cluster, 3, &[], Cluster::return_to).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(lost.header.height + 5, ALL).await;
+        let new = cluster.newcomers(1, ALL).await;
+        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
+        assert_eq!(show(cluster, 0, &lost).await, Relation::Forked, "known issue: the fork goes on");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a final block is replaced")]
+fn known_issue_a_quorums_false_word_forks_nothing_while_no_later_block_is_in_reach() {
+    simulate(7, async |cluster| {
+        let lost = lose(cluster, 4, &[], Cluster::put_back).await.header;
+        cluster.start_all(ALL).await;
+        for &index in ALL {
+            cluster.vouch(index).await;
+        }
+        cluster.pass(60 * BLOCK_TIME).await;
+        let held = cluster.node(0).history().unwrap().header(lost.height).unwrap();
+        assert!(held.is_none_or(|held| held == lost), "known issue: a final block is replaced");
+    });
+}
+
+#[test]
+fn a_true_word_counts_although_the_only_holder_of_the_last_block_is_off() {
+    simulate(6, async |cluster| {
+        let (others, follower) = (&[1, 2, 3], follower_of_one(cluster));
+        cluster.start(follower).await;
+        cluster.reach(3, &[follower]).await;
+        cluster.crash_after_voting(others).await;
+        cluster.pass(BLOCK_TIME).await;
+        let last = tip(cluster, 0).await.header.height;
+        cluster.reach(last, &[follower]).await;
+        cluster.crash_all(&[0, follower]).await;
+        assert!(others.iter().all(|&index| cluster.open(index).history().last() < Some(last)));
+        others.iter().for_each(|&index| cluster.lose_mark(index));
+        cluster.sites[follower].settings.upstream = others.to_vec();
+        cluster.start_all(&[1, 2, 3, follower]).await;
+        for &index in others {
+            cluster.vouch(index).await;
+        }
+        cluster.reach(last + 2, &[1, 2, 3, follower]).await;
+    });
+}
+
+#[test]
+fn a_follower_that_has_halted_a_fork_halts_too() {
+    simulate(3, async |cluster| {
+        let follower = follower_of_one(cluster);
+        let lost = lose(cluster, 30, &[follower], Cluster::return_to).await;
+        cluster.crash(follower).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(lost.header.height + 5, ALL).await;
+        cluster.start(follower).await;
+        all_halt(cluster).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        let halt = recorded_halt(&cluster.sites[follower].folders.home);
+        assert!(halt.is_some_and(|it| it.is_fork()), "the follower is only stale");
+    });
+}

@@ -213,24 +213,34 @@ fn an_approval_counts_only_on_the_branch_that_it_signs() {
 #[test]
 fn a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks() {
     for protocol in [Protocol::numbered(2).unwrap(), Protocol::newest()] {
-        simulate_on(protocol, 4, 3, async |cluster| {
-            lose_blocks(cluster, 3).await;
-            let old = old_approvals(cluster);
-            cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
-                Arc::new(Replayer {
-                    node,
-                    app,
-                    messages: old.clone(),
-                    transactions: Vec::new(),
-                    attempts: Arc::default(),
-                })
-            }));
-            accept_the_loss(cluster).await;
-            cluster.reach(cluster.held(0) + 30, ALL).await;
-            let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
-            assert_eq!(decided, 0);
-        });
+        replay_approvals(protocol, accept_the_loss);
     }
+}
+
+#[test]
+#[should_panic(expected = "lost approvals have counted")]
+fn known_issue_no_lost_approval_counts_below_protocol_4_after_a_loss_that_0_6_0_signed() {
+    replay_approvals(Protocol::numbered(2).unwrap(), accept_the_loss_as_0_6_0);
+}
+
+fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
+    simulate_on(protocol, 4, 3, async |cluster| {
+        lose_blocks(cluster, 3).await;
+        let old = old_approvals(cluster);
+        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+            Arc::new(Replayer {
+                node,
+                app,
+                messages: old.clone(),
+                transactions: Vec::new(),
+                attempts: Arc::default(),
+            })
+        }));
+        accept(cluster).await;
+        cluster.reach(cluster.held(0) + 30, ALL).await;
+        let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
+        assert_eq!(decided, 0, "lost approvals have counted");
+    });
 }
 
 #[test]
@@ -285,4 +295,44 @@ async fn pay_in_an_outage(cluster: &Cluster) {
     cluster.sim.heal();
     cluster.reach(expires, ALL).await;
     assert!(matches!(node.transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+}
+
+#[test]
+fn no_recovery_keeps_a_liars_block_with_a_void_payment_or_a_future_stamp() {
+    simulate_on(Protocol::newest(), 4, 2, async |cluster| {
+        let [void, _] = lose_blocks(cluster, 5).await;
+        accept_the_loss(cluster).await;
+        cluster.reach(cluster.held(0) + 3, ALL).await;
+        cluster.pass(BLOCK_TIME / 4).await;
+        cluster.crash_all(ALL).await;
+        ALL.iter().for_each(|&index| cluster.lose_mark(index));
+        let copy = cluster.add(cluster.sites[0].folders.copy());
+        let state = cluster.open(copy).state().unwrap();
+        cluster.start_all(ALL).await;
+        let sound = cluster.draft(ALL).await;
+        assert_eq!(state.header(), &sound.signed.recovery.last);
+        let slot_ms = state.header().time_ms + BLOCK_TIME.as_millis() as u64;
+        let mut verdicts = Vec::new();
+        for (index, time_ms, transactions) in [(0, slot_ms, vec![void]), (1, slot_ms + 3_600_000, Vec::new())]
+        {
+            let block =
+                state.draft().unwrap().propose(0, time_ms, Vec::new(), transactions, &|| true).unwrap().block;
+            let mut file = sound.clone();
+            (file.signed.recovery.kept, file.blocks) = (vec![block.header.hash()], vec![block.into()]);
+            operators().iter().for_each(|key| file.approve(key));
+            verdicts.push(format!("{:?}", cluster.node(index).recover(file).await));
+        }
+        assert!(verdicts[0].contains("made void") && verdicts[1].contains("in the future"), "{verdicts:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an old transaction was taken")]
+fn known_issue_a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back() {
+    simulate_on(Protocol::numbered(3).unwrap(), 4, 1, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        cluster.accept_clocks(ALL, -60 * BLOCK_TIME.as_millis() as i64);
+        accept_amended(cluster, |it| (it.is_bound, it.time_ms) = (false, 0)).await;
+        replay(cluster, &old).await;
+    });
 }

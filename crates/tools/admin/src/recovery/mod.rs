@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use holders::Holder;
 use std::time::Duration;
 use stepwise_client::Client;
-use stepwise_trust::{Ending, RecoveryFile, Testimony};
+use stepwise_trust::{Ending, RecoveryFile, Testimony, Verdict};
 use stepwise_types::{Hash, Header, Signing, api::Cause};
 
 /// How often nodes are asked whether blocks come.
@@ -96,6 +96,9 @@ pub fn sign(file: &mut RecoveryFile, operators: &[stepwise_client::Signer], acce
         bail!("{stranger} is not an operator's key");
     }
     check_loss_is_accepted(file, accept_loss)?;
+    if file.verdict() != Verdict::NoLoss && !accept_loss {
+        bail!(Exit::CheckFailed(format!("{}, and then give --accept-loss", file.verdict())));
+    }
     operators.iter().try_for_each(|key| file.approve_with(key))
 }
 

@@ -73,8 +73,11 @@ impl OldNodes<'_> {
             }));
         }
         let verdict = succession.verdict();
-        let risk = matches!(verdict, Verdict::Loss(_))
-            .then(|| format!("{}. So {verdict}", succession.doubts.join(". Also, ")));
+        let risk = match verdict {
+            Verdict::NoLoss => None,
+            Verdict::Unproven(_) => Some(format!("the old chain's end is {verdict}")),
+            Verdict::Loss(_) => Some(format!("{}. So {verdict}", succession.doubts.join(". Also, "))),
+        };
         if let Some(risk) = risk.as_ref().filter(|_| !accept_loss) {
             // Nobody should accept a loss, only to be refused for something else.
             options.check(snapshot.state())?;

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_admin::upgrade::confirmation;
-use stepwise_lab::network::{Devnet, Lifetime, Plan};
+use stepwise_lab::network::{Devnet, Plan};
 use stepwise_offline::MARROW_V2;
 use stepwise_types::governance::{Action, Mode};
 
@@ -157,8 +157,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 
 async fn up(dir: &Path, plan: Plan, vouch: bool, output: Output) -> Result<()> {
     let mut devnet = Devnet::open_or_create(dir, &plan)?;
-    devnet.secure_marks(&env::current_exe()?, vouch).await?;
-    devnet.start(&env::current_exe()?, Lifetime::Detached).await?;
+    devnet.bring_up(&env::current_exe()?, vouch).await?;
     let mut text = format!("{} validators are ready.\n", devnet.nodes.len());
     for node in &devnet.nodes {
         text += &format!("  {}  log: {}\n", node.api, node.log().display());

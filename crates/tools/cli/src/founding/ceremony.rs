@@ -46,8 +46,8 @@ pub fn ask_for_witness(seat: &Seat) {
     if seat.witness.is_none() {
         eprintln!(
             "This validator has no remote witness, so it needs a person if over a third of the validators reboot at \
-             once. Set `witness = \"URL\"` in its config.toml to a node of yours in another region. `stepwise node \
-             witness` makes one."
+             once. Set `witness` and `witness_key` in its config.toml to a node of yours in another region. \
+             `stepwise node witness` makes one."
         );
     }
 }

@@ -18,7 +18,8 @@ use stepwise_chain::Snapshot;
 use stepwise_client::Client;
 use stepwise_engine::Runtimes;
 use stepwise_home::{Config, Home, WitnessHome, witness_key};
-use stepwise_types::Hash;
+use stepwise_types::{Hash, PublicKey};
+use stepwise_witness::Wards;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -35,7 +36,7 @@ pub enum Command {
     },
     /// Say that a validator's home holds its latest votes, after its witness has lost its mark
     ///
-    /// It is needed only if over a third of the validators have lost their marks at once. The node may be running.
+    /// It is needed only if over a third of the validators have lost their marks at once. The node must be running.
     /// Never vouch for a backup or a disk image: that can revert final payments.
     Vouch {
         /// The node's folder
@@ -56,14 +57,17 @@ pub enum Command {
         #[command(flatten)]
         settings: Box<Settings>,
     },
-    /// Write the home of a node that is only a witness. It holds validators' marks, and no ledger
+    /// Make a node the witness of some validators, and print its key
     Witness {
-        /// The folder to write
+        /// The node's folder
         #[arg(long, value_name = "DIR")]
         home: PathBuf,
-        /// Where it listens for validators
+        /// Write a new home, of a node that is only a witness and listens here
         #[arg(long, value_name = "IP:PORT")]
-        api: SocketAddr,
+        api: Option<SocketAddr>,
+        /// The identities of validators that it is to serve too. A running node needs no restart
+        #[arg(long = "validator", value_delimiter = ',', value_name = "HEX")]
+        validators: Vec<PublicKey>,
     },
     /// Write the home of a validator that a motion adds, or has added, to a running chain
     Join(Box<Join>),
@@ -158,11 +162,21 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             );
             return output.print(&json!({ "receipt": receipt }), text);
         }
-        Command::Witness { home, api } => {
-            let key = witness_key(&WitnessHome::create(&home, api)?.dir)?.public();
+        Command::Witness { home, api, validators } => {
+            let api = match (api, WitnessHome::open(&home)?) {
+                (Some(api), _) => WitnessHome::create(&home, api)?.config.api,
+                (None, Some(witness)) => witness.config.api,
+                (None, None) => {
+                    let node = Home::open(&home)?;
+                    node.check_owner()?;
+                    node.config().api
+                }
+            };
+            let key = witness_key(&home)?.public();
+            validators.into_iter().try_for_each(|identity| Wards::of(&home).admit(identity))?;
             let text = format!(
-                "witness key {key}\nStart it with `stepwise node --home {}`, and set `witness` to its URL in the \
-                 validator's config.toml.",
+                "witness key {key}\nRun it with `stepwise node --home {}`, and set `witness` to its URL and \
+                 `witness_key` to this key in the validator's config.toml.",
                 home.display()
             );
             return output.print(&json!({ "home": home, "api": api, "witness_key": key }), text);

@@ -20,7 +20,13 @@ pub const BLOCK_TIME: &str = "300ms";
 pub const LOAD_RATE: u64 = 100;
 
 /// With this folder, a network whose keys other tests have too runs as on a machine of its own.
-pub const OWN_MEMORY: &str = "machine-memory";
+const OWN_MEMORY: &str = "machine-memory";
+
+/// Gives every later command in `dir` a new machine's memory.
+pub fn give_own_memory(dir: &Path) {
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap().keep();
+    std::os::unix::fs::symlink(memory, dir.join(OWN_MEMORY)).unwrap();
+}
 
 /// Only ends a test that hangs. No test depends on how long anything takes.
 const HANG: Duration = Duration::from_secs(300);

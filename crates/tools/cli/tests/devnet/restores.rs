@@ -1,6 +1,6 @@
 //! Three of four homes that are put back, made again or moved, with the tools that operators use.
 
-use crate::harness::{Network, OWN_MEMORY, Running, eventually};
+use crate::harness::{Network, Running, eventually, give_own_memory};
 use std::{fs, process::Command, time::Duration};
 use stepwise_types::api::BlockSummary;
 
@@ -83,16 +83,11 @@ const RESTORES: [&str; 3] = [
     "rm -r net/$node/state net/$node/history net/$node/consensus",
 ];
 
-/// Gives every later command a new machine's memory.
-fn reboot(network: &Network) {
-    fs::create_dir(network.path().join(OWN_MEMORY)).unwrap();
-}
-
 #[test]
 fn a_restored_quorum_without_marks_reverts_nothing_and_says_why_it_waits() {
     for restore in RESTORES {
         let (network, last) = restored(restore);
-        reboot(&network);
+        give_own_memory(network.path());
         let _restored = start(&network, 0..3);
         // They cannot tell this from a power cut, or from a founding.
         let remedy =
@@ -124,7 +119,7 @@ fn homes_that_have_all_answered_still_lack_marks_after_a_restart() {
     let network = Network::up(50);
     let height = run_a_while(&network).header.height;
     let _marked = start(&network, 3..4);
-    reboot(&network);
+    give_own_memory(network.path());
     for _ in 0..2 {
         let _rebooted = start(&network, 0..3);
         (0..4).for_each(|node| refuses(&network, node, "stepwise node vouch", height));

@@ -179,7 +179,6 @@ fn a_chain_that_lost_most_disks_goes_on_under_its_id_with_every_final_block() {
         for node in lost {
             // With their marks, these validators would catch up and need no recovery.
             network.run(&format!("node release --home net/node{node}"));
-            network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
             fs::remove_dir_all(network.path().join(format!("net/node{node}"))).unwrap();
         }
         let mut command = "devnet recover --dir net".to_owned();
@@ -240,9 +239,12 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     (1..4).for_each(|node| {
         network.run(&format!("node release --home net/node{node}"));
         fs::remove_dir_all(network.path().join(format!("net/node{node}/consensus"))).unwrap();
-        network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
     });
     let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
+    for node in 1..4 {
+        let word = format!("node release --home net/node{node} --last-witness-is-gone");
+        eventually("its start", || (network.start(&word).wait().code == Some(0)).then_some(()));
+    }
     eventually("the draft", || network.start(&draft).wait().stderr.contains("--accept-loss").then_some(()));
     eventually("a draft", || {
         (network.start(&format!("{draft} --accept-loss")).wait().code == Some(0)).then_some(())

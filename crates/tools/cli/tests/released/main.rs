@@ -4,7 +4,7 @@
 #[path = "../devnet/harness.rs"]
 mod harness;
 
-use harness::{Network, OWN_MEMORY, count, eventually, own_address, run, start};
+use harness::{Network, count, eventually, give_own_memory, own_address, run, start};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 use stepwise_types::{Phase, Protocol};
@@ -119,7 +119,7 @@ fn resume(version: &str) -> Network {
     Network::with_genesis(|dir| {
         unpack(version, dir);
         move_to_free_ports(dir);
-        fs::create_dir(dir.join(OWN_MEMORY)).unwrap();
+        give_own_memory(dir);
         // Earlier releases left no marks.
         run(dir, "devnet up --dir net --vouch");
     })
