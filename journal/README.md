@@ -323,6 +323,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [repeat-with-another-key.md](bugs/clients/repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
 | [rewritten-proof-called-false.md](bugs/clients/rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
 | [saved-proof-lacks-handovers.md](bugs/clients/saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
+| [true-proof-called-false-at-handover.md](bugs/clients/true-proof-called-false-at-handover.md) | `proof check` called a true proof false after a change of validators |
 | [search-believes-old-home.md](bugs/clients/search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
 | [since-accepts-former-quorum.md](bugs/clients/since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
 | [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |

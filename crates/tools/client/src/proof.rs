@@ -91,8 +91,14 @@ impl Verifier {
     /// Checks the handovers of a proof and remembers them. It gives all that are known.
     pub fn learn(&self, handovers: &[u8]) -> Result<Epochs, FalseProof> {
         let mut epochs = self.epochs.lock().unwrap_or_else(PoisonError::into_inner);
-        *epochs = epochs.extended_by_encoded(handovers).map_err(|error| FalseProof(error.to_string()))?;
+        *epochs = extended(&epochs, handovers)?;
         Ok(epochs.clone())
+    }
+
+    /// The same without remembering them. A node that catches up adds handovers from after the proof's block, and
+    /// those must not count against it halfway through its check. A forger would just leave them out.
+    fn consider(&self, handovers: &[u8]) -> Result<Epochs, FalseProof> {
+        extended(&self.learn(&[])?, handovers)
     }
 
     /// Refuses a block from before the latest known handover. Those who left can seal another one at that height, with any stamp.
@@ -129,7 +135,7 @@ impl Verifier {
         let Some(SignedAnswer { signatures, .. }) = SignedAnswer::from_proof(&proven.proof) else {
             return Ok(());
         };
-        let needed = self.learn(&proven.handovers)?.after(proven.height).committee.faults() + 1;
+        let needed = self.consider(&proven.handovers)?.after(proven.height).committee.faults() + 1;
         let lack =
             || FalseProof(format!("it has {} of the {needed} signatures that it needs", signatures.len()));
         (signatures.len() >= needed).then_some(()).ok_or_else(lack)
@@ -138,7 +144,7 @@ impl Verifier {
     fn check_seal(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
         let ProvenAnswer { height, header, seal, handovers, .. } = proven;
         self.check_term(*height)?;
-        if *height != header.height || !self.learn(handovers)?.verify(header, seal) {
+        if *height != header.height || !self.consider(handovers)?.verify(header, seal) {
             let chain_id = self.genesis.chain_id();
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
         }
@@ -149,11 +155,11 @@ impl Verifier {
     pub(crate) fn check_part(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
         let ProvenAnswer { height, result, query, header, proof, .. } = proven;
         self.check_seal(proven)?;
+        let epochs = self.learn(&proven.handovers)?;
         let answer = match SignedAnswer::from_proof(proof) {
             None => check_query(&self.runtimes, &self.genesis, header, query, proof).map_err(FalseProof)?,
             Some(signed) => {
                 // Those of the next block count, so validators that leave with this one prove nothing.
-                let epochs = self.learn(&[])?;
                 if !signed.is_by(epochs.after(*height).committee.members(), &self.chain_id(), header, query) {
                     return Err(FalseProof(
                         "a signature on the answer is false, or is no validator's".to_owned(),
@@ -172,6 +178,10 @@ impl Verifier {
     pub fn runtimes(&self) -> &Runtimes {
         &self.runtimes
     }
+}
+
+fn extended(epochs: &Epochs, handovers: &[u8]) -> Result<Epochs, FalseProof> {
+    epochs.extended_by_encoded(handovers).map_err(|error| FalseProof(error.to_string()))
 }
 
 /// The time since a stamp, or else the time until it.

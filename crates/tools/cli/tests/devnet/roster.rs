@@ -49,6 +49,12 @@ fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client
         "node join --home fifth --keys keys --peers net/node0/config.toml --api {api} {trust}"
     ));
     let _fifth = network.start("node --home fifth");
+    let (forms, founders) = (["full", "compact", "signed"], network.apis());
+    for form in forms {
+        network.run(&format!(
+            r#"proof get {{"account":{{"account":"nobody"}}}} --form {form} --out {form} --genesis fifth/genesis.json --node {founders}"#
+        ));
+    }
     // On a slow machine a change may lapse, which changes nothing.
     while network.ask(0, async |client| client.governance().await).unwrap().epoch == 0 {
         let motion = "upgrade roster --height +40 --add-validator keys/card.json --key net/operators --yes";
@@ -70,6 +76,14 @@ fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client
     network.run(&format!(r#"proof get {{"account":{{"account":"nobody"}}}} --out seen.json {trust}"#));
     let seen: ProvenAnswer =
         serde_json::from_slice(&fs::read(network.path().join("seen.json")).unwrap()).unwrap();
+    // A node that catches up knows a handover before it has the blocks that lead to it.
+    for form in forms {
+        let path = network.path().join(form);
+        let early: ProvenAnswer = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        let early = ProvenAnswer { handovers: seen.handovers.clone(), ..early };
+        fs::write(path, serde_json::to_vec(&early).unwrap()).unwrap();
+        network.run(&format!("proof check {form} {trust}"));
+    }
     let founders = Vec::from_iter(
         (0..4).map(|node| Home::open(&network.path().join(format!("net/node{node}"))).unwrap()),
     );
