@@ -6,6 +6,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | File | Decision |
 |---|---|
 | [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
+| [changed-tests-clocks.md](decisions/changed-tests-clocks.md) | Changed tests: clocks and proofs |
 | [changed-tests-upgrades.md](decisions/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
 | [lazy-or-scheduled.md](decisions/lazy-or-scheduled.md) | Convert items both on access and by a sweep |
 | [fold.md](decisions/fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
@@ -399,6 +400,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
 | [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
 | [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
+| [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
+| [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
 
 ### Corrections
 

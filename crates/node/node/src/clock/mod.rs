@@ -5,6 +5,8 @@
 
 mod rules;
 mod steady;
+#[cfg(test)]
+mod tests;
 
 use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
@@ -82,21 +84,16 @@ impl Clock {
         self.steady.lock().as_ref().map_or(dials.wall, |steady| steady.read(dials))
     }
 
-    /// Brings the steady clock up to date, and gives the offset that the machine should remember. The latest final
-    /// block confirms a time only if it `is_new_block`, since a machine may boot with the time of the last one before.
+    /// Brings the steady clock up to date, and gives the offset that the machine should remember.
     fn adjust(&self, accepted_offset_ms: Option<i64>, is_new_block: bool) -> Option<i64> {
         let reading = self.read(self.final_ms());
         let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
         let mut steady = self.steady.lock();
         let steady = steady.as_mut()?;
         steady.slew(dials);
-        if let Some(offset_ms) = accepted_offset_ms {
-            steady.accept(offset_ms);
-        } else if steady.settled_offset_ms().is_none() && !(is_new_block && reading.is_confirmed(slack_ms)) {
-            // A wall clock is often wrong just after a boot, so its corrections count until a block confirms a time.
-            *steady = Steady::start(None, dials);
-        } else if let Some(agreed) = reading.agreed() {
-            steady.compare(dials, &agreed, slack_ms);
+        match accepted_offset_ms {
+            Some(offset_ms) => steady.accept(offset_ms),
+            None => steady.adjust(dials, &reading, is_new_block, slack_ms),
         }
         steady.settled_offset_ms()
     }

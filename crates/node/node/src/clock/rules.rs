@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
-    ops::RangeInclusive,
     time::Duration,
 };
 use stepwise_lifecycle::Anchor;
@@ -32,17 +31,16 @@ pub struct Clocks {
 }
 
 /// What the clocks say at one instant, in Unix milliseconds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Reading {
     /// This validator's steady clock.
     own: u64,
-    /// The latest time that a quorum's clocks may have reached, and the earliest that a quorum's may not have
-    /// passed. Each leaves out f of those heard, so with up to f wrong clocks both are right, whoever is silent.
+    /// The clocks that are heard, with its own, in order.
+    heard: Vec<u64>,
+    validators: usize,
+    /// The latest time that a quorum's clocks have reached, and the earliest that a quorum's have not passed.
     /// Nothing is agreed while fewer than a quorum are heard.
     agreed: Option<(u64, u64)>,
-    /// How far a stamp may jump. A jump sets off calls that cannot be undone, so a silent clock does not count as having
-    /// reached it. Only a clock that is behind the parent's stamp is passed over.
-    uncontested: Option<u64>,
     /// The parent's stamp.
     parent: u64,
     /// That stamp plus the time since this node accepted it, which no wall clock affects.
@@ -92,22 +90,28 @@ impl Clocks {
     pub fn read(&mut self, own: Anchor, parent: u64) -> Reading {
         let (now, lifetime) = (own.seen, self.period() * FRESH_PERIODS);
         let fresh = self.peers.values().filter(|clock| now.saturating_sub(clock.seen) <= lifetime);
-        let mut clocks: Vec<u64> = fresh.chain([&own]).map(|clock| clock.at(now)).collect();
-        clocks.sort_unstable();
-        let wrong = (clocks.len() >= quorum(self.validators)).then_some(faults(self.validators));
+        let mut heard: Vec<u64> = fresh.chain([&own]).map(|clock| clock.at(now)).collect();
+        heard.sort_unstable();
+        let carried = self.accept(Anchor { time_ms: parent, seen: now }).at(now);
         Reading {
             own: own.time_ms,
-            agreed: wrong.map(|wrong| (clocks[wrong], clocks[clocks.len() - 1 - wrong])),
-            uncontested: wrong.map(|wrong| {
-                let mut needed =
-                    clocks.iter().copied().take(wrong).skip(clocks.len() - quorum(self.validators));
-                needed.find(|clock| *clock >= parent).unwrap_or(clocks[wrong])
-            }),
+            agreed: agree(&heard, self.validators, carried),
+            heard,
+            validators: self.validators,
             parent,
-            carried: self.accept(Anchor { time_ms: parent, seen: now }).at(now),
+            carried,
             block_ms: self.block_time.as_millis() as u64,
         }
     }
+}
+
+/// The slowest and the fastest clock but for f at each end. A silent validator counts as showing the clock that is
+/// nearest to the `chain`'s time of those `heard`. So silence never takes the chain further than to a right clock.
+fn agree(heard: &[u64], validators: usize, chain: u64) -> Option<(u64, u64)> {
+    let (spare, wrong) = (heard.len().checked_sub(quorum(validators))?, faults(validators));
+    let (spare, last) = (spare.min(wrong), heard.len() - 1);
+    let silent = heard.iter().copied().min_by_key(|clock| clock.abs_diff(chain))?;
+    Some((silent.clamp(heard[spare], heard[wrong]), silent.clamp(heard[last - wrong], heard[last - spare])))
 }
 
 impl Reading {
@@ -119,10 +123,8 @@ impl Reading {
     /// The stamp for a block that this node leads. It `may_return` to before its parent's.
     pub fn stamp(&self, may_return: bool) -> u64 {
         match self.agreed {
-            Some((_, unpassed))
-                if may_return && self.own.max(unpassed).saturating_add(TOLERANCE_MS) < self.parent =>
-            {
-                self.latest()
+            Some(_) if may_return && self.ceiling().saturating_add(TOLERANCE_MS) < self.parent => {
+                self.ceiling()
             }
             Some(_) => self.slot().max(self.shared()),
             // The genesis has no time.
@@ -144,18 +146,31 @@ impl Reading {
         let earliest = self.agreed.map_or(self.own, |(_, unpassed)| self.own.min(unpassed));
         let is_needed = earliest.saturating_add(self.block_ms / 2) < self.carried;
         let is_recent = stamp.saturating_add(2 * self.block_ms + NOTICED_MS) >= earliest;
-        (is_needed && is_recent).then(|| Duration::from_millis(stamp.saturating_sub(self.latest())))
+        (is_needed && is_recent).then(|| Duration::from_millis(stamp.saturating_sub(self.ceiling())))
     }
 
-    /// The times between which a quorum's clocks lie, if a quorum is heard.
-    pub fn agreed(&self) -> Option<RangeInclusive<u64>> {
-        self.agreed.map(|(reached, unpassed)| reached..=unpassed)
+    /// The chain's time, moved as far as a quorum's clocks demand, if a quorum is heard.
+    pub fn agreed(&self) -> Option<u64> {
+        self.agreed.map(|(reached, unpassed)| self.carried.clamp(reached, unpassed))
     }
 
-    /// Whether the parent's stamp bears out the agreed time.
+    /// Whether a quorum's clocks show the parent's time. No silent one counts.
     pub fn is_confirmed(&self, slack_ms: u64) -> bool {
-        let is_near = |time: u64| time.abs_diff(self.parent) <= slack_ms + self.block_ms;
-        self.agreed.is_some_and(|(reached, unpassed)| is_near(reached) && is_near(unpassed))
+        self.near(self.parent, slack_ms + self.block_ms) >= quorum(self.validators)
+    }
+
+    /// Whether a quorum's clocks show other times than this one.
+    pub fn contradicts(&self, time: u64, slack_ms: u64) -> bool {
+        self.heard.len() - self.near(time, slack_ms) >= quorum(self.validators)
+    }
+
+    fn near(&self, time: u64, slack_ms: u64) -> usize {
+        self.heard.iter().filter(|clock| clock.abs_diff(time) <= slack_ms).count()
+    }
+
+    /// A time by which to judge a stamp's age, since no stamp affects it. It is right with up to f wrong clocks.
+    pub fn now(&self) -> u64 {
+        self.agreed.map_or(self.own, |_| self.heard[faults(self.validators)])
     }
 
     /// What is wrong with this machine's `wall` clock, with the steady clocks or with the parent's stamp.
@@ -172,14 +187,19 @@ impl Reading {
     }
 
     /// This machine's clock, moved to a time that a quorum would vote for.
-    pub fn shared(&self) -> u64 {
-        self.uncontested
-            .map_or(self.own, |reached| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
+    fn shared(&self) -> u64 {
+        self.agreed
+            .map_or(self.own, |(reached, _)| self.own.clamp(reached, reached.saturating_add(TOLERANCE_MS)))
     }
 
     /// The later of this machine's clock and a quorum's.
     fn latest(&self) -> u64 {
-        self.uncontested.map_or(self.own, |reached| self.own.max(reached))
+        self.agreed.map_or(self.own, |(reached, _)| self.own.max(reached))
+    }
+
+    /// The earliest time that neither this machine's clock nor a quorum's have passed. A stamp returns only to there.
+    fn ceiling(&self) -> u64 {
+        self.agreed.map_or(self.own, |(_, unpassed)| self.own.max(unpassed))
     }
 }
 

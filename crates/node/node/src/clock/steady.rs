@@ -3,7 +3,7 @@
 //! It runs with the time since the machine's boot, and drifts slowly towards the wall clock. So however many wall clocks
 //! are set, timestamps gain or lose at most 43 s a day.
 
-use std::ops::RangeInclusive;
+use super::rules::Reading;
 
 /// The steady clock moves a millisecond towards the wall clock in so many, which is 0.05%.
 const SLEW_MS: u64 = 2000;
@@ -21,20 +21,30 @@ pub struct Steady {
     offset_ms: i64,
     /// The time since the boot up to which it has drifted.
     slewed_until: u64,
-    /// Whether no quorum has confirmed it yet.
-    is_new: bool,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// No block has come since the boot. A wall clock is often wrong then, so all its corrections count.
+    Booted,
+    /// No block has had a quorum's clocks at its time. A correction counts unless a quorum's clocks contradict it.
+    Unconfirmed,
+    /// A correction counts only if it leads to the agreed time.
+    Confirmed,
 }
 
 impl Steady {
     /// Goes on from the offset that the machine remembers, or else starts at the wall clock.
     pub fn start(remembered: Option<i64>, dials: Dials) -> Self {
         let offset_ms = remembered.unwrap_or(offset_for(dials.wall, dials));
-        Self { offset_ms, slewed_until: dials.since_boot, is_new: remembered.is_none() }
+        let standing = if remembered.is_some() { Standing::Confirmed } else { Standing::Booted };
+        Self { offset_ms, slewed_until: dials.since_boot, standing }
     }
 
     /// The offset to remember, once there is one.
     pub fn settled_offset_ms(&self) -> Option<i64> {
-        (!self.is_new).then_some(self.offset_ms)
+        (self.standing != Standing::Booted).then_some(self.offset_ms)
     }
 
     /// The time, in Unix milliseconds.
@@ -42,9 +52,9 @@ impl Steady {
         dials.since_boot.saturating_add_signed(self.offset_ms)
     }
 
-    /// Sets it to the time that the operator has accepted.
+    /// Sets it to a time that the operator or a quorum stands for.
     pub fn accept(&mut self, offset_ms: i64) {
-        (self.offset_ms, self.is_new) = (offset_ms, false);
+        (self.offset_ms, self.standing) = (offset_ms, Standing::Confirmed);
     }
 
     /// Drifts towards the wall clock for the time that has passed.
@@ -54,17 +64,36 @@ impl Steady {
         self.slewed_until += most * SLEW_MS;
     }
 
-    /// Jumps if it is more than `slack_ms` from the times that a quorum has `agreed` on. It takes the wall clock if that
+    /// Jumps as its standing allows. The `reading` is for the latest final block, which counts only if it
+    /// `is_new_block`, since a machine may boot with the time of the last one before.
+    pub fn adjust(&mut self, dials: Dials, reading: &Reading, is_new_block: bool, slack_ms: u64) {
+        if self.standing == Standing::Booted && is_new_block {
+            self.standing = Standing::Unconfirmed;
+        }
+        match (self.standing, reading.agreed()) {
+            (Standing::Booted, _) => *self = Self::start(None, dials),
+            (_, None) => {}
+            (Standing::Unconfirmed, _) if !reading.is_confirmed(slack_ms) => {
+                if self.read(dials).abs_diff(dials.wall) > slack_ms
+                    && !reading.contradicts(dials.wall, slack_ms)
+                {
+                    self.offset_ms = offset_for(dials.wall, dials);
+                }
+            }
+            (_, Some(agreed)) => self.compare(dials, agreed, slack_ms),
+        }
+    }
+
+    /// Jumps if it is more than `slack_ms` from the time that a quorum has `agreed` on. It takes the wall clock if that
     /// is with the quorum. Only a new clock goes by its peers alone, since their readings may have been delayed.
-    pub fn compare(&mut self, dials: Dials, agreed: &RangeInclusive<u64>, slack_ms: u64) {
-        let nearest = |time: u64| time.clamp(*agreed.start(), *agreed.end());
-        let (own, is_near) = (self.read(dials), |time: u64| time.abs_diff(nearest(time)) <= slack_ms);
+    fn compare(&mut self, dials: Dials, agreed: u64, slack_ms: u64) {
+        let (own, is_near) = (self.read(dials), |time: u64| time.abs_diff(agreed) <= slack_ms);
         let time = match (is_near(own), is_near(dials.wall)) {
             (false, true) => dials.wall,
-            (false, false) if self.is_new => nearest(own),
+            (false, false) if self.standing != Standing::Confirmed => agreed,
             _ => own,
         };
-        (self.offset_ms, self.is_new) = (offset_for(time, dials), false);
+        self.accept(offset_for(time, dials));
     }
 }
 
@@ -105,7 +134,7 @@ mod tests {
         ] {
             let mut steady = Steady::start(remembered.map(|it| it as i64), at_boot(wall));
             assert_eq!(steady.settled_offset_ms().is_some(), remembered.is_some());
-            steady.compare(at_boot(wall), &(NOW..=NOW), 1000);
+            steady.compare(at_boot(wall), NOW, 1000);
             assert_eq!(steady.settled_offset_ms(), Some(expected as i64), "{remembered:?} {wall}");
         }
     }

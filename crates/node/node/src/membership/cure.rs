@@ -87,7 +87,7 @@ impl Cure {
             let height = self.life.height();
             self.clock.set_committee(&data.epochs().after(height).committee);
             let stamp = self.life.anchor().map_or(0, |anchor| anchor.time_ms);
-            let age = Duration::from_millis(self.clock.read(stamp).shared().saturating_sub(stamp));
+            let age = Duration::from_millis(self.clock.read(stamp).now().saturating_sub(stamp));
             began.saturating_add(age) <= self.env.host.elapsed()
         };
         self.life.follow_a_while().await;

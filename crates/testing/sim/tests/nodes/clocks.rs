@@ -279,6 +279,51 @@ fn no_stamp_jumps_to_two_clocks_of_the_three_that_are_heard() {
     });
 }
 
+async fn reboot(cluster: &mut Cluster, nodes: &[usize], offset_ms: i64) {
+    let last = height(cluster);
+    for &index in nodes {
+        cluster.kill(index).await;
+        cluster.sites[index].machine.clock_memory().forget();
+    }
+    set_clocks(cluster, nodes, offset_ms);
+    cluster.start_all(nodes).await;
+    cluster.reach(last + 8, ALL).await;
+}
+
+#[test]
+fn two_clocks_that_booted_wrong_move_no_stamp_while_another_validator_restarts() {
+    for offset_ms in [HOUR, -HOUR] {
+        simulate(34, async |cluster| {
+            reboot(cluster, &[0], -3000).await;
+            reboot(cluster, &[1, 2], offset_ms).await;
+            let first = height(cluster);
+            cluster.kill(3).await;
+            cluster.reach(first + 16, &[0, 1, 2]).await;
+            cluster.start(3).await;
+            set_clocks(cluster, ALL, 0);
+            cluster.reach(first + 24, ALL).await;
+            for height in first..first + 24 {
+                let step = stamp(cluster, height + 1) - stamp(cluster, height);
+                assert!(step.abs() < 20 * BLOCK_MS, "{step} after {height}");
+            }
+            assert_eq!(cluster.node(1).clock_trouble(), None);
+        });
+    }
+}
+
+#[test]
+fn wall_clocks_that_are_set_move_no_stamp_though_two_have_been_fast_since_a_power_cut() {
+    simulate(35, async |cluster| {
+        let first = lose_all_clocks(cluster).await;
+        set_clocks(cluster, &[0, 1], 60_000);
+        cluster.start_all(ALL).await;
+        cluster.reach(first + 8, ALL).await;
+        set_clocks(cluster, ALL, HOUR);
+        cluster.reach(first + 16, ALL).await;
+        assert!(is_never_early(cluster, first));
+    });
+}
+
 #[test]
 fn a_stopped_validator_takes_the_time_that_was_accepted_and_not_its_later_clock() {
     simulate(31, async |cluster| {
