@@ -199,7 +199,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
 | [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager failed passed its budget |
-| [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts keep a fold from being staged (open) |
+| [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
@@ -740,6 +740,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k26-memory-folder.md](bugs/restarts/k26-memory-folder.md) | The memory folder could be on a disk, or be taken by another user (K26, K9) |
 | [k18-restart-forgets-a-claim.md](bugs/restarts/k18-restart-forgets-a-claim.md) | A restart forgot a client's checkpoint from a later term (K18) |
 | [k146-votes-before-catching-up.md](bugs/restarts/k146-votes-before-catching-up.md) | A restored validator voted before it had the latest blocks (K146) |
+| [last-block-without-its-seal.md](bugs/restarts/last-block-without-its-seal.md) | The only validator with the state could not offer it |
 
 ### Storage
 

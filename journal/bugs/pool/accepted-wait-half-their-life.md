@@ -13,3 +13,7 @@ In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
 **Cost.** In a backlog more calls get `queued`. They keep their places.
 
 **Tests.** `in_a_long_overload_accepted_calls_run_soon` and `a_late_accepted_call_is_sent_before_those_that_expire_after_it`.
+
+**Two seeds held it back,** and neither failed in the pool. One had [a last block without its seal](../restarts/last-block-without-its-seal.md).
+In seed 3 of `everything`, a validator took a recovery after block 33, was given a snapshot of block 34 from before that recovery, and took another with the same number. Consensus names its storage by that number, and panicked on the first one's blocks.
+The simulated operators copy files past the checks of `snapshot restore`, and nobody has tried this with the real command.

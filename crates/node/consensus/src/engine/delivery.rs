@@ -6,7 +6,11 @@ use crate::{
     protocol::{Envelope, Marshal, to_seal},
 };
 use commonware_actor::Feedback;
-use commonware_consensus::{Reporter, marshal::Update, types::Height};
+use commonware_consensus::{
+    Reporter,
+    marshal::{Identifier, Update},
+    types::Height,
+};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -77,7 +81,13 @@ impl Delivery {
     /// The node takes an epoch's last block only with its seal. After a crash the library may offer the block
     /// first, and find the seal a moment later.
     async fn deliver(&self, block: Arc<Block>, app: &dyn App, marshal: &Marshal) {
-        let seal = self.seal_of(&block, marshal).await;
+        // A node whose last block no seal covers could prove its state to no peer.
+        let (height, mut seal) = (self.in_term(block.header.height), self.seal_of(&block, marshal).await);
+        while seal.is_none() && marshal.get_info(Identifier::Latest).await.is_none_or(|last| last.0 <= height)
+        {
+            self.host.sleep(SEAL_PAUSE).await;
+            seal = self.seal_of(&block, marshal).await;
+        }
         let is_sealed = seal.is_some();
         let with_late_seal = async {
             loop {

@@ -13,6 +13,7 @@ mod home;
 mod kept_blocks;
 mod keys;
 mod leave;
+mod lost_seals;
 mod motions;
 mod moves;
 mod out_of_sight;
