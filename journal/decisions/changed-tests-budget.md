@@ -17,3 +17,4 @@
 | `in_a_long_overload_accepted_calls_run_soon`, `a_long_lived_call_weighs_its_outcome`, `a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built` | They were known issues | Same workloads. The weight is now exact, in protocols 4 and 5 |
 | `cases/staging.txt` | One recorded output has 71 steps at least, not 70 | No `expect` changed |
 | Four tests of waits for staging | Three share their scenarios with known issues that count the wait. The one after damage counts it itself | The workloads and the earlier assertions are the same |
+| `a_demanded_account_does_not_keep_staging_off_after_a_repair` | It was a known issue | It also demands the offline result |

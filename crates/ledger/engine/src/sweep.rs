@@ -99,6 +99,10 @@ impl Stage {
 
     /// An account in demand is converted on access, so neither a pause nor a ceiling on items holds it up.
     fn has_work(&self, unit: Unit) -> bool {
+        self.is_awaited() || self.sweeps(unit)
+    }
+
+    fn sweeps(&self, unit: Unit) -> bool {
         let sweeps = |Migration { progress, ceiling, pause, retry, .. }: &Migration| {
             // No call converts a large account, and none can demand it until the retry takes it off the list.
             let repairs = self.system.rules().repairs_in_pause
@@ -108,7 +112,7 @@ impl Stage {
             (progress.phase == Phase::Migrating || repairs)
                 && ceiling.items.is_none_or(|most| self.visited < most)
         };
-        self.is_awaited() || self.system.open_migration().is_some_and(sweeps)
+        self.system.open_migration().is_some_and(sweeps)
     }
 
     fn migration(&mut self) -> &mut Migration {
@@ -141,10 +145,14 @@ impl Sweep<'_> {
         let (mut stage, end) = (before.clone(), before.weight + self.units.step_weight);
         loop {
             let (visited, weight) = (stage.visited, end - stage.weight);
+            let retries_first = stage.system.rules().retries_first && stage.sweeps(self.units.unit());
             let migration = stage.migration();
             let limit =
                 Limit { weight, items: migration.ceiling.items.map_or(u64::MAX, |most| most - visited) };
-            let is_due = |job: &&Job| job.is_demanded || migration.progress.phase == Phase::Migrating;
+            let is_due = |job: &&Job| {
+                (job.is_demanded || migration.progress.phase == Phase::Migrating)
+                    && !(retries_first && migration.retry.is_some())
+            };
             if let Some(job) = migration.jobs.all().first().filter(is_due).cloned() {
                 self.work_on(&mut stage, job, limit)?;
             } else if let Some(from) = migration.retry.take() {

@@ -99,6 +99,8 @@ pub struct Rules {
     pub returns_to_owner: bool,
     /// A long-lived transaction also weighs the outcome that the state keeps for it.
     pub weighs_outcomes: bool,
+    /// After a repair, the sweep retries parked items before it works on large accounts. Nothing is staged until then.
+    pub retries_first: bool,
 }
 
 impl Rules {
@@ -158,6 +160,7 @@ const PROTOCOL_1: Rules = Rules {
     fits_later_steps: false,
     returns_to_owner: false,
     weighs_outcomes: false,
+    retries_first: false,
 };
 
 /// Released with 0.5.0.
@@ -224,11 +227,12 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "2cd3448fb902734d9320db6e6d56f1440f589165afb13bf361929dc01a90080e",
+    fingerprint: "2563e55f4c9cea8883bdd31a952e5153bb2c1b5f0da97bdbd7b8a4622ca64ae3",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
     weighs_outcomes: true,
+    retries_first: true,
     ..PROTOCOL_4
 };
 

@@ -305,8 +305,7 @@ fn a_repair_that_comes_during_a_job_gets_the_account_when_the_first_converter_fa
 
 /// Nothing is staged until the parked accounts have been retried.
 #[test]
-#[should_panic(expected = "known issue: retry-behind-jobs")]
-fn known_issue_a_demanded_account_does_not_keep_staging_off_after_a_repair() {
+fn a_demanded_account_does_not_keep_staging_off_after_a_repair() {
     let sound = ("sound".to_owned(), 1, vec![1; 1000]);
     let mut chain = before(FAULTY[0].0, &[with_bad_accounts(), vec![sound]].concat());
     chain.block(0, &[transfer("a1", "large", 5)]);
@@ -317,7 +316,8 @@ fn known_issue_a_demanded_account_does_not_keep_staging_off_after_a_repair() {
     chain.prepare(REPAIR);
     chain.block(3, &[]);
     let retry = &chain.state.system().open_migration().unwrap().retry;
-    assert!(retry.is_none(), "known issue: retry-behind-jobs");
+    assert!(retry.is_none());
+    finishes_as_offline(&mut chain);
 }
 
 #[test]
