@@ -626,7 +626,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expired just after it |
 | [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
 | [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
-| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waited for half of its life |
+| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waited for half of its life (fixed in part) |
 | [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that was accepted with one or two blocks left expired |
 | [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (open) |
 | [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarts in a flood takes it for the usual volume (open) |

@@ -18,3 +18,4 @@
 | `cases/staging.txt` | One recorded output has 71 steps at least, not 70 | No `expect` changed |
 | Four tests of waits for staging | Three share their scenarios with known issues that count the wait. The one after damage counts it itself | The workloads and the earlier assertions are the same |
 | `a_demanded_account_does_not_keep_staging_off_after_a_repair` | It was a known issue | It also demands the offline result |
+| `modest_members_cannot_starve_what_was_accepted_before`, `under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused` | They demand exact numbers of accepted calls again | Stricter |

@@ -17,7 +17,7 @@ It must then convert those steps, in the block or while the block waits. No mess
 | Keep the index on disk | Covers a restart, and no damage. A stretch refers to an earlier version of the ledger, whose files a commit may have removed, and its corrections are in memory. Both would have to be stored with every commit, in a format that roots depend on. Not built |
 | Stage before the node starts to run blocks | Only moves the same wait out of the figure |
 
-**Tests.** `known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget`, and three more that count the wait: after a state sync, a cut and a long absence. The test of a damaged file counts it again too, and passes, since no block waits in it.
+**Tests.** `known_issue_a_validator_that_restarts_after_its_report_keeps_its_budget`, and three more that count the wait: after a state sync, a cut and a long absence. One on the pace's model has the first block after a catch-up. The test of a damaged file counts it again too, and passes, since no block waits in it.
 
 ## Since blocks are sized for those who are present
 

@@ -1,4 +1,4 @@
-# In an overload, an accepted payment waited for half of its life
+# In an overload, an accepted payment waited for half of its life (fixed in part)
 
 **Found by** a model, testing 0.7.0 from outside. On 24 validators, 293 of 830 payments that got 202 waited for over five blocks, and some for 26.
 
@@ -8,6 +8,9 @@ A late accepted call was also forwarded by its arrival, so a resent one could be
 **Fix.** In a backlog, a node promises only a quarter of its part of two blocks. It backdates a promised call that is about to be late, so that leaders give it the first places. Late accepted calls are forwarded by their expiry.
 In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
 
+**What remains.** The script still fails. In one run of 24 validators on seven cores, 89 of 703 accepted payments waited for over five blocks, where it allows 5%. The longest wait was 15 blocks, and none expired.
+By reading, a leader gives each node's backdated calls only a seventh of its part of a block, and a member's earlier calls share those places. `known_issue_in_a_long_overload_every_accepted_call_runs_within_five_blocks` shows the tail.
+
 **Tried.** Reserves of a half and a third let queued payments expire after an outage.
 
 **Cost.** In a backlog more calls get `queued`. They keep their places.
@@ -16,4 +19,4 @@ In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
 
 **Two seeds held it back,** and neither failed in the pool. One had [a last block without its seal](../restarts/last-block-without-its-seal.md).
 In seed 3 of `everything`, a validator took a recovery after block 33, was given a snapshot of block 34 from before that recovery, and took another with the same number. Consensus names its storage by that number, and panicked on the first one's blocks.
-The simulated operators copy files past the checks of `snapshot restore`, and nobody has tried this with the real command.
+By reading, that is a flaw of the simulated operators, and it remains: they replace a home's handovers too, which `snapshot restore` keeps.

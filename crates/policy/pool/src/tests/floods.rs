@@ -281,6 +281,7 @@ fn a_flood_of_either_size_leaves_half_of_a_block_to_the_other() {
 fn modest_members_cannot_starve_what_was_accepted_before() {
     let (mut queue, mut numbers) = (queue(), 1000..);
     queue.fill(0, 0..100);
+    assert_eq!(queue.confirmed.len(), 18);
     for _ in 0..10 {
         numbers.by_ref().take(60).for_each(|number| _ = queue.pay(1 + (number % 250) as u8, number));
         queue.take(20);

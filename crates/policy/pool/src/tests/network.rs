@@ -298,3 +298,10 @@ fn in_a_long_overload_accepted_calls_run_soon() {
         assert!(most <= 5 && all <= 15, "on {validators} nodes, 95% took up to {most} blocks, and all {all}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: accepted-wait-half-their-life")]
+fn known_issue_in_a_long_overload_every_accepted_call_runs_within_five_blocks() {
+    let longest = waits_of_the_accepted(24).pop().unwrap();
+    assert!(longest <= 5, "known issue: accepted-wait-half-their-life: {longest} blocks");
+}

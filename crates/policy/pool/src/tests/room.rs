@@ -152,7 +152,7 @@ fn under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused() {
         queue.take(CAPACITY / 4);
     }
     let offer = |left: &Height| queue.insert(admitted(*left as u8, 5000 + left, queue.height() + left));
-    assert!((1..=10).rev().filter(offer).count() >= 3);
+    assert_eq!(Vec::from_iter((1..=10).rev().filter(offer)), [10, 9, 8, 7, 6, 5]);
     [1, 1, 1, 1, CAPACITY / 4].into_iter().for_each(|count| drop(queue.take(count)));
 }
 

@@ -306,6 +306,17 @@ fn a_stall_that_other_migrations_absorb_fits_the_budget_while_an_index_is_built(
     check(&stalled(8000));
 }
 
+/// It has nothing staged for the first block after those that it missed.
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_validator_that_has_just_caught_up_keeps_its_budget() {
+    let before = "machines 4x100 \n set all step_ms=30 adopt_us=1500 admission_us=20 \n warm 4 18000
+        set 3 away \n warm 8 18000 \n expect percent=..75";
+    check(before);
+    let played = play(&format!("{before} \n set 3 honest \n warm 17 18000 \n expect percent=..75"));
+    assert!(!played.contains("BROKEN"), "known issue: lost-staging: {played}");
+}
+
 #[test]
 #[should_panic(expected = "known issue: pace-under-churn")]
 fn known_issue_every_block_keeps_half_the_pace_after_a_short_restart() {
