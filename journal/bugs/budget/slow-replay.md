@@ -11,3 +11,10 @@ Nothing waits for a replayed block, and the validator neither votes nor answers 
 
 **On 60 machines it also hit ordinary validators in ordinary blocks.** [A region that was cut off for 45 s](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns) ran its first missed calls 2.5 times slower than before, and exceeded the budget 38 times, with up to 7,470 ms.
 Nobody has found why they were slow. The test models a validator that is always slow, and would not notice a fix of that.
+
+## Downloads in turn (fixed in part)
+
+A model's profile (`replay-overruns-after-absence`) showed that a returning node decrypts and decodes later blocks while it replays one. It now downloads large blocks in turn with their replay. That has no test of its own.
+
+The script still fails. In one run on a busy machine, the first four missed blocks took 0.7 to 1.0 times the others' time, where 0.7.0 took 1.3 to 2.0. But the eighth took 2.6 times as long, and 2,054 ms of 2,000. That block was not profiled.
+An earlier comparison, of three runs on an idle machine, showed no difference beyond noise.

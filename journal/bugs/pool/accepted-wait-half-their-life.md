@@ -8,7 +8,7 @@ A late accepted call was also forwarded by its arrival, so a resent one could be
 **Fix.** In a backlog, a node promises only a quarter of its part of two blocks. It backdates a promised call that is about to be late, so that leaders give it the first places. Late accepted calls are forwarded by their expiry.
 In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
 
-**What remains.** The script still fails. In one run of 24 validators on seven cores, 89 of 703 accepted payments waited for over five blocks, where it allows 5%. The longest wait was 15 blocks, and none expired.
+**What remains.** The script still fails. In one run of 24 validators on seven busy cores, where blocks fell to 500 calls, 89 of 703 accepted payments waited for over five blocks, where it allows 5%. The longest wait was 15 blocks, and none expired.
 By reading, a leader gives each node's backdated calls only a seventh of its part of a block, and a member's earlier calls share those places. `known_issue_in_a_long_overload_every_accepted_call_runs_within_five_blocks` shows the tail.
 
 **Tried.** Reserves of a half and a third let queued payments expire after an outage.
