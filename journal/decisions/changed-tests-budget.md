@@ -19,3 +19,4 @@
 | Four tests of waits for staging | Three share their scenarios with known issues that count the wait. The one after damage counts it itself | The workloads and the earlier assertions are the same |
 | `a_demanded_account_does_not_keep_staging_off_after_a_repair` | It was a known issue | It also demands the offline result |
 | `modest_members_cannot_starve_what_was_accepted_before`, `under_a_backlog_what_could_not_outlive_a_few_lean_blocks_is_refused` | They demand exact numbers of accepted calls again | Stricter |
+| The simulator's `pace` checker | Block H may take no step. The rule's author agreed | Looser than the rule added in this release, and stricter than 0.7.0. In seed 3 of `block-times`, with 500 ms blocks and 120 ms delays, the offers for H were due before staging could start |

@@ -38,7 +38,13 @@ pub fn check(record: &Record) -> Result<()> {
     };
     let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
     for (entry, (header, times)) in record.chain.iter().zip(&paced) {
-        let has_cause = may_be_slowed || entry.is_disturbed || times.is_none_or(|(.., failed)| failed > 0);
+        // Staging starts once the block before H is committed, and the offers for H may have left by then.
+        let is_enactment =
+            entry.state.system().migration.as_ref().is_some_and(|it| it.enacted_at == header.height);
+        let has_cause = is_enactment
+            || may_be_slowed
+            || entry.is_disturbed
+            || times.is_none_or(|(.., failed)| failed > 0);
         ensure!(header.sweep_steps > 0 || has_cause, "block {} took no step, for no cause", header.height);
     }
     for window in paced.windows(WINDOW_BLOCKS) {
