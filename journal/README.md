@@ -373,7 +373,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k82-own-account-by-alias.md](bugs/clients/k82-own-account-by-alias.md) | A member got 403 for its own account by its new number (K82) |
 | [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
 | [return-leaves-mirror-without-payments.md](bugs/clients/return-leaves-mirror-without-payments.md) | After a return, a member's mirror lacked a final payment |
-| [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy (open) |
+| [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy |
 | [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K55, K58; open) |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |

@@ -12,6 +12,7 @@ mod answers;
 mod chain;
 mod cutoffs;
 mod growth;
+mod numbering;
 mod period;
 mod runs;
 mod soundness;
@@ -19,6 +20,7 @@ mod store;
 
 pub use answers::Reader;
 pub use chain::{Chain, Listed, NodeChain};
+pub use numbering::Numbering;
 pub use period::{Bookmark, Moment};
 pub use store::Index;
 

@@ -50,14 +50,17 @@ pub struct Bookmark {
     pub(crate) from: Height,
     pub(crate) to: Height,
     pub(crate) next: Place,
+    /// Whether the index counts only one member's conversions. An `m` then comes first.
+    pub(crate) is_members: bool,
     /// The hash of block `to`.
     hash: Hash,
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { from, to, next: Place(height, index), hash } = self;
-        write!(f, "{from}.{to}.{height}.{index}-{hash}")
+        let Self { from, to, next: Place(height, index), is_members, hash } = self;
+        let mark = if *is_members { "m" } else { "" };
+        write!(f, "{mark}{from}.{to}.{height}.{index}-{hash}")
     }
 }
 
@@ -66,11 +69,12 @@ impl FromStr for Bookmark {
 
     fn from_str(text: &str) -> std::result::Result<Self, Problem> {
         let parse = || {
-            let (numbers, hash) = text.split_once('-')?;
+            let is_members = text.starts_with('m');
+            let (numbers, hash) = text[usize::from(is_members)..].split_once('-')?;
             let numbers: Vec<u64> = numbers.split('.').map(|it| it.parse().ok()).collect::<Option<_>>()?;
             let [from @ (1..), to, height, index] = numbers[..] else { return None };
             let (next, hash) = (Place(height, index.try_into().ok()?), hash.parse().ok()?);
-            (from..=to).contains(&height).then_some(Self { from, to, next, hash })
+            (from..=to).contains(&height).then_some(Self { from, to, next, is_members, hash })
         };
         parse().ok_or_else(|| Problem::new(Cause::Malformed, "`after` must be the `next` of a page"))
     }
@@ -120,7 +124,7 @@ impl Index {
         if is_reversed || from > to + 1 {
             return refuse(Cause::Malformed, "the period ends before it begins");
         }
-        Ok(Bookmark { from, to, next: Place(from, 0), hash: hash_at(to)? })
+        Ok(Bookmark { from, to, next: Place(from, 0), is_members: false, hash: hash_at(to)? })
     }
 
     /// The last block up to the end of a moment, which by default is the latest block.

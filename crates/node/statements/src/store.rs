@@ -44,6 +44,8 @@ pub struct Index {
     pub(crate) cutoffs: Arc<Mutex<()>>,
     /// Earlier indexes, of which some part cannot be read.
     pub(crate) retired: Arc<[Self]>,
+    /// Those of the upgrades that members have asked about, by the hashes of their blocks.
+    pub(crate) conversions: Arc<Mutex<BTreeMap<Hash, crate::numbering::Conversions>>>,
 }
 
 impl Index {
@@ -68,6 +70,7 @@ impl Index {
             dead_ends: Arc::default(),
             cutoffs: Arc::default(),
             retired: Arc::default(),
+            conversions: Arc::default(),
         })
     }
 

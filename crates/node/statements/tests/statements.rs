@@ -191,17 +191,25 @@ fn money_that_a_conversion_takes_is_dated_at_the_upgrade_wherever_the_sweep_is()
 }
 
 #[test]
-#[should_panic(expected = "known issue: the index counts hidden conversions")]
-fn known_issue_a_statements_index_counts_no_conversion_that_its_reader_cannot_see() {
+fn a_statements_index_counts_no_conversion_that_its_reader_cannot_see() {
     let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
     opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
     ledger.prepare_code(Tally { gives: true, ..Tally::new(2, &[DUST]) }.code(), Mode::Final);
-    ledger.block(0, &[]);
+    ledger.block(0, &vec![json!({"pay": {"account": "a47", "to": "a48", "amount": 3}}); 2]);
     let (chain, upgrade) = (whole(&ledger), ledger.state.height());
     catch_up(&index, &chain);
-    let asked = StatementRequest { account: "a47".into(), ..request(upgrade, upgrade) };
-    let own = index.statement(&chain, &asked, &mut |call| Ok(call.call.contains("\"a47\""))).unwrap();
-    assert_eq!(own.page.calls[0].index, 0, "known issue: the index counts hidden conversions");
+    let numbering =
+        stepwise_statements::Numbering { index: &index, chain: &chain, member: Some(member().public()) };
+    let mut asked = StatementRequest { account: "a47".into(), limit: Some(1), ..request(upgrade, upgrade) };
+    for (expected, following) in [(0, Some(true)), (1, None)] {
+        let own = index.statement(&chain, &asked, &mut |call| Ok(call.signer.is_some())).unwrap();
+        let page = numbering.shown(own.page).unwrap();
+        assert_eq!(
+            (page.calls[0].index, page.next.as_ref().map(|it| it.contains(".1-"))),
+            (expected, following)
+        );
+        asked.after = numbering.stored(page.next).unwrap();
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use std::sync::Arc;
-use stepwise_statements::{Error, Index, NodeChain, Reader};
+use stepwise_statements::{Error, Index, NodeChain, Numbering, Reader};
 use stepwise_types::api::{
     BalanceRequest, Balances, Cause, PaymentsRequest, PeriodCalls, Statement, StatementRequest,
 };
@@ -31,7 +31,10 @@ pub async fn statement(
 ) -> Result<Json<Statement>, Refusal> {
     app.reach(request.min_height).await?;
     ask(app, viewer, Some(request.clone()), move |index, chain, reader| {
-        index.statement(chain, &request, reader)
+        let numbering = Numbering { index, chain, member: viewer.member() };
+        let request = StatementRequest { after: numbering.stored(request.after)?, ..request };
+        let statement = index.statement(chain, &request, reader)?;
+        Ok(Statement { page: numbering.shown(statement.page)?, ..statement })
     })
     .await
 }
@@ -68,7 +71,9 @@ pub async fn payments(
 ) -> Result<Json<PeriodCalls>, Refusal> {
     app.reach(request.min_height).await?;
     ask(app, viewer, None, move |index, chain, reader| {
-        Ok(PeriodCalls { member: viewer.member(), ..index.payments(chain, &request, reader)? })
+        let numbering = Numbering { index, chain, member: viewer.member() };
+        let request = PaymentsRequest { after: numbering.stored(request.after)?, ..request };
+        numbering.shown(PeriodCalls { member: viewer.member(), ..index.payments(chain, &request, reader)? })
     })
     .await
 }
