@@ -20,9 +20,12 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The least time between two rounds, so that no client can have this node flood its peers.
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// When the latest round of questions began, and what it found. All requests that came before it share it.
+/// The tip, unless too few peers answered.
+type Found = Option<Height>;
+
+/// When the latest round of questions began, and what it found if it has ended. All requests that came before it share it.
 #[derive(Default)]
-pub struct LastRound(Mutex<Option<(Instant, Option<Height>)>>);
+pub struct LastRound(Mutex<Option<(Instant, Option<Found>)>>);
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -50,12 +53,13 @@ pub async fn tip(
 pub async fn confirmed_tip(app: &App, hops: u8) -> Result<Height, Problem> {
     let came = Instant::now();
     let mut last = app.tip.0.lock().await;
-    if last.is_none_or(|(began, _)| began < came) {
+    // A round is dropped if its client hangs up.
+    if last.is_none_or(|(began, found)| began < came || found.is_none()) {
         sleep_until(last.map_or(came, |(began, _)| began + PAUSE)).await;
         let (_, found) = last.insert((Instant::now(), None));
-        *found = timeout(PATIENCE, app.node.ask_tip(hops)).await.ok().flatten();
+        *found = Some(timeout(PATIENCE, app.node.ask_tip(hops)).await.ok().flatten());
     }
-    let height = last.and_then(|(_, found)| found);
+    let height = last.and_then(|(_, found)| found?);
     let unconfirmed =
         || Problem::new(Cause::NotYet, "it may be behind, since no quorum has told it how far the chain is");
     height.ok_or_else(unconfirmed)
