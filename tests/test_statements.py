@@ -172,6 +172,7 @@ def test_a_members_mirror_follows_only_its_accounts_and_can_be_rewound(net):
 
     assert mirror(net, database, "rewind", 10**9).returncode == 1
     assert mirror(net, database, "rewind", net.paid["height"]).returncode == 0
+    assert rows(database, "SELECT next FROM stepwise.progress") == [(f"{net.paid['height'] + 1}.0",)]
     assert rows(database, "SELECT amount FROM stepwise.balances WHERE account = 'payee'") == [(107,)]
     assert (net.captured["id"],) in rows(database, "SELECT id FROM stepwise.reverted_calls")
     assert mirrored(net, database) == balances

@@ -12,3 +12,4 @@
 | `test_a_validator_catches_up_after_a_short_pause_before_it_answers` | It is no longer expected to fail, and each pause lasts half a second at least | Its five blocks took longer than that, unless the validator lagged before its pause |
 | `test_a_long_search_does_not_point_at_anothers_payment`, `a_member_reads_its_own_account_by_its_new_number` | They are no longer expected to fail | The second asserts more |
 | `test_known_issue_one_liar_cannot_replace_the_checkpoint` | Its case of a lower checkpoint passes, and has moved to `test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so` | That demands the very checkpoint that the client had |
+| `test_a_members_mirror_follows_only_its_accounts_and_can_be_rewound` | One more assertion | None was removed |

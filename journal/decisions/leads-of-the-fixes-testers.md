@@ -11,4 +11,8 @@ Models that wrote none of the code read these out of the fixes. None is reproduc
 
 The tester of the API's shares, leaves, old homes and archives made only one run, so those fixes count as untried.
 
+A mirror that was opened on a block which is later lost may log `other-history` and wait for ever. That was not tried.
+
+Two were closed without being reproduced. `rewind` left a bare height as the cursor, which a second loss would have passed. A client that hung up during `/v1/tip` failed the requests that shared its round.
+
 Two more were tried. The index of statements [did let blocks go](../bugs/clients/restarted-index-lets-blocks-go.md). `tx send --life` refuses an ordinary payment's `--nonce` and `--expires`, as `test_a_repeat_of_an_ordinary_payment_takes_no_life` shows.

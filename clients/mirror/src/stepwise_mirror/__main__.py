@@ -8,6 +8,7 @@ import os
 import sys
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import BinaryIO
 
 import psycopg
@@ -133,7 +134,7 @@ def next_page(client: Client, now: database.Progress, harmless: range) -> FeedPa
 def rewind(options: argparse.Namespace) -> None:
     """Takes back the blocks that a recovery gave up."""
     with connect(options) as connection, connection.transaction():
-        # A rewind drops the cursor's marks, so this is the nodes' last chance to say which blocks are lost.
+        # A rewind replaces the cursor, so this is the nodes' last chance to say which blocks are lost.
         now = database.progress(connection)
         client = nodes(options, now.chain_id)
         try:
@@ -143,7 +144,11 @@ def rewind(options: argparse.Namespace) -> None:
                 raise
             if options.height > kept:
                 raise database.Unfit(f"the last block that the recovery kept is {kept}; give that") from None
-        database.rewind(connection, options.height)
+        # An empty page marks the cursor with its branch, so that a later loss is noticed. Nodes of 0.7.0 give none.
+        cursor = str(options.height + 1)
+        with suppress(Refused):
+            cursor = client.feed(cursor, owner=now.owner, until=options.height).next
+        database.rewind(connection, options.height, cursor)
     log.info("the calls after block %d are now in stepwise.reverted_calls", options.height)
 
 

@@ -122,8 +122,8 @@ def apply(database: Connection, start: str, page: FeedPage) -> None:
             _add_postings(database, page.calls)
 
 
-def rewind(database: Connection, kept: int) -> None:
-    """Takes back every block after `kept`."""
+def rewind(database: Connection, kept: int, cursor: str) -> None:
+    """Takes back every block after `kept`, which `cursor` follows."""
     with database.transaction():
         now = progress(database)
         if not now.opening_height <= kept <= now.complete_height:
@@ -131,7 +131,7 @@ def rewind(database: Connection, kept: int) -> None:
                 f"the mirror can go back to a block from {now.opening_height} to {now.complete_height}"
             )
         database.execute(TAKE_BACK, {"kept": kept})
-        database.execute(ADVANCE, (kept, str(kept + 1), now.next))
+        database.execute(ADVANCE, (kept, cursor, now.next))
 
 
 def _add_calls(database: Connection, calls: list[FeedCall]) -> None:
