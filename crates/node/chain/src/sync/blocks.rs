@@ -58,6 +58,20 @@ impl Peers {
         Ok(tip)
     }
 
+    /// The height of the last block that each peer says that it has run, as they answer. It is 0 for one of 0.7.0.
+    pub fn heights_run(&self) -> impl futures::Stream<Item = Height> {
+        let asked = stream::FuturesUnordered::from_iter(
+            self.everyone().into_iter().map(|peer| self.ask(peer, Request::Ran)),
+        );
+        asked.filter_map(|answer| {
+            std::future::ready(match answer {
+                Ok(Response::Ran(height)) => Some(height),
+                Ok(Response::Unavailable) => Some(0),
+                _ => None,
+            })
+        })
+    }
+
     /// Asks every peer for its latest sealed block, so that blocks are sought up to the highest. The first to answer
     /// [`Peers::tip`] may have its own tip from the asker.
     pub async fn survey(&self) -> Result<()> {

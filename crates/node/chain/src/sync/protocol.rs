@@ -136,6 +136,8 @@ pub enum Request {
     LeavesWith,
     /// The lowest height above this one at which the peer may hold a whole block. A peer of 0.7.0 refuses it.
     NextHeld(Height),
+    /// The height of the last block that the peer has run, final or not. A peer of 0.7.0 refuses it.
+    Ran,
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -180,6 +182,8 @@ pub enum Response {
     Reach(Vec<u8>),
     /// Answers [`Request::NextHeld`].
     NextHeld(Height),
+    /// Answers [`Request::Ran`].
+    Ran(Height),
 }
 
 impl Request {

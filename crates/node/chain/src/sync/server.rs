@@ -47,6 +47,7 @@ impl Server {
             Request::Genesis | Request::Handovers { .. } => unreachable!("these need no state"),
             // A node answers these by itself.
             Request::Proposal(..)
+            | Request::Ran
             | Request::Stays
             | Request::StaysAmong(_)
             | Request::Leaving

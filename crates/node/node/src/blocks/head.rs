@@ -42,6 +42,11 @@ impl Heads {
         self.head.borrow().clone()
     }
 
+    /// No block that this process has voted to finalize is higher.
+    pub fn height(&self) -> Height {
+        self.head.borrow().as_ref().map_or(0, |head| head.state.height()).max(self.life.height())
+    }
+
     /// The terms by which consensus waits for the next block. Around a change it goes by the longer block time, since
     /// this node may not have run the block before, and a view that ends too early costs a block.
     pub fn patient_params(&self, env: &Env) -> Params {

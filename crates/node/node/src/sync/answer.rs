@@ -1,7 +1,7 @@
 //! Answers other nodes, whether or not this one serves clients.
 
 use crate::{
-    blocks::Jobs,
+    blocks::{Heads, Jobs},
     chain::Chain,
     env::Env,
     life::{Life, Status},
@@ -18,6 +18,7 @@ pub struct Answerer {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
+    heads: Arc<Heads>,
     jobs: Arc<Jobs>,
     files: Arc<RecoveryFiles>,
     seals: Arc<Seals>,
@@ -27,19 +28,25 @@ pub struct Answerer {
 }
 
 impl Answerer {
+    #[expect(clippy::too_many_arguments, reason = "it answers for all these parts")]
     pub fn new(
         env: Arc<Env>,
         chain: Arc<Chain>,
         life: Arc<Life>,
+        heads: Arc<Heads>,
         jobs: Arc<Jobs>,
         files: Arc<RecoveryFiles>,
         seals: Arc<Seals>,
         leave: Arc<Leave>,
     ) -> Self {
-        Self { env, chain, life, jobs, files, seals, leave, salvaged: Mutex::default() }
+        Self { env, chain, life, heads, jobs, files, seals, leave, salvaged: Mutex::default() }
     }
 
     pub async fn answer(self: &Arc<Self>, request: Request) -> Response {
+        // A refusal of this would count as the answer of an older release.
+        if let Request::Ran = request {
+            return Response::Ran(self.heads.height());
+        }
         if may_mislead(&self.life.status()) {
             return Response::Unavailable;
         }

@@ -1,6 +1,7 @@
 //! Finds out how far the chain is.
 
 use crate::{
+    blocks::Heads,
     chain::{Chain, handed_over},
     env::Env,
     life::{Event, Life},
@@ -26,6 +27,7 @@ pub struct Tips {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
+    heads: Arc<Heads>,
     losses: Arc<Losses>,
     /// The peers, for as long as it watches them. A run that has ended must not keep its upstream nodes.
     peers: Mutex<Weak<Peers>>,
@@ -34,8 +36,14 @@ pub struct Tips {
 }
 
 impl Tips {
-    pub fn new(env: Arc<Env>, chain: Arc<Chain>, life: Arc<Life>, losses: Arc<Losses>) -> Self {
-        Self { env, chain, life, losses, peers: Mutex::default(), upstream: Mutex::default() }
+    pub fn new(
+        env: Arc<Env>,
+        chain: Arc<Chain>,
+        life: Arc<Life>,
+        heads: Arc<Heads>,
+        losses: Arc<Losses>,
+    ) -> Self {
+        Self { env, chain, life, heads, losses, peers: Mutex::default(), upstream: Mutex::default() }
     }
 
     /// Takes a follower's upstream nodes.
@@ -47,13 +55,26 @@ impl Tips {
     pub async fn ask_now(self: &Arc<Self>, hops: u8) -> Option<Height> {
         if self.env.identity.is_some() {
             let peers = self.peers.lock().upgrade()?;
-            return self.ask(&peers).await.ok();
+            let tip = self.ask(&peers).await.ok()?;
+            return self.has_settled(&peers).await.then(|| tip.max(self.life.height()));
         }
         // An upstream node that is cut off still serves for a while, so its own tip will not do.
         let (hops, upstream) =
             (hops.checked_sub(1)?, Vec::from_iter(self.upstream.lock().iter().filter_map(Weak::upgrade)));
         let answers = FuturesUnordered::from_iter(upstream.iter().map(|node| node.ask_tip(hops)));
         answers.filter_map(ready).next().await
+    }
+
+    /// Waits until this node has applied every block that it and the rest of a quorum have run. Any of those may be final
+    /// elsewhere already. A peer that names too high a block is only not counted.
+    async fn has_settled(&self, peers: &Peers) -> bool {
+        let enough = quorum(peers.epochs().latest().committee.members().len()) - 1;
+        let reach = |height| {
+            let mut heights = self.life.heights();
+            async move { drop(heights.wait_for(|own| *own >= height).await) }
+        };
+        let others = peers.heights_run().map(reach).buffer_unordered(usize::MAX).take(enough).count();
+        futures::join!(reach(self.heads.height()), others).1 == enough
     }
 
     /// The highest sealed height that enough peers show now, and the time at which they were asked. It starts no

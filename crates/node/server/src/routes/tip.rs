@@ -38,7 +38,7 @@ pub struct Reach {
 
 /// Have the node ask a quorum of validators how far the chain is
 ///
-/// A read with this `min_height` shows every block that they had applied before this request.
+/// A read with this `min_height` shows every block that was final before this request.
 #[utoipa::path(post, path = "/v1/tip", params(Reach),
     responses((status = 200, description = "Their highest block", body = ConfirmedTip)))]
 pub async fn tip(

@@ -382,8 +382,7 @@ fn a_read_that_meets_a_bug_is_refused_and_only_damage_halts() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a confirmed tip misses a block")]
-fn known_issue_a_confirmed_tip_has_a_block_that_only_one_validator_has_applied() {
+fn a_confirmed_tip_has_a_block_that_only_one_validator_has_applied() {
     simulate(1, async |cluster| {
         cluster.reach(3, ALL).await;
         (1..4).for_each(|index| cluster.sites[index].machine.slow_down_disk("-seals", 4 * BLOCK_TIME));
@@ -394,6 +393,6 @@ fn known_issue_a_confirmed_tip_has_a_block_that_only_one_validator_has_applied()
         cluster.split(&[&[0], &[1, 2, 3]]);
         let node = cluster.sites[1].endpoint.request(|node| async move { node.ask_tip(0).await });
         let tip = node.await.flatten().expect("a quorum answers");
-        assert!(tip >= shown, "known issue: a confirmed tip misses a block: {tip} is before {shown}");
+        assert!(tip >= shown, "a confirmed tip misses a block: {tip} is before {shown}");
     });
 }
