@@ -20,6 +20,7 @@ pub enum Call {
     PlaceHold { account: String, hold: u64, amount: u64, memo: String },
     PlaceExpiring { account: String, hold: u64, amount: u64, expires_ms: u64 },
     ReleaseHold { account: String, hold: u64 },
+    Merge { account: String, into: String },
 }
 
 /// What a client reads.
@@ -49,12 +50,19 @@ pub struct Account {
     pub dormant_ms: u64,
     /// The charges that have left its balance, until the treasury collects them.
     pub owed: u64,
+    /// Its second name, if it is older than layout 5.
+    pub number: Option<String>,
+    pub merged_into: Option<String>,
+    /// Whether a merge has yet to look at the holds from `moves_from` on.
+    pub is_moving: bool,
+    pub moves_from: u64,
 }
 
 impl Call {
     pub(crate) fn text(&self) -> String {
         match self {
             Self::Open { account } => json!({"open": {"account": account}}),
+            Self::Merge { account, into } => json!({"merge": {"account": account, "into": into}}),
             Self::Transfer { from, to, amount } => {
                 json!({"transfer": {"from": from, "to": to, "amount": amount}})
             }
@@ -127,27 +135,35 @@ impl Account {
         self.expiries.remove(&hold);
         Some(())
     }
-
-    fn page(&self, id: &str, after: u64) -> Value {
-        let later: Vec<u64> = self.holds.range(after + 1..).take(PAGE + 1).map(|(hold, _)| *hold).collect();
-        let rows: Vec<_> = later.iter().take(PAGE).map(|&hold| self.hold_row(id, hold)).collect();
-        json!({"holds": rows, "next": (later.len() > PAGE).then(|| later[PAGE - 1].to_string())})
-    }
 }
 
 impl Books {
-    /// The right answer.
-    pub(crate) fn answer(&self, question: &Question) -> Value {
-        let answer = match question {
-            Question::Account { account } => self.0.get(account).map(|found| found.row(account)),
-            Question::Hold { account, hold } => {
-                self.0.get(account).and_then(|found| found.hold_row(account, *hold))
+    /// The right answer, or nothing if the question must be refused.
+    pub(crate) fn answer(&self, question: &Question) -> Option<Value> {
+        let id = &self.id_of(question.account())?;
+        let answer = match *question {
+            Question::Account { .. } => self.holder(id, None).map(|(id, found)| found.row(id)),
+            Question::Hold { hold, .. } => {
+                self.holder(id, Some(hold)).and_then(|(id, found)| found.hold_row(id, hold))
             }
-            Question::Holds { account, after } => {
-                self.0.get(account).map(|found| found.page(account, *after))
-            }
+            Question::Holds { after, .. } => self.0.contains_key(id).then(|| self.page(id, after)),
         };
-        answer.unwrap_or_default()
+        Some(answer.unwrap_or_default())
+    }
+
+    /// Holds that share an id, as they may after a merge, stay on one page.
+    fn page(&self, id: &str, after: u64) -> Value {
+        let mut later = Vec::from_iter(self.path(id).flat_map(|(id, account)| {
+            account
+                .holds
+                .range(after + 1..)
+                .take(PAGE + 1)
+                .map(|(hold, _)| (*hold, account.hold_row(id, *hold)))
+        }));
+        later.sort_by_key(|(hold, _)| *hold);
+        let last = later.get(PAGE - 1).map_or(u64::MAX, |(hold, _)| *hold);
+        let rows = Vec::from_iter(later.iter().filter(|(hold, _)| *hold <= last).map(|(_, row)| row));
+        json!({"holds": rows, "next": (later.len() > rows.len()).then(|| last.to_string())})
     }
 
     /// Runs a call, and says whether `outcome` is the right one.
@@ -155,39 +171,17 @@ impl Books {
         self.run(signer, call).is_some() == (*outcome == Outcome::Succeeded)
     }
 
-    /// The same under layout 5, where a call that succeeds has first charged the accounts that it names.
-    pub(crate) fn confirms_charging(
-        &mut self,
-        signer: &PublicKey,
-        call: &Call,
-        outcome: &Outcome,
-        time_ms: u64,
-    ) -> bool {
-        let named = match call {
-            Call::Open { .. } => vec![],
-            Call::Transfer { from, to, .. } => vec![from, to],
-            Call::PlaceHold { account, .. }
-            | Call::PlaceExpiring { account, .. }
-            | Call::ReleaseHold { account, .. } => vec![account],
-        };
-        let mut uncharged = BTreeMap::new();
-        for id in named {
-            if let Some(account) = self.0.get_mut(id) {
-                uncharged.entry(id.clone()).or_insert_with(|| account.clone());
-                account.assess(time_ms, Some(signer));
-            }
-        }
-        let succeeds = self.run(signer, call).is_some();
-        self.0.extend(uncharged.into_iter().filter(|_| !succeeds));
-        succeeds == (*outcome == Outcome::Succeeded)
-    }
-
     /// Gives nothing, and changes nothing, if the call must fail.
-    fn run(&mut self, signer: &PublicKey, call: &Call) -> Option<()> {
+    pub(crate) fn run(&mut self, signer: &PublicKey, call: &Call) -> Option<()> {
         match call {
             Call::Open { account } => {
                 (!self.0.contains_key(account)).then_some(())?;
                 self.0.insert(account.clone(), Account { owner: *signer, ..Account::default() });
+            }
+            Call::Merge { account, into } => {
+                self.owned(into, signer).filter(|_| account != into)?;
+                let account = self.owned(account, signer)?;
+                (account.merged_into, account.is_moving) = (Some(into.clone()), true);
             }
             Call::Transfer { from, to, amount } => {
                 self.0.get(to)?;

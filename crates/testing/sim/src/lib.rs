@@ -9,6 +9,7 @@ pub mod check;
 mod clock;
 pub mod cluster;
 mod faults;
+mod jobs;
 mod modules;
 mod record;
 mod run;

@@ -46,6 +46,8 @@ enum Family {
     Keys,
     /// Scheduled calls across three upgrades, under ordinary faults
     Schedules,
+    /// The same, with merges and new numbers
+    Jobs,
     /// Returns, a fold, registers, scheduled calls and changes of keys, block time and roster, all in one run
     Features,
 }
@@ -82,6 +84,7 @@ fn main() -> anyhow::Result<ExitCode> {
             Family::Keys => Scenario::keys(seed),
             Family::WayBack => Scenario::way_back(seed),
             Family::Features => Scenario::features(seed),
+            Family::Jobs => Scenario::jobs(seed),
             Family::Schedules => Scenario::schedules(seed),
         };
         Scenario {

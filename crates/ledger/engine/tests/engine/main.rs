@@ -3,6 +3,7 @@
 mod block_times;
 mod blocks;
 mod brakes;
+mod changeover;
 mod containment;
 mod due;
 mod fold;

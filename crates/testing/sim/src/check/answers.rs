@@ -9,7 +9,7 @@ use crate::{
     run::{GIANT, MARKED_HOLD, account_id},
 };
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 use stepwise_types::{Height, Outcome};
 
 /// Generous bounds on what folding a hold weighs: its bytes besides the memo count as so many, each at
@@ -22,6 +22,9 @@ pub fn check(record: &Record) -> Result<()> {
     let first = by_height.len();
     for (height, entry) in (1..).zip(&record.chain).skip(first - 1) {
         let mut books = by_height[height - 1].clone();
+        if entry.layout == 5 && record.chain[height - 2].layout < 5 {
+            books.give_numbers();
+        }
         schedules::run(&mut books, entry)
             .with_context(|| format!("in block {height}, a scheduled call is wrong"))?;
         for (transaction, receipt) in entry.block.body.transactions.iter().zip(&entry.receipts) {
@@ -30,7 +33,7 @@ pub fn check(record: &Record) -> Result<()> {
                 Call::PlaceExpiring { expires_ms, .. } if *expires_ms <= entry.block.header.time_ms => {
                     receipt.outcome != Outcome::Succeeded
                 }
-                _ if entry.layout == 5 => books.confirms_charging(
+                _ if entry.layout == 5 => books.confirms_jobs(
                     &transaction.signer,
                     call,
                     &receipt.outcome,
@@ -66,7 +69,7 @@ fn check_answer(record: &Record, books: &[Books], answer: &Answer) -> Result<()>
             let given = result.as_ref().ok().and_then(|text| serde_json::from_str::<Value>(text).ok());
             let given = given.map(schedules::without_added_fields);
             let right = books[answer.height as usize].answer(question);
-            ensure!(given.as_ref() == Some(&right), "the books say {right}, against {answer:?}");
+            ensure!(given == right, "the books say {}, against {answer:?}", json!(right));
         }
         Said::Parked(question, asked_at) => {
             let is_marked = |books| before.is_some_and(|before| touches_mark(before, books, question));

@@ -39,10 +39,15 @@ pub fn check(record: &Record) -> Result<()> {
             }
             // The checker of keys judges this.
             Said::Rejected(_, Rejection::NotItsKey { .. }, _) => true,
-            // A node that lags may still run v3.
+            // A node that lags may not know a call yet.
             Said::Rejected(_, Rejection::Malformed(_), sent_at) => {
-                matches!(record.calls.get(id), Some(crate::Call::PlaceExpiring { .. }))
-                    && record.chain.iter().take(*sent_at as usize).all(|entry| entry.layout < 4)
+                let is_before =
+                    |layout| record.chain.iter().take(*sent_at as usize).all(|it| it.layout < layout);
+                match record.calls.get(id) {
+                    Some(crate::Call::PlaceExpiring { .. }) => is_before(4),
+                    Some(crate::Call::Merge { .. }) => is_before(5),
+                    _ => false,
+                }
             }
             _ => false,
         };

@@ -60,7 +60,7 @@ pub fn check(record: &Record) -> Result<()> {
         let Some(models) = models.get(..=answer.height as usize) else { continue };
         match &answer.said {
             Said::Read(question, result) => {
-                let right = models[models.len() - 1].books.answer(question);
+                let right = models[models.len() - 1].books.answer(question).unwrap_or_default();
                 ensure!(is_answer(result.as_ref().ok(), &right), "the books say {right}, against {answer:?}");
             }
             Said::Parked(question, asked_at) => {
@@ -168,7 +168,7 @@ impl Model {
                 Err(QueryError::Parked(_)) => self.unconverted.contains(&item),
                 _ => {
                     !self.unconverted.contains(&item)
-                        && is_answer(answer.as_ref().ok(), &self.books.answer(&question))
+                        && is_answer(answer.as_ref().ok(), &self.books.answer(&question).unwrap_or_default())
                 }
             };
             ensure!(is_right, "{question:?} gets {answer:?}");

@@ -23,14 +23,19 @@ pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
         let (text, outcome) = posted.unsigned.context("it has no text")?;
         let (due, has_treasury) =
             (&serde_json::from_str::<Value>(&text)?["due"], books.0.contains_key(TREASURY));
-        let account =
-            due["account"].as_str().and_then(|id| books.0.get_mut(id)).context("no such account")?;
+        let (id, time_ms) = (due["account"].as_str().unwrap_or_default(), entry.block.header.time_ms);
+        let account = books.0.get_mut(id).context("no such account")?;
+        if due["schedule"] == "merges" {
+            account.assess(time_ms, None);
+            books.move_holds(id, time_ms).with_context(|| format!("{text} is not due"))?;
+            ensure!(outcome == Outcome::Succeeded, "{text} ended as {outcome:?}");
+            continue;
+        }
         let hold = due["entry"].as_str().and_then(|key| u64::from_str_radix(key.get(8..)?, 16).ok());
-        let has_expired =
-            |hold| account.expiries.get(&hold).is_some_and(|time| *time <= entry.block.header.time_ms);
+        let has_expired = |hold| account.expiries.get(&hold).is_some_and(|time| *time <= time_ms);
         let mut charged = account.clone();
         if entry.layout == 5 {
-            charged.assess(entry.block.header.time_ms, None);
+            charged.assess(time_ms, None);
         }
         ensure!(hold.map_or(charged.owed > 0, has_expired), "{text} is not due");
         ensure!(
@@ -44,6 +49,9 @@ pub fn run(books: &mut Books, entry: &Final) -> Result<()> {
             *account = charged;
             let owed = std::mem::take(&mut account.owed);
             books.0.entry(TREASURY.into()).and_modify(|treasury| treasury.owed += owed);
+        }
+        if outcome == Outcome::Succeeded {
+            books.forward(id, time_ms);
         }
     }
     Ok(())
@@ -66,10 +74,12 @@ pub fn check(books: &Books, chain: &[Final]) -> Result<()> {
     if state.system().open_migration().is_some_and(|migration| migration.to == 4) {
         return Ok(());
     }
-    for (id, account) in &books.0 {
-        let row = state.query(&Question::Account { account: id.clone() }.text())?;
+    for name in books.0.keys().filter(|name| books.id_of(name).is_some()) {
+        let row = state.query(&Question::Account { account: name.clone() }.text())?;
+        let (id, account) = books.holder(name, None).context("no such account")?;
         let right = account.row(id);
         ensure!(without_added_fields(row.parse()?) == right, "block {height} leaves {row}, not {right}");
+        ensure!(row.parse::<Value>()?["number"] == json!(account.number), "block {height} misnumbers {row}");
         let owed = (*layout == 5).then(|| account.owed.to_string());
         ensure!(
             row.parse::<Value>()?["owed"] == json!(owed),

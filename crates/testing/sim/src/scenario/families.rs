@@ -107,6 +107,13 @@ impl Scenario {
         }
     }
 
+    /// The same, with merges and new numbers under the last layout.
+    pub fn jobs(seed: u64) -> Self {
+        let mut scenario = Self::schedules(seed);
+        scenario.workloads.push(Workload::Merges);
+        scenario
+    }
+
     /// Every feature in one run: a return, a fold, registers and scheduled calls, while keys, the block time and the
     /// roster change. A third of the seeds add disasters to the ordinary faults.
     pub fn features(seed: u64) -> Self {

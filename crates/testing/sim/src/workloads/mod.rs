@@ -3,6 +3,7 @@
 mod block_times;
 mod broken_upgrade;
 mod keys;
+mod merges;
 mod motions;
 mod overload;
 mod payments;
@@ -44,6 +45,8 @@ pub enum Workload {
     Schedules(Ceiling),
     /// A client that places holds which soon expire, from v4 on.
     ExpiringHolds,
+    /// A client that merges accounts and uses their new numbers. It needs [`Self::Schedules`].
+    Merges,
     /// Motions that add and remove validators. Each may seat two of the cast's spare ones.
     Roster {
         /// How many changes must take effect.
@@ -77,6 +80,7 @@ impl Workload {
             | Self::LongLives
             | Self::ExpiringHolds => "settle every transaction",
             Self::Upgrade(_) | Self::Schedules(_) | Self::Returns { .. } => "finish the migration",
+            Self::Merges => "settle the merges",
             Self::Roster { .. } => "change the roster",
             Self::BlockTimes { .. } => "change the block time",
             Self::BrokenUpgrade => "let the broken upgrade lapse",
@@ -113,6 +117,7 @@ impl Workload {
             Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
             Self::Schedules(ceiling) => schedules::upgrade(&world, ceiling).await,
             Self::ExpiringHolds => schedules::place_holds(&world).await,
+            Self::Merges => merges::run(&world).await,
             Self::OddAmounts => returns::write_odd_amounts(&world).await,
             Self::BlockTimes { changes } => block_times::run(&world, changes).await,
             Self::LongLives => payments::replay_long_lived(&world).await,
