@@ -4,7 +4,7 @@
 //! currency. Changing a stored value seldom makes such a ledger, since the invariants tie values together. So the
 //! running module makes it by its own calls, and whatever it leaves is a ledger that a chain can have.
 
-use crate::example::{Made, accounts};
+use crate::example::{Made, SCHEDULE, accounts};
 use crate::expectations::Step;
 use crate::probes::{with_other_numbers, with_request};
 use crate::{Records, Subject};
@@ -97,7 +97,8 @@ impl<'a> Graft<'a> {
                 arguments[side].values().filter(|it| it.as_str().is_some_and(|id| ids.contains_key(id)));
             named.min_by_key(|id| id.as_str() != signer).cloned()
         });
-        let [own, host] = calls.map(|(.., step)| step.signer.as_deref().filter(|it| *it != "operators"));
+        let [own, host] =
+            calls.map(|(.., step)| step.signer.as_deref().filter(|it| !["operators", SCHEDULE].contains(it)));
         let accounts = named[0].clone().zip(named[1].clone()).map(Into::into);
         Self { subject, arguments, accounts, signers: own.zip(host).map(Into::into) }
     }

@@ -15,6 +15,9 @@ pub type Records = BTreeMap<(String, Vec<u8>), Vec<u8>>;
 /// How the error of a panic starts.
 pub const TRAPPED: &str = "the runtime trapped";
 
+/// The signer of a scheduled call.
+pub(crate) const SCHEDULE: &str = "schedule";
+
 /// A runtime's code, as WebAssembly or native. An error is the text that a client would get.
 pub trait Module {
     /// Adds an imported row.
@@ -111,7 +114,7 @@ impl Step {
         let signer = match self.signer.as_deref() {
             None => return module.query(records, block, &request).and_then(|answer| parse(&answer)),
             Some("operators") => Signer::Operators,
-            Some("schedule") => Signer::Schedule,
+            Some(SCHEDULE) => Signer::Schedule,
             Some(name) => Signer::Member(member_key(name.as_bytes())),
         };
         module.call(records, block, signer, &request).map(|()| Json::Null)

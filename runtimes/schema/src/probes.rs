@@ -4,12 +4,15 @@
 //! the edge of a limit, or in an account that has entries.
 
 use crate::coverage::fits;
-use crate::example::{Shown, accounts};
+use crate::example::{SCHEDULE, Shown, accounts};
 use crate::expectations::Step;
 use crate::{Description, Problem, Records, Subject, Value};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_abi::Block;
+
+/// No job on an example's few records needs so many calls.
+const MAX_JOB_CALLS: usize = 2000;
 
 /// The requests to make in one of the examples' ledgers: every example's, and that ledger's own with another signer,
 /// account or number.
@@ -18,6 +21,8 @@ pub(crate) fn probes(description: &Description, shown: &Shown, state: &Records) 
     let near = |own| numbers.iter().copied().chain(around(own)).collect();
     let ids = BTreeSet::from_iter(accounts(state).into_keys().filter(|id| !id.is_empty()));
     let signers = shown.steps.iter().filter_map(|(.., step)| step.signer.as_deref());
+    // The host lets a schedule make no call but its own.
+    let signers = signers.filter(|signer| *signer != SCHEDULE);
     let signers = BTreeSet::from_iter(signers.chain(["operators", "stranger"]));
 
     let mut probes = BTreeMap::new();
@@ -43,8 +48,16 @@ pub(crate) fn probes(description: &Description, shown: &Shown, state: &Records) 
 /// Copies of a step, each with one number at an edge of the ledger's or next to its own.
 pub(crate) fn with_other_numbers(description: &Description, state: &Records, step: &Step) -> Vec<Step> {
     let numbers = edges(description, state);
-    let near = |own| numbers.iter().copied().chain(around(own)).collect();
-    let requests = others(&serde_json::from_str(step.request()).unwrap_or_default(), &near, &BTreeSet::new());
+    with_numbers(step, &|own| numbers.iter().copied().chain(around(own)).collect())
+}
+
+/// Copies of a step, each with one number at 1. They lower a limit below what has been used of it.
+pub(crate) fn with_least_numbers(step: &Step) -> Vec<Step> {
+    with_numbers(step, &|_| vec![1])
+}
+
+fn with_numbers(step: &Step, near: &dyn Fn(u128) -> Vec<u128>) -> Vec<Step> {
+    let requests = others(&serde_json::from_str(step.request()).unwrap_or_default(), near, &BTreeSet::new());
     requests.iter().map(|request| with_request(step, &request.to_string())).collect()
 }
 
@@ -60,10 +73,9 @@ fn successes(
     (state, block, step): &(Records, Block, &Step),
     near: &dyn Fn(u128) -> Vec<u128>,
 ) -> Vec<Option<Records>> {
-    let requests = others(&serde_json::from_str(step.request()).unwrap_or_default(), near, &BTreeSet::new());
-    let made = requests.iter().map(|request| {
+    let made = with_numbers(step, near).into_iter().map(|step| {
         let mut after = state.clone();
-        with_request(step, &request.to_string()).make(new.module, &mut after, *block).ok().map(|_| after)
+        step.make(new.module, &mut after, *block).ok().map(|_| after)
     });
     made.collect()
 }
@@ -83,6 +95,20 @@ pub(crate) fn truncating(new: Subject, shown: &Shown) -> Vec<Problem> {
         Some(Problem::new(format!("{}-truncates", step.kind()), reason))
     };
     shown.steps.iter().filter_map(truncates).collect()
+}
+
+/// The scheduled calls whose record stays due, however often they succeed.
+pub(crate) fn endless(new: Subject, shown: &Shown) -> Vec<Problem> {
+    let scheduled = shown.steps.iter().filter(|(.., step)| step.signer.as_deref() == Some(SCHEDULE));
+    let endless = scheduled.filter(|(state, block, step)| {
+        let mut ledger = state.clone();
+        (0..MAX_JOB_CALLS).all(|_| step.make(new.module, &mut ledger, *block).is_ok())
+    });
+    let problem = |step: &Step| {
+        let reason = format!("{} is still due after {MAX_JOB_CALLS} calls at one time", step.request());
+        Problem::new(format!("{}-endless", step.kind()), reason)
+    };
+    endless.take(1).map(|(.., step)| problem(step)).collect()
 }
 
 /// The errors that the old module lacks, that depend on a number, and that no example causes at its very limit.

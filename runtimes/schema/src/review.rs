@@ -1,13 +1,16 @@
 //! All that can be checked of a module, or of an upgrade, without a ledger.
 
 use crate::coverage::lacking;
-use crate::example::{Shown, TRAPPED, accounts};
-use crate::probes::{probes, truncating, untested_limits};
+use crate::example::{Shown, TRAPPED, accounts, paired};
+use crate::expectations::Step;
+use crate::probes::{endless, probes, truncating, untested_limits, with_least_numbers};
 use crate::replay::Replay;
 use crate::vary::{Variation, variations};
+use crate::verdict::is_imbalance;
 use crate::{Description, Module, Problem, Records, Upgrade, accepts, is_within};
 use serde::Serialize;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use stepwise_abi::Block;
 
 /// A runtime's description and code.
 #[derive(Clone, Copy)]
@@ -47,7 +50,7 @@ pub struct Review {
     pub failed: Vec<Problem>,
     /// What changes without being declared.
     pub undeclared: Vec<Problem>,
-    /// What is added without an example or a strong enough invariant.
+    /// What is added without an example, a strong enough invariant or, for a job, an end.
     pub unstated: Vec<Problem>,
 }
 
@@ -67,6 +70,7 @@ impl Review {
         let upgrade = old.map(|old| Upgrade::between(old.description, new.description));
         // An example that has failed shows less than it would.
         if review.failed.is_empty() {
+            review.unstated.extend(endless(new, &shown));
             review.test_invariants(new, &shown, upgrade.as_ref().map_or(&[], |it| &it.by_invariant));
             review.unstated.extend(upgrade.iter().flat_map(|upgrade| lacking(upgrade, new, &shown)));
             review.unstated.extend(old.iter().flat_map(|old| untested_limits(old.description, new, &shown)));
@@ -90,25 +94,65 @@ impl Review {
         self.undeclared.iter().chain(&self.failed).chain(&self.unstated)
     }
 
-    /// Makes requests near those of the examples. They may fail, but must neither trap nor break an invariant.
+    /// Makes requests near those of the examples, and asks the examples' queries of what a call with a small number leaves.
     fn try_probes(&mut self, new: Subject, shown: &Shown) {
+        let distinct = BTreeMap::from_iter(
+            shown.steps.iter().map(|(_, block, step)| (step.in_words(), (*block, *step))),
+        );
+        let (calls, queries): (Vec<_>, Vec<_>) = distinct
+            .into_values()
+            .filter(|(_, step)| step.error.is_none())
+            .partition(|(_, step)| step.call.is_some());
+        let lowering = Vec::from_iter(
+            calls
+                .iter()
+                .flat_map(|(block, call)| with_least_numbers(call).into_iter().map(|it| (*block, it))),
+        );
+        let mut asked = BTreeSet::new();
         for state in &shown.states {
             for (block, probe) in probes(new.description, shown, state) {
-                let mut after = state.clone();
-                let (flaw, what) = match probe.make(new.module, &mut after, block) {
-                    Err(trap) if trap.starts_with(TRAPPED) => {
-                        ("traps", format!("needs an error of its own, but {trap}"))
-                    }
-                    _ if after == *state => continue,
-                    _ => match new.keeps_invariants(&after) {
-                        Ok(()) => continue,
-                        Err(why) => ("breaks-invariant", format!("succeeds, and then {why}")),
-                    },
-                };
-                let reason = format!("in an example's ledger, {} {what}", probe.in_words());
-                self.failed.push(Problem::new(format!("{}-{flaw}", probe.kind()), reason));
+                self.try_probe(new, state, block, &probe, "");
+            }
+            for (block, call) in &lowering {
+                let after = self.try_probe(new, state, *block, call, "");
+                let changed = paired([state, &after]).into_iter().filter(|(_, [was, is])| was != is);
+                let news = changed.filter(|(id, [_, is])| {
+                    asked.insert((id.to_string(), Vec::from_iter(is.iter().map(|it| it.body.to_vec()))))
+                });
+                let names = Vec::from_iter(news.map(|(id, _)| format!("{id:?}")));
+                for (_, query) in
+                    queries.iter().filter(|(_, it)| names.iter().any(|id| it.request().contains(id)))
+                {
+                    self.try_probe(new, &after, *block, query, &format!(" after {}", call.request()));
+                }
             }
         }
+    }
+
+    /// Gives the ledger after a request. That may fail, but must not trap, change a total or break an invariant.
+    fn try_probe(
+        &mut self,
+        new: Subject,
+        state: &Records,
+        block: Block,
+        probe: &Step,
+        when: &str,
+    ) -> Records {
+        let mut after = state.clone();
+        let (flaw, what) = match probe.make(new.module, &mut after, block) {
+            Err(trap) if trap.starts_with(TRAPPED) => {
+                ("traps", format!("needs an error of its own, but {trap}"))
+            }
+            Err(why) if is_imbalance(&why) => ("unbalanced", format!("is failed by the host: {why}")),
+            _ if after == *state => return after,
+            _ => match new.keeps_invariants(&after) {
+                Ok(()) => return after,
+                Err(why) => ("breaks-invariant", format!("succeeds, and then {why}")),
+            },
+        };
+        let reason = format!("in an example's ledger{when}, {} {what}", probe.in_words());
+        self.failed.push(Problem::new(format!("{}-{flaw}", probe.kind()), reason));
+        after
     }
 
     /// Corrupts each field that has an invariant. That must notice some wrong value, and every one if nothing

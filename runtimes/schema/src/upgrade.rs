@@ -166,7 +166,10 @@ impl Upgrade {
             let differing = own.invariants.iter().filter(|it| !is_shared(&it.field));
             self.lines.extend(differing.map(|it| format!("{sign} invariant {}", it.condition.text)));
         }
-        self.lines.extend(self.accepted.iter().map(|kind| format!("~ accepted by the author: {kind}")));
+        self.lines.extend(self.accepted.iter().map(|kind| match kind.ends_with("-unstated") {
+            true => format!("  `[changes]` cannot accept {kind}, so that does not count"),
+            false => format!("~ accepted by the author: {kind}"),
+        }));
     }
 
     /// Each old invariant needs a successor, under its field's path or one to which the field has `moved`.

@@ -14,6 +14,11 @@ pub fn is_trap(error: &str) -> bool {
     error.starts_with(TRAPPED) || error.starts_with(OUT_OF_GAS)
 }
 
+/// Whether the host failed a call for an [`Imbalance`](stepwise_abi::Imbalance) in an asset.
+pub(crate) fn is_imbalance(error: &str) -> bool {
+    error.starts_with("the call would ") && error.ends_with(", and does not declare it")
+}
+
 /// An error's text is all that tells a client the cause. A trap's has line numbers, which every build may move, and that
 /// for an unknown name lists the known ones, which every version may add to.
 pub fn is_same_error(was: &str, is: &str) -> bool {
