@@ -4,7 +4,8 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from harness import attempt, fetch
+import pytest
+from harness import attempt, fetch, frozen
 
 
 def test_a_node_that_names_a_later_height_and_gives_no_blocks_prevents_a_pass(devnet):
@@ -29,3 +30,15 @@ def test_a_node_that_names_a_later_height_and_gives_no_blocks_prevents_a_pass(de
         server.shutdown()
     assert (level.returncode, ahead.returncode) == (0, 3), level.stderr + ahead.stderr
     assert "none gave a block after" in ahead.stdout
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)
+def test_a_node_that_no_quorum_confirms_gives_no_pass(devnet):
+    devnet.lock_in()
+    end = devnet.await_phase("finished")
+    devnet.status_when("later blocks", lambda status: status["height"] > end["height"] + 3)
+    command = ["verify", "--snapshot=genesis", f"--chain-id={end['chain_id']}", f"--node={devnet.apis[0]}"]
+    with frozen(devnet.pids[2]), frozen(devnet.pids[3]):
+        alone = attempt(*command, cwd=devnet.folder)
+    assert alone.returncode == 3, alone.stderr
+    assert "no named node is up to date" in alone.stdout

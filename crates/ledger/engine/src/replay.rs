@@ -57,6 +57,19 @@ impl Replay {
     /// Runs the calls of the next finalized block under `runtime`, which must be the code that its
     /// header names, and checks their receipts against the header.
     pub fn apply(&mut self, block: &Block, runtime: &Runtime) -> Result<(), ApplyError> {
+        // No header says whether the sweep ended a migration, before the block's motions, or a call did after them.
+        let before = (block.header.migration.phase == Phase::Finished).then(|| self.system.clone());
+        match (self.run(block, runtime, false), before) {
+            (Err(error @ ApplyError::Invalid(_)), Some(before)) => {
+                self.system = before;
+                self.run(block, runtime, true).or(Err(error))
+            }
+            (result, _) => result,
+        }
+    }
+
+    /// The accounts change only if it succeeds.
+    fn run(&mut self, block: &Block, runtime: &Runtime, sweep_ends: bool) -> Result<(), ApplyError> {
         let height = block.header.height;
         let differs =
             |reason: &dyn std::fmt::Display| ApplyError::Invalid(format!("block {height}: {reason}"));
@@ -84,6 +97,7 @@ impl Replay {
         let mut preparer = Preparer::new(runtime, stored);
 
         let mut schedules = Schedules::new(&self.system, block.header.time_ms);
+        self.system.migration.take_if(|_| sweep_ends);
         let governance = Governance { chain_id: &self.chain_id, genesis: &self.genesis, height };
         for message in
             block.body.governance.iter().filter(|message| {

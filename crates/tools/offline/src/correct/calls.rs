@@ -7,11 +7,12 @@ use crate::{
     Error, Finding, Findings,
     compare::Differences,
     ledger::{
+        large::Large,
         reader::Names,
-        scan::{Unit, items_in, ledger_items, scan_units},
+        scan::{Unit, items_in, ledger_items, scan_units, whole_account},
     },
     meter::Meter,
-    migrate::overruled::{Rivals, Verdict},
+    migrate::rivals::{Rivals, Verdict},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -116,18 +117,12 @@ pub fn compute(
         let (mut groups, mut found) = (Vec::new(), WrongRecords::default());
         for unit in &units {
             let first = Item::parse(unit.range, &unit.first.0, &unit.first.1)?;
-            match converters.compare(unit)? {
-                Verdict::Same | Verdict::Repaired => {}
-                Verdict::Fails(reason) => {
-                    found.failing.push(Finding {
-                        account: names.of(&first)?.to_owned(),
-                        item: unit.part(),
-                        reason,
-                    });
-                }
-                Verdict::Differs(results) => {
-                    groups.push(found.add(names.of(&first)?, &results, is_marked, &mut exporter)?)
-                }
+            if let verdict @ (Verdict::Fails(_) | Verdict::Differs(_)) = converters.compare(unit)? {
+                let keep = |group| {
+                    groups.push(group);
+                    Ok(())
+                };
+                found.add((names.of(&first)?, unit.part()), verdict, is_marked, &mut exporter, keep)?;
             }
         }
         meter.add(items_in(&units));
@@ -135,7 +130,15 @@ pub fn compute(
     };
     let mut packer = Packer { records: Vec::new(), bytes: 0, leaves: Leaves::default(), keep };
     let mut all = WrongRecords::default();
-    scan_units(before, rivals.folds(), work, |(groups, found)| {
+    scan_units(before, rivals.folds(), work, |large, (groups, found)| {
+        if let Some(account) = large.map(|key| Large::open(before, key)).transpose()? {
+            let (place, verdict) = (
+                (&*account.name, whole_account(account.entries)),
+                rivals.converters()?.compare_large(&account)?,
+            );
+            all.add(place, verdict, is_marked, &mut right.instance()?, |group| packer.add(group))?;
+            meter.add(1 + account.entries as u64);
+        }
         all.records.merge(found.records);
         all.failing.merge(found.failing);
         all.rewritten += found.rewritten;
@@ -147,22 +150,28 @@ pub fn compute(
 }
 
 impl WrongRecords {
-    /// Notes each record in which a unit's wrong and right results differ, and gives their texts.
+    /// Notes a unit's failure, or each record in which its wrong and right results differ. It gives `keep` their texts
+    /// together, and one by one once they are too many for a call.
     fn add(
         &mut self,
-        account: &str,
-        results: &[Unit; 2],
+        (account, item): (&str, String),
+        verdict: Verdict,
         is_marked: &dyn Fn(&Record) -> bool,
         exporter: &mut Instance,
-    ) -> Result<Vec<String>, Error> {
-        let mut by_key = BTreeMap::<_, [Option<&[u8]>; 2]>::new();
-        for (side, unit) in results.iter().enumerate() {
-            unit.bodies()?
-                .into_iter()
-                .for_each(|(key, body)| by_key.entry(key).or_default()[side] = Some(body));
-        }
-        let mut texts = Vec::new();
-        for (key, bodies) in by_key.into_iter().filter(|(_, [wrong, right])| wrong != right) {
+        mut keep: impl FnMut(Vec<String>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let results = match verdict {
+            Verdict::Same | Verdict::Repaired => return Ok(()),
+            Verdict::Fails(reason) => {
+                self.failing.push(Finding { account: account.to_owned(), item, reason });
+                return Ok(());
+            }
+            Verdict::Differs(results) => results,
+        };
+        let (mut texts, mut most) = (Vec::new(), CALL_RECORDS + 1);
+        for difference in results.differences() {
+            let (key, bodies) = difference?;
+            let (key, bodies) = (key.as_deref(), bodies.each_ref().map(Option::as_deref));
             let mut row = |body| -> Result<String, Error> {
                 let Some(body) = body else { return Ok("null".to_owned()) };
                 Ok(exporter.export(account, key, body)?.result.unwrap_or_default())
@@ -180,8 +189,12 @@ impl WrongRecords {
             self.records
                 .push(record.finding(differences.first().map_or("no row shows how", |it| &it.reason)));
             texts.push(record.text());
+            if texts.len() == most {
+                keep(std::mem::take(&mut texts))?;
+                most = 1;
+            }
         }
-        Ok(texts)
+        if texts.is_empty() { Ok(()) } else { keep(texts) }
     }
 }
 

@@ -4,13 +4,13 @@
 
 use super::calls::Record;
 use crate::{
-    Error, Findings,
+    Error, Finding, Findings,
     compare::{Comparison, Invariants},
-    ledger::reader::Logic,
+    ledger::{large::is_large, reader::Logic},
 };
 use rayon::prelude::*;
 use std::collections::BTreeSet;
-use stepwise_engine::State;
+use stepwise_engine::{State, item::account_key};
 use stepwise_inspect::Description;
 
 /// The accounts whose counts would not be those of their entries.
@@ -31,28 +31,53 @@ impl Miscounts {
         [now, converted]: [&State; 2],
         description: Option<&Description>,
     ) -> Result<(), Error> {
-        let broken = |state: &State, accounts: &BTreeSet<String>| {
-            let (mut found, logic) = (Comparison::accepting(&[]), &Logic::of(state)?);
-            let of = Invariants { tree: state.tree(), logic, description, when: "" };
-            found.invariants_of(of, accounts.iter().map(String::as_str)).map(|()| found.invariants.listed)
-        };
-        let try_out = |calls: &[String]| {
+        let try_out = |calls: &[String], in_parts| {
             let mut state = now.clone();
             for call in calls {
                 // The trial of each call alone reports one that fails or waits.
                 let Some(next) = state.after_operators_call(call)? else { return Ok(Vec::new()) };
                 state = next;
             }
-            let records = calls.iter().flat_map(|call| Record::all_in(call));
-            broken(&state, &records.map(|record| record.account).collect())
+            broken(&state, &accounts_in(calls), description, in_parts)
         };
-        let groups = Vec::from_iter(calls.chunk_by(|first, second| share_an_account(first, second)));
-        for finding in groups.into_par_iter().map(try_out).collect::<Result<Vec<_>, _>>()?.concat() {
-            let was_right = broken(converted, &[finding.account.clone()].into())?.is_empty();
+        let (mut small, mut found) = (Vec::new(), Vec::new());
+        for group in calls.chunk_by(|first, second| share_an_account(first, second)) {
+            let sizes =
+                accounts_in(group).into_iter().map(|name| is_large(now.tree(), &account_key(&name).0));
+            match sizes.collect::<Result<Vec<_>, _>>()?.contains(&true) {
+                true => found.push(try_out(group, true)?),
+                false => small.push(group),
+            }
+        }
+        found
+            .extend(small.into_par_iter().map(|group| try_out(group, false)).collect::<Result<Vec<_>, _>>()?);
+        for finding in found.concat() {
+            let was_right =
+                broken(converted, &[finding.account.clone()].into(), description, true)?.is_empty();
             if was_right { &mut self.by_merging } else { &mut self.by_converting }.push(finding);
         }
         Ok(())
     }
+}
+
+fn accounts_in(calls: &[String]) -> BTreeSet<String> {
+    calls.iter().flat_map(|call| Record::all_in(call)).map(|record| record.account).collect()
+}
+
+/// The invariants that some accounts break. No thread of rayon's may have a large one read `in_parts`.
+fn broken(
+    state: &State,
+    accounts: &BTreeSet<String>,
+    description: Option<&Description>,
+    in_parts: bool,
+) -> Result<Vec<Finding>, Error> {
+    let (mut found, logic) = (Comparison::accepting(&[]), &Logic::of(state)?);
+    let (of, names) = (
+        Invariants { tree: state.tree(), logic, description, when: "" },
+        accounts.iter().map(String::as_str),
+    );
+    if in_parts { found.invariants_of_any(of, names) } else { found.invariants_of(of, names) }?;
+    Ok(found.invariants.listed)
 }
 
 /// Whether the second call goes on with the first one's last account.

@@ -14,7 +14,7 @@ use crate::{
     Error, Finding, Findings,
     compare::{NO_SCHEMA, description_of},
     folder::Folder,
-    migrate::overruled::Rivals,
+    migrate::rivals::Rivals,
     remote::{Remote, Unusable},
     report::{show_not_covered, show_verdict},
     verify::{Meaning, Modules},
@@ -152,18 +152,8 @@ pub fn prepare_correction(
     // Only a fold can have made or dropped an entry, and only its calls keep an account's records together.
     let description = description_of(&enacted.applied.state)?;
     let counts = rivals.folds() && description.is_some();
-    let mut trial = Trial {
-        converted: counts.then(|| before.read_by(code, &[code.to_vec()])).transpose()?,
-        miscounts: Miscounts::default(),
-        state: enacted.applied.state,
-        description,
-        later: past.later,
-        waiting: Vec::new(),
-        failing: Findings::default(),
-        overlooked: Findings::default(),
-        effects: Effects::default(),
-        tried: 0,
-    };
+    let converted = counts.then(|| before.read_by(code, &[code.to_vec()])).transpose()?;
+    let mut trial = Trial::new(enacted.applied.state, description, converted, past.later);
     let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
@@ -357,6 +347,16 @@ struct Trial {
 }
 
 impl Trial {
+    fn new(
+        state: State,
+        description: Option<Description>,
+        converted: Option<State>,
+        later: Option<History>,
+    ) -> Self {
+        let (miscounts, waiting, failing, overlooked, effects, tried) = Default::default();
+        Self { state, description, converted, miscounts, later, waiting, failing, overlooked, effects, tried }
+    }
+
     fn add(&mut self, call: String) -> Result<(), Error> {
         let goes_on = |last: &String| self.converted.is_some() && share_an_account(last, &call);
         if self.waiting.len() >= TRIED_TOGETHER && !self.waiting.last().is_some_and(goes_on) {

@@ -8,9 +8,8 @@ mod unfinished;
 use crate::{
     Error, Uncorrected,
     ledger::{
-        large::{Large, large_accounts},
+        large::Large,
         parallel::in_order,
-        parts::scan_accounts,
         reader::Logic,
         scan::{Unit, items_in, ledger_items, scan_units},
     },
@@ -115,31 +114,24 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         let add = |end| out.add(&text[std::mem::replace(&mut start, end)..end]);
         ends.into_iter().try_for_each(add).map_err(failed())
     };
-    let scanned = match logic.folds() {
-        false => scan_units(tree, false, work, &mut write),
-        true => scan_accounts(tree, &large_accounts(tree)?, work, |large, following| {
-            if let Some(stored) = large.map(|key| Large::open(tree, key)).transpose()? {
-                meter.add(1 + stored.entries as u64);
-                let account = stored.meant_by(&logic)?.converted.unwrap_or(stored);
-                let work = |parts: Option<_>| {
-                    let (has_header, cursor) = (parts.is_none(), account.cursor(Default::default()));
-                    let entries = parts.map(|parts| account.read(parts)).transpose()?.unwrap_or_default();
-                    render(
-                        logic
-                            .reader(tree)?
-                            .open_excerpt(
-                                &account.excerpt(entries.into_items().collect()),
-                                &cursor,
-                                has_header,
-                            )?
-                            .rows()?,
-                    )
-                };
-                in_order([None].into_iter().chain(account.shares().map(Some)), work, &mut write)?;
-            }
-            write(following)
-        }),
-    };
+    let scanned = scan_units(tree, logic.folds(), work, |large, following| {
+        if let Some(stored) = large.map(|key| Large::open(tree, key)).transpose()? {
+            meter.add(1 + stored.entries as u64);
+            let account = stored.meant_by(&logic)?.converted.unwrap_or(stored);
+            let work = |parts: Option<_>| {
+                let (has_header, cursor) = (parts.is_none(), account.cursor(Default::default()));
+                let entries = parts.map(|parts| account.read(parts)).transpose()?.unwrap_or_default();
+                render(
+                    logic
+                        .reader(tree)?
+                        .open_excerpt(&account.excerpt(entries.into_items().collect()), &cursor, has_header)?
+                        .rows()?,
+                )
+            };
+            in_order([None].into_iter().chain(account.shares().map(Some)), work, &mut write)?;
+        }
+        write(following)
+    });
     let scanned = scanned.and_then(|()| {
         if logic.registers().iter().all(|it| it.kind != RegisterKind::Pot) {
             Ok(())

@@ -3,7 +3,7 @@
 use super::{
     parallel::in_order,
     reader::{Logic, convert_items},
-    scan::{Key, Stored, Unit},
+    scan::{Body, Key, Stored, Unit, owned_body},
 };
 use crate::{Error, folder::unnamed_file, genesis::import::sorter::ItemSorter};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use std::{
     os::unix::fs::FileExt, rc::Rc,
 };
 use stepwise_engine::{
-    Converter,
+    Conversion, Converter,
     item::{ENTRY_PREFIX_BYTES, Item},
 };
 use stepwise_inspect::{Entries, Items};
@@ -148,34 +148,47 @@ impl Large {
     /// What `logic` makes of it. It waits for rayon's threads, so none of them may call it.
     pub fn meant_by(&self, logic: &Logic) -> Result<Meant, Error> {
         let layout = self.header_item()?.layout;
-        let converted = match logic.migration.as_ref().map(|(_, conversion)| conversion) {
-            Some(conversion) if !conversion.folds() => {
-                let convert = |range, old: &mut dyn Iterator<Item = (&[u8], &[u8])>| {
-                    convert_items(
-                        &mut conversion.converter()?,
-                        conversion.from(),
-                        old.map(|(key, value)| (range, key, value)),
-                    )
-                };
-                let (header, mut failure) =
-                    convert(Range::Headers, &mut [(&self.header.0[..], &self.header.1[..])].into_iter())?;
-                let mut writer = Writer::new(header.into_items().next().expect("one went in"))?;
-                in_order(
-                    self.shares(),
-                    |parts| convert(Range::Entries, &mut self.read(parts)?.iter()),
-                    |(entries, failed)| {
-                        failure = failure.take().or(failed);
-                        entries.iter().try_for_each(|(key, value)| writer.push(key, value))
-                    },
-                )?;
-                failure.is_none().then(|| writer.finish()).transpose()?
-            }
-            Some(conversion) if layout == conversion.from() => {
-                self.folded(&mut conversion.converter()?)?.1.ok()
-            }
-            _ => return Ok(Meant { converted: None, is_parked: false }),
+        let conversion = logic.migration.as_ref().map(|(_, conversion)| conversion);
+        let Some(conversion) = conversion.filter(|it| !it.folds() || layout == it.from()) else {
+            return Ok(Meant { converted: None, is_parked: false });
         };
+        let converted = self.converted_by(conversion)?.ok();
         Ok(Meant { is_parked: converted.is_none(), converted })
+    }
+
+    /// The same account with its old items converted, or the first failure. No thread of rayon's may call it.
+    pub fn converted_by(&self, conversion: &Conversion) -> Result<Result<Self, String>, Error> {
+        if conversion.folds() {
+            return Ok(self.folded(&mut conversion.converter()?)?.1);
+        }
+        let convert = |range, old: &mut dyn Iterator<Item = (&[u8], &[u8])>| {
+            convert_items(
+                &mut conversion.converter()?,
+                conversion.from(),
+                old.map(|(key, value)| (range, key, value)),
+            )
+        };
+        let (header, mut failure) =
+            convert(Range::Headers, &mut [(&self.header.0[..], &self.header.1[..])].into_iter())?;
+        let mut writer = Writer::new(header.into_items().next().expect("one went in"))?;
+        in_order(
+            self.shares(),
+            |parts| convert(Range::Entries, &mut self.read(parts)?.iter()),
+            |(entries, failed)| {
+                failure = failure.take().or(failed);
+                entries.iter().try_for_each(|(key, value)| writer.push(key, value))
+            },
+        )?;
+        failure.map_or_else(|| writer.finish().map(Ok), |reason| Ok(Err(reason)))
+    }
+
+    /// The sub-key, if any, and the body of its header and of each entry, in order.
+    pub fn bodies(&self) -> impl Iterator<Item = Result<Body, Error>> {
+        let entries = self.shares().flat_map(|parts| match self.read(parts) {
+            Ok(batch) => Vec::from_iter(batch.into_items().map(|entry| owned_body(Range::Entries, &entry))),
+            Err(error) => vec![Err(error)],
+        });
+        [owned_body(Range::Headers, &self.header)].into_iter().chain(entries)
     }
 
     /// The work of folding it, and the result or why the last converter failed. No thread of rayon's may call it.

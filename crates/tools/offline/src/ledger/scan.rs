@@ -74,11 +74,6 @@ impl Unit {
         self.stored().map(|(range, (key, value))| Item::parse(range, key, value))
     }
 
-    /// Each item's sub-key, if it has one, and body.
-    pub fn bodies(&self) -> Result<Vec<Body<'_>>, Fault> {
-        self.items().map(|item| item.map(|item| (item.entry, item.body))).collect()
-    }
-
     /// The number of its items.
     pub fn len(&self) -> usize {
         1 + self.entries.as_ref().map_or(0, Vec::len)
@@ -108,7 +103,12 @@ pub fn part(entry: Option<&[u8]>) -> String {
 }
 
 /// An item's sub-key, if it is an entry, and what the runtime stores.
-pub type Body<'a> = (Option<&'a [u8]>, &'a [u8]);
+pub type Body = (Option<Vec<u8>>, Bytes);
+
+pub fn owned_body(range: Range, (key, value): &Stored) -> Result<Body, Error> {
+    let item = Item::parse(range, key, value)?;
+    Ok((item.entry.map(<[u8]>::to_vec), value.slice_ref(item.body)))
+}
 
 /// The keys of the runtime's settings. In the middle of a fold, one may come twice.
 pub fn setting_keys(tree: &Tree) -> Result<Vec<Vec<u8>>, Error> {
@@ -163,21 +163,21 @@ pub fn scan_stretches<T: Send>(
     })
 }
 
-/// The same for the whole ledger: all headers and then all entries, or else account by account. A batch
-/// then holds an account whole, however large.
+/// The same for the whole ledger: all headers and then all entries, or else account by account. A large account is
+/// then in no batch, and `collect` is told of it before the accounts that follow it.
 pub fn scan_units<T: Send>(
     tree: &Tree,
     by_account: bool,
     work: impl Fn(Vec<Unit>) -> Result<T, Error> + Sync,
-    mut collect: impl FnMut(T) -> Result<(), Error>,
+    mut collect: impl FnMut(Option<&Key>, T) -> Result<(), Error>,
 ) -> Result<(), Error> {
     if !by_account {
         return LEDGER.into_iter().try_for_each(|range| {
             let units = |items: Vec<Stored>| items.into_iter().map(|item| Unit::item(range, item)).collect();
-            scan(tree, range, |items| work(units(items)), &mut collect)
+            scan(tree, range, |items| work(units(items)), |done| collect(None, done))
         });
     }
-    super::parts::scan_accounts(tree, &[], work, |_, done| collect(done))
+    super::parts::scan_accounts(tree, &super::large::large_accounts(tree)?, work, collect)
 }
 
 /// A key between an account's last item and the next account.

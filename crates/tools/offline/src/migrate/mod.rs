@@ -5,6 +5,7 @@ pub mod overruled;
 pub mod prediction;
 pub mod reference;
 pub mod registers;
+pub mod rivals;
 pub mod totals;
 
 use crate::{

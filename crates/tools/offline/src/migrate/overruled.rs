@@ -3,12 +3,14 @@
 //! An item gets the first enacted conversion that succeeds on it. So a module that fixes a conversion
 //! which succeeds is never asked, and passes every comparison with the running chain.
 
+use super::rivals::{Rivals, Verdict};
 use crate::{
     Error, Finding, Findings,
     correct::takes_corrections,
     ledger::{
-        reader::{self, Names},
-        scan::{Unit, items_in, ledger_items, scan_units},
+        large::Large,
+        reader::Names,
+        scan::{Unit, items_in, ledger_items, scan_units, whole_account},
     },
     meter::Meter,
     traffic::account_query,
@@ -16,7 +18,7 @@ use crate::{
 use serde::Serialize;
 use serde_json::{Value, json};
 use stepwise_engine::{
-    Conversion, Converter, Migration, State,
+    Migration, State,
     item::{self, Item},
 };
 use stepwise_state::Range;
@@ -75,21 +77,33 @@ impl Overruled {
                 if first.layout != migration.from {
                     continue;
                 }
-                match converters.compare(unit)? {
-                    Verdict::Repaired => found.repaired += 1,
-                    Verdict::Differs(_) => found.remaining.push(finding(names.of(&first)?, unit)),
-                    Verdict::Same | Verdict::Fails(_) => {}
+                if found.count(&converters.compare(unit)?) {
+                    found.remaining.push(finding(names.of(&first)?, unit.part()));
                 }
             }
             meter.add(items_in(&units));
             Ok(found)
         };
-        scan_units(tree, rivals.folds(), work, |part| {
+        scan_units(tree, rivals.folds(), work, |large, part| {
+            if let Some(account) = large.map(|key| Large::open(tree, key)).transpose()? {
+                meter.add(1 + account.entries as u64);
+                if account.header_item()?.layout == migration.from
+                    && found.count(&rivals.converters()?.compare_large(&account)?)
+                {
+                    found.remaining.push(finding(&account.name, whole_account(account.entries)));
+                }
+            }
             found.repaired += part.repaired;
             found.remaining.merge(part.remaining);
             Ok(())
         })?;
         Ok(found)
+    }
+
+    /// Counts a repair, and says whether the results differ.
+    fn count(&mut self, verdict: &Verdict) -> bool {
+        self.repaired += u64::from(matches!(verdict, Verdict::Repaired));
+        matches!(verdict, Verdict::Differs(_))
     }
 
     /// Why enacting the module would not do what its author expects.
@@ -121,109 +135,8 @@ pub fn overruled(state: &State, code: &[u8]) -> Result<Option<Overruled>, Error>
     Overruled::of(state, &crate::compile(code)?)
 }
 
-fn finding(account: &str, unit: &Unit) -> Finding {
-    Finding { account: account.to_owned(), item: unit.part(), reason: "the results differ".to_owned() }
-}
-
-/// The enacted conversion, and a later module's own.
-pub struct Rivals {
-    enacted: Conversion,
-    own: Conversion,
-}
-
-pub struct Converters<'a> {
-    rivals: &'a Rivals,
-    enacted: Converter,
-    own: Converter,
-}
-
-/// How the two conversions of one unit compare.
-pub enum Verdict {
-    Same,
-    /// Only the later module converts it.
-    Repaired,
-    /// The later module fails on it, for this reason.
-    Fails(String),
-    /// The enacted result, and the later module's.
-    Differs([Unit; 2]),
-}
-
-impl Rivals {
-    /// Nothing, unless `next` converts as the state's latest migration does. After a correction of that, the
-    /// conversion that counts as enacted is the correction's.
-    pub fn of<'a>(state: &'a State, next: &Runtime) -> Result<Option<(&'a Migration, Self)>, Error> {
-        let finished = state.system().latest_correction().filter(|latest| latest.is_finished());
-        let Some(migration) = &state.system().migration else { return Ok(None) };
-        let rivals = Self::after(state, migration, finished.map(|latest| latest.terms.code_hash), next)?;
-        Ok(rivals.map(|rivals| (migration, rivals)))
-    }
-
-    /// The same, for a caller that knows the module of the last correction of `migration` that finished.
-    pub fn after(
-        state: &State,
-        migration: &Migration,
-        corrected_by: Option<Hash>,
-        next: &Runtime,
-    ) -> Result<Option<Self>, Error> {
-        if (Some(migration.from), migration.to) != (next.manifest().converts_from, next.manifest().layout) {
-            return Ok(None);
-        }
-        let old = state.compiled(&migration.old_code)?;
-        let original = state.conversion_of(migration)?;
-        let alone = |code: &Runtime| {
-            let conversion =
-                Conversion::new(old.clone(), code.clone()).counted_by(original.old_definers().to_vec());
-            // A module's own holdings for the old layout are used only when it is a repair, so it is also put
-            // behind itself as one.
-            if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
-        };
-        let enacted = match corrected_by {
-            Some(code_hash) => alone(&state.compiled(&code_hash)?),
-            None => original.clone(),
-        };
-        Ok(Some(Self { enacted, own: alone(next) }))
-    }
-
-    /// Whether either needs whole accounts.
-    pub fn folds(&self) -> bool {
-        self.enacted.folds() || self.own.folds()
-    }
-
-    pub fn converters(&self) -> Result<Converters<'_>, Error> {
-        Ok(Converters { rivals: self, enacted: self.enacted.converter()?, own: self.own.converter()? })
-    }
-}
-
-impl Converters<'_> {
-    /// Whether both convert a header, and give different money to pots.
-    fn gifts_differ(&mut self, unit: &Unit) -> Result<bool, Error> {
-        let header = unit.items().next().expect("a unit has an item")?;
-        if !(unit.has_header() && header.layout == self.rivals.own.from() && self.rivals.own.gives()) {
-            return Ok(false);
-        }
-        for converter in [&mut self.enacted, &mut self.own] {
-            if converter.convert(&header, &mut Vec::new())?.failure.is_some() {
-                return Ok(false);
-            }
-        }
-        Ok(self.enacted.gifts() != self.own.gifts())
-    }
-
-    pub fn compare(&mut self, unit: &Unit) -> Result<Verdict, Error> {
-        if self.gifts_differ(unit)? {
-            return Ok(Verdict::Fails(
-                "it gives other money to a pot than the enacted conversion did, and only calls can move that"
-                    .into(),
-            ));
-        }
-        let enacted = reader::convert_whole(&mut self.enacted, &self.rivals.enacted, unit)?;
-        Ok(match (enacted, reader::convert_whole(&mut self.own, &self.rivals.own, unit)?) {
-            (_, Err(reason)) => Verdict::Fails(reason),
-            (Err(_), Ok(_)) => Verdict::Repaired,
-            (Ok(enacted), Ok(own)) if enacted.bodies()? == own.bodies()? => Verdict::Same,
-            (Ok(enacted), Ok(own)) => Verdict::Differs([enacted, own]),
-        })
-    }
+fn finding(account: &str, item: String) -> Finding {
+    Finding { account: account.to_owned(), item, reason: "the results differ".to_owned() }
 }
 
 /// The sweep may have overwritten every record of the kind that a fix is about, such as all headers.
@@ -236,7 +149,7 @@ fn rebuilt_sample(state: &State, old: &Runtime, rivals: &Rivals) -> Result<Findi
         if let Some(unit) = rebuilt(state, &mut importer, account)?
             && let Verdict::Differs(_) = converters.compare(&unit)?
         {
-            found.push(finding(account, &unit));
+            found.push(finding(account, unit.part()));
         }
     }
     Ok(found)

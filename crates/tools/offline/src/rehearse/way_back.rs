@@ -74,7 +74,11 @@ pub(super) fn rehearse(
     let disagreement = disagreement.or((root != last.ledger_root)
         .then(|| format!("the offline root after the return is {root}, not {}", last.ledger_root)));
     let late = times.iter().filter(|time| **time > params.budget_ms as f64).count() as u64;
+    let (traps, refused) = (&validator.pool.traps, validator.pool.writes.refused);
     let problems = [
+        traps.problem("calls that trap during the return, or that the host fails"),
+        (refused > 0).then(|| format!("calls refused during the return: {refused}")),
+        validator.pool.scheduled.failed.problem("scheduled calls that fail during the return"),
         reverted.failing.problem("items that cannot return"),
         disagreement.clone(),
         (late > 0)

@@ -7,7 +7,7 @@ use crate::{
         history::{History, state_at},
     },
     folder::Folder,
-    migrate::overruled::Rivals,
+    migrate::rivals::Rivals,
     remote::{Remote, Unusable},
 };
 use stepwise_chain::Snapshot;

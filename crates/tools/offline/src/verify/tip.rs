@@ -4,14 +4,31 @@
 use super::Audit;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stepwise_client::{Error, Nodes};
-use stepwise_types::{Hash, Height};
+use stepwise_client::{Client, Error, Nodes};
+use stepwise_types::{Hash, Height, api::MAX_HOPS};
 
 /// A node that is up to date may have run this many blocks whose seal it has yet to store.
 const UNSEALED_BLOCKS: Height = 3;
 
-/// The chain and height that a node is up to date with.
-type Served = Result<(Hash, Height), Error>;
+/// What a node says of its chain.
+#[derive(Clone)]
+struct Word {
+    chain_id: Hash,
+    height: Height,
+    /// How far a quorum has told it that the chain is. A node that is cut off still serves for a while.
+    confirmed: Result<Height, Error>,
+}
+
+type Served = Result<Word, Error>;
+
+async fn word_of(client: &Client) -> Served {
+    let (confirmed, chain) = (client.ask_tip(MAX_HOPS).await, client.governance().await?);
+    Ok(Word { chain_id: chain.chain_id, height: chain.height, confirmed })
+}
+
+fn confirmed(served: &Served) -> Result<Height, Error> {
+    served.clone()?.confirmed
+}
 
 /// Each node's URL and word.
 pub struct Tips(Vec<(String, Served)>);
@@ -20,9 +37,8 @@ impl Tips {
     /// Asks every node once, and again while none is up to date, since they may have just started.
     pub async fn ask(nodes: &Nodes) -> Self {
         let round = async || {
-            let answers = nodes.clients().iter().map(async |client| {
-                (client.url().to_owned(), client.governance().await.map(|it| (it.chain_id, it.height)))
-            });
+            let answers =
+                nodes.clients().iter().map(async |client| (client.url().to_owned(), word_of(client).await));
             join_all(answers).await
         };
         let last = Mutex::new(Vec::new());
@@ -30,9 +46,9 @@ impl Tips {
             let (round, last) = (&round, &last);
             async move {
                 let answers = round().await;
-                let has_one = answers.iter().any(|(_, answer)| answer.is_ok());
+                let has_one = answers.iter().any(|(_, answer)| confirmed(answer).is_ok());
                 let own =
-                    answers.iter().find(|(url, _)| url == asked.url()).map(|(_, answer)| answer.clone());
+                    answers.iter().find(|(url, _)| url == asked.url()).map(|(_, answer)| confirmed(answer));
                 *last.lock() = answers;
                 own.filter(|_| !has_one).transpose()
             }
@@ -43,24 +59,30 @@ impl Tips {
 
     /// Fails the audit unless its blocks reach as far as a node of its chain has said.
     pub fn check(self, report: &mut Audit) {
-        let (tip, mut highest) = (report.tip_height, None);
+        let (tip, mut highest, mut is_confirmed) = (report.tip_height, 0, false);
         for (url, answer) in self.0 {
             let cause = match answer {
-                Ok((chain, height)) if chain == report.chain_id => {
-                    highest = highest.max(Some(height));
+                Ok(Word { chain_id, .. }) if chain_id != report.chain_id => {
+                    format!("it serves chain {chain_id}")
+                }
+                Ok(Word { height, confirmed: Ok(confirmed), .. }) => {
+                    (highest, is_confirmed) = (highest.max(height).max(confirmed), true);
                     continue;
                 }
-                Ok((chain, _)) => format!("it serves chain {chain}"),
+                Ok(Word { height, confirmed: Err(error), .. }) => {
+                    highest = highest.max(height);
+                    error.to_string()
+                }
                 Err(error) => error.to_string(),
             };
             report.warnings.push(format!("{url} did not say how far the chain is: {cause}"));
         }
         let doubt = match highest {
-            None => "no named node is up to date".to_owned(),
-            Some(height) if height > tip + UNSEALED_BLOCKS => {
+            _ if !is_confirmed => "no named node is up to date".to_owned(),
+            height if height > tip + UNSEALED_BLOCKS => {
                 format!("a node is at height {height}, but none gave a block after {tip}")
             }
-            Some(_) => return,
+            _ => return,
         };
         report.passed = false;
         report.problems.push(format!(

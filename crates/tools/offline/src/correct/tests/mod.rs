@@ -258,3 +258,13 @@ async fn a_file_that_is_cut_or_changed_does_not_open() {
         assert!(refusal.unwrap_or_default().contains(cause.unwrap_or_default()));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: all calls of one account wait in memory")]
+fn known_issue_the_calls_that_correct_one_account_are_tried_in_bounded_memory() {
+    let state = quiet_after(V3_WRONG, 3).state;
+    let mut trial = Trial::new(state.clone(), None, Some(state), None);
+    let call = calls::call_of(&[Record { account: "a0".into(), ..Record::default() }.text()]);
+    (0..2 * TRIED_TOGETHER).for_each(|_| trial.add(call.clone()).unwrap());
+    assert!(trial.waiting.len() <= TRIED_TOGETHER, "known issue: all calls of one account wait in memory");
+}

@@ -1,7 +1,13 @@
 //! An account that is too large for memory gets the same verdict as one that is not.
 
 use super::*;
-use crate::ledger::large::large_accounts;
+use crate::{
+    ledger::{
+        large::{Large, large_accounts},
+        scan::{Unit, account, scan_units},
+    },
+    migrate::rivals::{Rivals, Verdict},
+};
 
 /// Two ledgers that differ only in the length of their memos, each at layouts 1 and 2. One of the holds is marked.
 fn twins() -> [(Ledger, PathBuf); 2] {
@@ -59,4 +65,30 @@ fn a_large_account_gets_every_check() {
         });
         assert_eq!(small, large, "{name}");
     }
+}
+
+#[test]
+fn two_folds_of_a_large_account_are_compared_in_parts_with_the_same_differences() {
+    let [_, (_ledger, v2)] = twins();
+    let (before, right) = (open(&v2), crate::compile(&module("marrow-v3-correction")).unwrap());
+    let wrong = module("faulty/marrow-v3-wrong");
+    let enacted = before.read_by(&wrong, std::slice::from_ref(&wrong)).unwrap();
+    let (_, rivals) = Rivals::of(&enacted, &right).unwrap().unwrap();
+    let (tree, mut converters, mut compared) = (before.tree(), rivals.converters().unwrap(), 0);
+    let differences = |verdict| {
+        let Verdict::Differs(results) = verdict else { panic!("the two folds differ") };
+        results.differences().collect::<Result<Vec<_>, _>>()
+    };
+    let most_items = |units: Vec<Unit>| Ok(units.iter().map(Unit::len).max().unwrap_or(0));
+    scan_units(tree, true, most_items, |large, items| {
+        assert!(items <= 1, "a batch holds the large account");
+        if let Some(key) = large {
+            let whole = differences(converters.compare(&account(tree, "a")?.unwrap())?)?;
+            assert_eq!(differences(converters.compare_large(&Large::open(tree, key)?)?)?, whole);
+            compared += 1;
+        }
+        Ok(())
+    })
+    .unwrap();
+    assert_eq!(compared, 1);
 }

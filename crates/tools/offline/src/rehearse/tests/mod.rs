@@ -472,3 +472,12 @@ fn a_genesis_folder_takes_the_code_that_the_chain_founded_on_it_would() {
     assert!(unchecked.to_string().contains("stepwise-buckets"), "{unchecked}");
     assert!(rehearse(&ledger.path, &faulty("clock"), &options()).unwrap().passed);
 }
+
+#[test]
+#[should_panic(expected = "known issue: `migrate` checks only the money")]
+fn known_issue_migrate_refuses_a_conversion_that_changes_every_owner() {
+    let ledger = ledger();
+    let out = ledger.root.path().join("v2");
+    let report = migrate(&ledger.path, &faulty("swap-owner"), Default::default(), &out).unwrap();
+    assert!(!report.passed, "known issue: `migrate` checks only the money");
+}

@@ -1,4 +1,6 @@
 use super::*;
+use serde_json::json;
+use stepwise_fixtures::tally::{POSITION, Tally, opening};
 
 fn provisional() -> RehearseOptions {
     RehearseOptions { provisional: true, ..options() }
@@ -49,4 +51,22 @@ async fn an_inverse_that_garbles_a_new_record_fails() {
         report.returned.as_ref().unwrap().meaning.changes.keys().any(|it| it.contains("owner")),
         "{report}"
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_call_that_traps_during_the_return_fails_the_rehearsal() {
+    let mut chain = Chain::of_code(&Tally { cells_trap: 9, ..Tally::new(1, &[POSITION]) }.code());
+    chain.waiting = opening().iter().rev().map(ToString::to_string).collect();
+    chain.block(Vec::new());
+    let (snapshot, script) = (chain.save().await, chain.ledger.root.path().join("script.jsonl"));
+    for (tag, traps) in [(8, false), (9, true)] {
+        let call = json!({"edit": {"account": "a1", "tag": tag}});
+        let line =
+            |block| format!("{}\n", json!({"call": call, "at": 60 * block, "signer": key(1).public()}));
+        fs::write(&script, String::from_iter((0..40).map(line))).unwrap();
+        let options = RehearseOptions { rate: 0, script: Some(script.clone()), ..provisional() };
+        let code = Tally::new(2, &[POSITION]).code();
+        let report = tokio::task::block_in_place(|| rehearse(&snapshot, &code, &options)).unwrap();
+        assert_eq!(report.problems.iter().any(|it| it.contains("trap during the return")), traps, "{report}");
+    }
 }

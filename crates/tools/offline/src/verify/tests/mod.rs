@@ -10,7 +10,10 @@ use crate::{
 };
 use futures::future::BoxFuture;
 use stepwise_chain::{Part, Request, Response, SourceError};
-use stepwise_types::{api::ProvenAnswer, governance::Action};
+use stepwise_types::{
+    api::ProvenAnswer,
+    governance::{Action, Message},
+};
 use tokio::sync::Semaphore;
 
 fn pinned(chain: &Chain) -> VerifyOptions {
@@ -534,4 +537,16 @@ async fn rules_that_misread_records_fail_until_sound_ones_replace_them() {
     let audit = audit_from_genesis(&chain).await;
     assert!(audit.warnings.iter().any(|it| it.contains(&words)), "{audit}");
     assert!(audit.problems.iter().all(|it| !it.contains("answers that")), "{audit}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_next_layout_may_be_decided_and_uploaded_in_block_f() {
+    let (mut chain, next) = (Chain::new(), module("marrow-v3"));
+    chain.authorize(MARROW_V2);
+    chain.decide(Action::Pace(Default::default()));
+    let terms = stepwise_types::governance::Upgrade::new(stepwise_types::Hash::of(&next), 9999, 3);
+    chain.block([chain.approvals(Action::Upgrade(terms)), vec![Message::Upload(next)]].concat());
+    assert_eq!(chain.state.system().migration.as_ref().unwrap().finished_at, Some(chain.state.height()));
+    let audit = audit_from_genesis(&chain).await;
+    assert!(audit.passed, "{audit}");
 }
