@@ -330,6 +330,9 @@ impl<'a> Execution<'a> {
             migration.settle(height);
         }
         crate::long_lived::record(&mut changes, &written.tree, height, &body.transactions, &receipts)?;
+        if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
+            changes.past_code(&parent.system().code_hash);
+        }
         system.ballots.expire(height);
         system.pass_deadline(height);
         changes.system(&written.tree, &system)?;

@@ -21,6 +21,7 @@ const TIMING: &[u8] = b"timing";
 const OUTCOME: &[u8] = b"transaction/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
+const PAST_CODE: &[u8] = b"past-code/";
 const MEMBER: &[u8] = b"member/";
 const SIGNING_KEYS: &[u8] = b"keys/";
 const DECISION: &[u8] = b"decision/";
@@ -98,6 +99,10 @@ impl Changes {
 
     pub fn code(&mut self, code: &[u8]) {
         self.0.insert([CODE, &Hash::of(code).0].concat(), Some(code.to_vec()));
+    }
+
+    pub fn past_code(&mut self, hash: &Hash) {
+        self.0.insert([PAST_CODE, &hash.0].concat(), Some(Vec::new()));
     }
 
     pub fn member(&mut self, key: &PublicKey, is_member: bool) {
@@ -235,6 +240,10 @@ pub(crate) fn modules(tree: &Tree) -> impl Iterator<Item = Result<Hash, Fault>> 
 
 pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
     under(tree, MEMBER, &[]).map(|record| decode(&record?.0)).collect()
+}
+
+pub(crate) fn is_past_code(tree: &Tree, hash: &Hash) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &[PAST_CODE, &hash.0].concat())?.is_some())
 }
 
 pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {

@@ -271,6 +271,11 @@ impl State {
         records::code(&self.tree, hash)
     }
 
+    /// Whether an upgrade has replaced this module, under a protocol that lists those.
+    pub fn is_past_code(&self, hash: &Hash) -> Result<bool, Fault> {
+        records::is_past_code(&self.tree, hash)
+    }
+
     /// A module that is on chain, compiled.
     pub fn compiled(&self, hash: &Hash) -> Result<Runtime, Fault> {
         if let Some(runtime) = self.runtimes.get(hash) {

@@ -101,6 +101,8 @@ pub struct Rules {
     pub weighs_outcomes: bool,
     /// After a repair, the sweep retries parked items before it works on large accounts. Nothing is staged until then.
     pub retries_first: bool,
+    /// The state lists each module that an upgrade replaces, so that a trial can tell a rollback from new code.
+    pub lists_past_code: bool,
 }
 
 impl Rules {
@@ -161,6 +163,7 @@ const PROTOCOL_1: Rules = Rules {
     returns_to_owner: false,
     weighs_outcomes: false,
     retries_first: false,
+    lists_past_code: false,
 };
 
 /// Released with 0.5.0.
@@ -227,12 +230,13 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "2563e55f4c9cea8883bdd31a952e5153bb2c1b5f0da97bdbd7b8a4622ca64ae3",
+    fingerprint: "6a5ed1332cf0c3e5cc396c526bc683bb37b93e274d4f56b6d4f4343116f788e9",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
     weighs_outcomes: true,
     retries_first: true,
+    lists_past_code: true,
     ..PROTOCOL_4
 };
 

@@ -38,6 +38,8 @@ pub struct Candidate {
     pub upgrade: Option<Upgrade>,
     /// Present for a return, which has no declarations of its own.
     pub undone: Option<Undone>,
+    /// Whether it brings back rules that the chain has run on this layout.
+    pub is_rollback: bool,
 }
 
 impl Candidate {
@@ -61,6 +63,8 @@ impl Candidate {
             conversion: enacted.conversion()?,
             upgrade,
             undone,
+            is_rollback: state.system().layout == enacted.system().layout
+                && state.is_past_code(&enacted.system().code_hash)?,
         })
     }
 

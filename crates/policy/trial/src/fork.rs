@@ -86,7 +86,7 @@ impl Fork {
         Ok(value.map(|value| (key, value)))
     }
 
-    fn record(&self, account: &str, sub_key: Option<&[u8]>) -> Result<Option<Stored>, Fault> {
+    pub fn record(&self, account: &str, sub_key: Option<&[u8]>) -> Result<Option<Stored>, Fault> {
         match (self.get(account_key(account).0.to_vec())?, sub_key) {
             (Some(header), Some(sub_key)) => {
                 self.get([&item(&header)?.entry_prefix(0)?[..], sub_key].concat())

@@ -77,8 +77,7 @@ impl Trial {
 
     /// Begins to repeat a finalized block, which follows `parent`. Its `postings` name its scheduled calls.
     pub fn shadow(&mut self, parent: &State, block: Block, postings: &Postings) {
-        // A return is meant to change outcomes.
-        self.shadow = self.candidate.undone.is_none().then(|| Shadow::new(parent, block, postings));
+        self.shadow = Some(Shadow::new(parent, block, postings));
     }
 
     /// Repeats a few hundred more calls of that block.

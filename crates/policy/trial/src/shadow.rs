@@ -3,6 +3,9 @@
 //! The two must end alike, and the candidate must write the conversion of what the running code wrote. A call that the
 //! running code cannot read, on which it breaks down, or which waits for a confirmation, is left out. It has no meaning
 //! yet that an upgrade could change, and any member could send one to block every upgrade that adds a call or mends a bug.
+//!
+//! A return is meant to change outcomes, so its shadow run only takes back what the running code writes. So is a
+//! rollback, whose author could declare nothing about a later module, so its differences are only shown.
 
 use crate::{
     Log,
@@ -16,7 +19,7 @@ use stepwise_engine::{
 };
 use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
 use stepwise_types::{
-    Block, Hash, Transaction,
+    Block, Hash, PublicKey, Transaction,
     postings::{Origin, Postings},
     reason::Reason,
 };
@@ -28,6 +31,11 @@ const STEP_WEIGHT: u64 = 10_000_000;
 /// What a call weighs beside its gas and its conversions.
 const CALL_WEIGHT: u64 = 20_000;
 
+/// What the conversions for one signer's calls may weigh in a block, and how much more for each call. Further calls
+/// are left out, so that a member with large accounts cannot make the run skip whole blocks.
+const SIGNER_WEIGHT: u64 = 10 * STEP_WEIGHT;
+const SIGNER_WEIGHT_PER_CALL: u64 = 5 * CALL_WEIGHT;
+
 /// This only sizes the steps, so a rough figure will do.
 const GAS_PER_WEIGHT: u64 = 10;
 
@@ -37,6 +45,8 @@ pub struct Shadow {
     calls: std::vec::IntoIter<Call>,
     chain_id: Hash,
     checks_totals: bool,
+    /// What each member's conversions may still weigh. The schedules count as one more.
+    shares: BTreeMap<Option<PublicKey>, i64>,
 }
 
 enum Call {
@@ -52,10 +62,10 @@ impl Call {
         }
     }
 
-    fn signer(&self) -> Signer {
+    fn member(&self) -> Option<PublicKey> {
         match self {
-            Self::Signed(transaction) => Signer::Member(transaction.signer),
-            Self::Scheduled(_) => Signer::Schedule,
+            Self::Signed(transaction) => Some(transaction.signer),
+            Self::Scheduled(_) => None,
         }
     }
 
@@ -94,6 +104,7 @@ impl Shadow {
                 .into_iter(),
             chain_id: *parent.chain_id(),
             checks_totals: parent.rules().checks_totals,
+            shares: BTreeMap::new(),
         }
     }
 
@@ -118,7 +129,12 @@ impl Shadow {
                 return Ok(true);
             };
             worker.weight += CALL_WEIGHT;
-            let problems = match self.compare(&mut worker, &mut runners, &call) {
+            let share = self.shares.get(&call.member()).unwrap_or(&(SIGNER_WEIGHT as i64))
+                + SIGNER_WEIGHT_PER_CALL as i64;
+            let start = worker.weight;
+            let compared = self.compare(&mut worker, &mut runners, &call, share > 0);
+            self.shares.insert(call.member(), share - (worker.weight - start) as i64);
+            let problems = match compared {
                 Ok(Some(problems)) => problems,
                 Err(Stopped::Failed(account, problem)) => vec![within(&account, problem)],
                 Ok(None) | Err(Stopped::Waits) => {
@@ -138,7 +154,9 @@ impl Shadow {
                         Call::Scheduled(text) => format!("the scheduled call {text}"),
                     };
                     let place = format!("{name} of block {}", self.fork.block.height);
-                    log.add(candidate.finding(place, problem));
+                    let mut finding = candidate.finding(place, problem);
+                    finding.blocks &= !candidate.is_rollback;
+                    log.add(finding);
                 }
             }
         }
@@ -151,6 +169,7 @@ impl Shadow {
         worker: &mut Worker,
         [old, new]: &mut [Runner; 2],
         call: &Call,
+        has_share: bool,
     ) -> Result<Option<Vec<Problem>>, Stopped> {
         let was = old.run(call, &mut View::new(&self.fork, None))?;
         if let Err(failure) = &was {
@@ -161,18 +180,28 @@ impl Shadow {
                 return Ok(None);
             }
         }
-        let tried =
-            (!call.is_retired_by(&worker.candidate.new)).then(|| self.try_candidate(worker, new, call, &was));
+        let candidate = worker.candidate;
+        let is_tried = has_share && candidate.undone.is_none() && !call.is_retired_by(&candidate.new);
+        let tried = is_tried.then(|| self.try_candidate(worker, new, call, &was));
         if let Ok(writes) = &was {
             self.fork.write(writes)?;
             self.fork.books.get_mut().keep(&old.effects);
+        }
+        if let Some(undone) = &candidate.undone {
+            let mut found = Vec::new();
+            for (place, _) in was.iter().flatten() {
+                let written = self.fork.record(&place.account, place.entry.as_deref())?;
+                let problems = undone.try_items(worker, &place.account, written.as_slice())?;
+                found.extend(problems.into_iter().map(|it| within(&place.account, it)));
+            }
+            return Ok(Some(found));
         }
         let Some(tried) = tried else { return Ok(None) };
         let written = match tried? {
             Ok(written) => written,
             Err(outcome) => return Ok(Some(vec![outcome])),
         };
-        let (candidate, mut found) = (worker.candidate, Vec::new());
+        let mut found = Vec::new();
         for (account, (keys, written)) in written {
             let mut after = View::new(&self.fork, Some(worker));
             after.undeclared = Some(Vec::new());
@@ -225,7 +254,8 @@ type Written = BTreeMap<String, (BTreeSet<SubKey>, Bodies)>;
 impl Runner {
     /// Runs a call with the host's checks, as a block would.
     fn run(&mut self, call: &Call, view: &mut View) -> Result<Result<Writes, Failure>, Stopped> {
-        let (signer, runtime) = (call.signer(), self.instance.runtime().clone());
+        let (signer, runtime) =
+            (call.member().map_or(Signer::Schedule, Signer::Member), self.instance.runtime().clone());
         let ran = self
             .instance
             .execute_in_place(signer, call.text(), view, self.checks_totals)

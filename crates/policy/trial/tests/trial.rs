@@ -271,14 +271,50 @@ fn a_call_that_waits_for_a_confirmation_blocks_no_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a member blocks a rollback")]
-fn known_issue_a_member_cannot_keep_an_earlier_module_from_coming_back() {
+fn a_member_cannot_keep_an_earlier_module_from_coming_back() {
     let mut chain = Chain::on_v2(&accounts(3, 0));
     chain.prepare("marrow-v2.1");
     chain.block(0, &[]);
     let mut trial = begin(&mut chain, "marrow-v2");
     shadow(&mut trial, &mut chain, &[json!({"batch": {"transfers": [transfer("a1", "a2", 1)["transfer"]]}})]);
-    assert_eq!(trial.log().objection(), None, "known issue: a member blocks a rollback");
+    assert_eq!(trial.log().objection(), None);
+    assert_eq!(trial.coverage().findings, 1, "operators still see the difference");
+}
+
+#[test]
+fn a_module_that_has_only_lapsed_is_no_rollback() {
+    let mut chain = Chain::on_v2(&accounts(3, 0));
+    for _ in 0..2 {
+        let mut trial = begin(&mut chain, "faulty/marrow-v2-trap-transfer");
+        shadow(&mut trial, &mut chain, &[transfer("a1", "a2", 1)]);
+        assert!(trial.log().objection().is_some());
+        chain.idle_until(chain.state.height() + 60);
+    }
+}
+
+#[test]
+fn calls_on_a_large_account_take_a_bounded_part_of_the_shadow_run() {
+    let pieces = [40, 80].map(|calls| {
+        let mut chain = Chain::on_v2(&accounts(2, 1000));
+        let mut trial = begin(&mut chain, "marrow-v3");
+        assert_eq!(chain.block(0, &vec![transfer("a0", "a1", 1); calls]).len(), calls);
+        let (block, _, parent) = chain.history.last().unwrap();
+        trial.shadow(parent, block.clone(), &Default::default());
+        let pieces = (1..).find(|_| trial.shadow_some().map(|()| !trial.is_shadowing()).unwrap()).unwrap();
+        let coverage = trial.coverage();
+        assert!(coverage.calls > 0 && coverage.calls + coverage.skipped_calls == calls as u64, "{coverage}");
+        pieces
+    });
+    assert!(pieces[1] <= pieces[0] + 1, "{pieces:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large account's invariant is not checked")]
+fn known_issue_the_trial_checks_the_invariants_of_a_large_account() {
+    let mut chain = Chain::on_v2(&accounts(1, 3000));
+    let mut trial = begin(&mut chain, "faulty/marrow-v3-half");
+    convert_all(&mut trial, &chain);
+    assert!(trial.log().objection().is_some(), "known issue: a large account's invariant is not checked");
 }
 
 /// A chain of `tally` with a position for each owner, and the trial of `next` on it.
@@ -373,5 +409,21 @@ fn validators_object_to_a_return_that_changes_a_field() {
         convert_all(&mut trial, &chain);
         assert_eq!(kinds(&trial), Vec::from_iter(objects.then_some("header.owner")), "{name}");
         assert_eq!(trial.log().objection().is_some_and(|it| it.contains(r#"account "new""#)), objects);
+    }
+}
+
+#[test]
+fn validators_object_to_a_return_that_garbles_a_record_written_after_their_full_trial() {
+    for (name, objects) in [("faulty/marrow-v2-mirrored", true), ("marrow-v2", false)] {
+        let mut chain = Chain::on_protocol(4, &accounts(3, 0));
+        chain.prepare_as(name, Mode::Provisional);
+        chain.block(0, &[]);
+        let terms = chain.state.system().provisional().unwrap().terms(chain.state.height() + 60);
+        assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+        let mut trial = new_trial(&chain);
+        convert_all(&mut trial, &chain);
+        assert_eq!(trial.log().objection(), None, "{name}");
+        shadow(&mut trial, &mut chain, &[json!({"open": {"account": "new"}})]);
+        assert_eq!((trial.coverage().calls, trial.log().objection().is_some()), (1, objects), "{name}");
     }
 }
