@@ -283,6 +283,15 @@ def cargo_test(folder, env):
     return subprocess.run(["cargo", "test"], cwd=folder, env=env, capture_output=True, text=True, check=False)
 
 
+def test_an_accepted_kind_is_not_printed_as_a_problem():
+    check = ["runtime", "check", RUNTIMES / "marrow-v2.wasm", "--against", RUNTIMES / "marrow-v2.1.wasm"]
+    ended = attempt(*check, "--accept=call.batch-gone")
+    assert ended.returncode == 3 and "PROBLEM example.batch" in ended.stdout
+    assert "accepted call.batch-gone" in ended.stdout
+    ended = attempt(*check, "--accept=call.batch-gone", "--accept=example.batch")
+    assert ended.returncode == 0 and "PROBLEM" not in ended.stdout
+
+
 def problems(folder, env, edits, against):
     """The kinds of problem that `runtime check` finds in a project after some edits."""
     for file, right, wrong in edits:

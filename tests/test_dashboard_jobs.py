@@ -38,6 +38,19 @@ def test_a_motions_deadline_leaves_the_notice_period(devnet, page):
     deadline = height - chain["notice_blocks"]
     assert deadline < chain["motions"][0]["motion"]["expires"]
     expect(page.locator("#motion-list")).to_contain_text(f"to be decided by height {deadline:,}")
+    signed = sign_as_shown(devnet, page.locator("#motion-list > li"), "net/operators/1.key")
+    assert re.search(rf"decide by +height {deadline}$", signed.stderr, re.MULTILINE)
+
+
+@small
+def test_a_cancelled_repair_leaves_the_open_upgrades_timeline(devnet, page):
+    devnet.lock_in("--code", RUNTIMES / "faulty/marrow-v2-fail-all.wasm", "--skip-trial", "--items-per-block=1")
+    devnet.run("upgrade", "propose", "--code", V2, "--height=100000", OPERATORS)
+    devnet.run("upgrade", "cancel", OPERATORS)
+    expect(page.locator("#terms .setback")).to_contain_text("cancelled")
+    expect(step(page, "Start (H)", "done")).to_be_visible()
+    expect(step(page, "Finish (F)", "failed")).to_contain_text("Parked items need a repair")
+    expect(fact(page, "migration", "Large accounts")).to_contain_text("counts all its items in the last")
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)

@@ -179,9 +179,9 @@ def test_a_node_whose_old_block_is_new_by_this_clock_gives_no_verdict(net):
     net.run("upgrade", "lift", ALL)
 
     def answer(path):
-        """As a node of 0.6.0 that is behind looks to an operator whose clock is slow."""
+        """As a node that is cut off looks to an operator whose clock is slow."""
         if path not in old:
-            return 404, {"type": "urn:stepwise:not-found", "title": "", "status": 404, "detail": ""}
+            return 503, {"type": "urn:stepwise:not-yet", "title": "", "status": 503, "detail": ""}
         return 200, old[path] | {"time_ms": int(time.time() * 1000)}
 
     with scripted(answer) as behind:

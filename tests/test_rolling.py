@@ -112,6 +112,14 @@ def test_a_validator_of_0_6_0_is_kept_out_of_its_home_and_refused_by_name(devnet
         eventually("the refusal", lambda: "runs a release before 0.7.0" in log.read_text())
 
 
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--protocol=4"]}], indirect=True)
+def test_a_change_of_protocol_can_leave_a_stopped_validator_behind(devnet):
+    stop(devnet.homes[3])
+    tally = devnet.run("upgrade", "protocol", "--height=+5000", "--leave-behind", "--key=net/operators")
+    assert tally["decision"]["motion"]["action"]["protocol"]["leave_behind"]
+    assert tally["decision"]["refusal"] is None
+
+
 @pytest.mark.parametrize("devnet", [{"options": ["--protocol=4"]}], indirect=True)
 def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
     stop(devnet.homes[3])

@@ -10,7 +10,7 @@ use stepwise_client::{
 use stepwise_engine::registers::misfit;
 use stepwise_types::{
     BlockTimeChange, Hash, Height, Protocol,
-    api::{Cause, Governance, Proposal, Provisional, Status},
+    api::{Governance, Proposal, Provisional, Status},
     governance::{Action, Ceiling, Mode, Motion, ProtocolChange, Upgrade},
     limits::BLOCK_TIMES_MS,
     reason::{Reason, in_words},
@@ -19,12 +19,7 @@ use stepwise_vm::Manifest;
 
 /// Fails if the chain could never store the module. Once authorized, it would block others until it lapsed.
 /// `running` is from [`running_module`], and counts only if it is the chain's code.
-pub fn check_follows(
-    chain: &Governance,
-    running: Option<&[u8]>,
-    manifest: &Manifest,
-    mode: Mode,
-) -> Result<()> {
+pub fn check_follows(chain: &Governance, running: &[u8], manifest: &Manifest, mode: Mode) -> Result<()> {
     if mode == Mode::Provisional {
         ensure!(
             manifest.layout != chain.layout || chain.provisional.is_some(),
@@ -37,7 +32,7 @@ pub fn check_follows(
     let is_migrating = chain.is_migrating() && manifest.layout != chain.layout;
     Chain { is_migrating, ..outline(chain) }.effect(manifest).map_err(anyhow::Error::msg)?;
     let running =
-        running.filter(|code| Hash::of(code) == chain.code_hash).map(stepwise_vm::check).transpose()?;
+        Some(running).filter(|code| Hash::of(code) == chain.code_hash).map(stepwise_vm::check).transpose()?;
     running
         .and_then(|old| misfit((old.layout, &old.registers), manifest, mode))
         .map_or(Ok(()), |why| bail!(why))
@@ -169,14 +164,11 @@ fn why_final(chain: &Governance) -> String {
     format!("the change of layout at height {enacted} {}", fate.as_deref().unwrap_or("is final"))
 }
 
-/// A node's status, and the module that its chain runs. A node of 0.6.0 does not serve the module.
-pub async fn running_module(nodes: &Nodes) -> Result<(Status, Option<Vec<u8>>)> {
+/// A node's status, and the module that its chain runs.
+pub async fn running_module(nodes: &Nodes) -> Result<(Status, Vec<u8>)> {
     let asked = nodes.retry(|client| async move {
         let status = client.status().await?;
-        match client.code(status.code_hash).await {
-            Err(error) if error.is(Cause::NotFound) => Ok((status, None)),
-            code => code.map(|code| (status, Some(code))),
-        }
+        client.code(status.code_hash).await.map(|code| (status, code))
     });
     Ok(asked.await?)
 }

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 use stepwise_engine::{State, registers::misfit};
-use stepwise_inspect::{Problem, Review, describe, review};
+use stepwise_inspect::{Problem, Review, accepts, describe, review};
 use stepwise_types::{
     Hash, Layout,
     api::Status,
@@ -47,6 +47,9 @@ pub struct Report {
     replaces: Option<Replaced>,
     #[serde(flatten)]
     review: Option<Review>,
+    /// The kinds of problem in spite of which it passes.
+    #[serde(skip)]
+    pub accepted: Vec<String>,
     /// What the module says about itself.
     #[serde(skip)]
     pub manifest: Manifest,
@@ -81,6 +84,7 @@ impl Report {
             effect: None,
             replaces: None,
             review: None,
+            accepted: Vec::new(),
             manifest,
             code,
         })
@@ -103,11 +107,11 @@ impl Report {
     /// Checks that it can follow a module whose migration has finished, and reviews it.
     pub fn follow_module(&mut self, old: &[u8]) -> Result<(), Refused> {
         let layout = crate::check(old).map_err(Refused)?.layout;
-        self.follow(Chain { layout, is_migrating: false, is_provisional: false, repaired: None }, Some(old))
+        self.follow(Chain { layout, is_migrating: false, is_provisional: false, repaired: None }, old)
     }
 
     /// The same for a node's chain, which runs `old`.
-    pub fn follow_node(&mut self, status: &Status, old: Option<&[u8]>) -> Result<(), Refused> {
+    pub fn follow_node(&mut self, status: &Status, old: &[u8]) -> Result<(), Refused> {
         self.follow(Chain::of(status), old)
     }
 
@@ -123,7 +127,7 @@ impl Report {
                 is_provisional: system.provisional().is_some(),
                 repaired: Some(overruled.repaired),
             },
-            Some(&old),
+            &old,
         )?;
         let pending = state.rehearsal(&self.code, Ceiling::default(), *state.params())?.map_err(Refused)?;
         if let Some(obstacle) = pending.trial()? {
@@ -135,13 +139,10 @@ impl Report {
         overruled.problem().map_or(Ok(()), |problem| Err(Refused(problem).into()))
     }
 
-    /// Fails if the review found a problem whose kind is not among the `accepted`.
-    pub fn verdict(&self, accepted: &[String]) -> Result<(), Refused> {
-        let problems = self
-            .review
-            .iter()
-            .flat_map(Review::problems)
-            .filter(|it| !stepwise_inspect::accepts(accepted, &it.kind));
+    /// Fails if the review found a problem that is not accepted.
+    pub fn verdict(&self) -> Result<(), Refused> {
+        let problems =
+            self.review.iter().flat_map(Review::problems).filter(|it| !accepts(&self.accepted, &it.kind));
         refuse("the module does not match its upgrade.toml", problems)
     }
 
@@ -150,11 +151,11 @@ impl Report {
         refuse("the module fails its own examples", self.review.iter().flat_map(|review| &review.failed))
     }
 
-    fn follow(&mut self, chain: Chain, old: Option<&[u8]>) -> Result<(), Refused> {
+    fn follow(&mut self, chain: Chain, old: &[u8]) -> Result<(), Refused> {
         let mut effect = chain.effect(&self.manifest).map_err(Refused)?;
         effect.extend(chain.loss_of_way_back(&self.manifest).map(|warning| format!("\n{warning}")));
         self.effect = Some(effect);
-        self.review(old)
+        self.review(Some(old))
     }
 
     fn write_way_back(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -180,9 +181,10 @@ impl Report {
             Some(old) => write!(f, "\nchanges from {}", old.name)?,
         }
         review.differences.iter().try_for_each(|line| write!(f, "\n  {}", one_line(line)))?;
-        review
-            .problems()
-            .try_for_each(|it| write!(f, "\nPROBLEM {}\n  {}", one_line(&it.kind), one_line(&it.reason)))
+        review.problems().try_for_each(|it| {
+            let label = if accepts(&self.accepted, &it.kind) { "accepted" } else { "PROBLEM" };
+            write!(f, "\n{label} {}\n  {}", one_line(&it.kind), one_line(&it.reason))
+        })
     }
 }
 

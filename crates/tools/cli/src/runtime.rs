@@ -72,11 +72,12 @@ impl Check {
         } else if !self.node.is_empty() {
             let nodes = NodeUrls { clients: self.node }.for_reading(None)?;
             let (status, old) = running_module(&nodes).await?;
-            report.follow_node(&status, old.as_deref())?;
+            report.follow_node(&status, &old)?;
         } else {
             report.review(None)?;
         }
+        report.accepted = self.accept;
         output.print(&report, &report)?;
-        Ok(report.verdict(&self.accept)?)
+        Ok(report.verdict()?)
     }
 }

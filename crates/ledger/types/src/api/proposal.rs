@@ -66,6 +66,13 @@ impl Governance {
         }
     }
 
+    /// The last height at which a motion can be decided with effect.
+    pub fn last_height_for(&self, Motion { action, expires, .. }: &Motion) -> Height {
+        action
+            .height()
+            .map_or(*expires, |height| height.saturating_sub(self.notice_for(action)).min(*expires))
+    }
+
     /// Says so if an upgrade's height leaves the validators too little time to try it on every item.
     pub fn short_notice(&self, action: &Action) -> Option<String> {
         let Action::Upgrade(terms) = action else { return None };

@@ -166,8 +166,8 @@ fn motion(
     let (signed, others) = chain.operators.iter().partition(|key| approved_by.contains(key));
     let names = |keys: Vec<&PublicKey>| keys.into_iter().map(|key| chain.names.of(key)).collect();
     let code = if code_hash.is_some() { " --code MODULE.wasm" } else { "" };
-    let deadline = action.height().map(|height| height.saturating_sub(chain.notice_for(action)));
-    let too_late = deadline.filter(|last| *last <= chain.height).map(|last| {
+    let last = chain.last_height_for(motion);
+    let too_late = (action.height().is_some() && last <= chain.height).then(|| {
         format!(
             "it had to be decided by height {last} to leave the notice period, so it would now have no effect"
         )
@@ -181,7 +181,7 @@ fn motion(
             .chain(too_late.or_else(|| chain.short_notice(action)))
             .collect(),
         sequence: motion.sequence,
-        expires: deadline.map_or(motion.expires, |last| last.min(motion.expires)),
+        expires: last,
         needed: chain.threshold,
         signed: names(signed),
         not_signed: names(others),

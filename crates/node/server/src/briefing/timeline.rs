@@ -78,8 +78,26 @@ impl Timeline {
         });
         match chain.ended.as_ref().map(|ended| decided(&ended.upgrade, Some(ended))) {
             Some(last) if !last.is_over => Some(last),
-            last => proposed.map(|it| it.timeline(None)).or(last),
+            last => proposed.map(|it| it.timeline(None)).or_else(|| Self::under_way(chain)).or(last),
         }
+    }
+
+    /// That of an unfinished or provisional upgrade, once a later one has been cancelled or has lapsed.
+    fn under_way(chain: &Governance) -> Option<Self> {
+        let height = chain
+            .migration
+            .enactment_height
+            .filter(|_| chain.is_migrating() || chain.provisional.is_some())?;
+        let mode =
+            if chain.migration.is_return { Mode::Return } else { Mode::forward(chain.provisional.is_some()) };
+        let ceiling = chain.migration.ceiling.unwrap_or_default();
+        let terms = Upgrade { mode, ceiling, ..Upgrade::new(chain.code_hash, height, chain.layout) };
+        let course = Course { chain, terms, approvals: chain.threshold, upgrade: None, ended: None };
+        Some(Self {
+            summary: format!("the change to layout {} that began at height {height}", chain.layout),
+            setback: chain.ended.as_ref().map(EndedUpgrade::to_string),
+            ..course.timeline(None)
+        })
     }
 }
 
@@ -144,7 +162,7 @@ impl Course<'_> {
     }
 
     fn is_enacted(&self) -> bool {
-        self.ended.is_some_and(|it| it.ending == Ending::Enacted)
+        self.ended.map_or(self.terms.height <= self.chain.height, |it| it.ending == Ending::Enacted)
     }
 
     fn has_reached(&self, stage: Stage) -> bool {
@@ -169,6 +187,7 @@ impl Course<'_> {
             Some(it) => {
                 (Done, format!("Approved by {} operators in decision {}", self.approvals, it.sequence))
             }
+            None if self.is_enacted() => (Done, "Approved".into()),
             None => (Current, format!("{} of {} approvals", self.approvals, self.chain.threshold)),
         }
     }
@@ -182,20 +201,17 @@ impl Course<'_> {
 
     /// This node's full trial, whose findings are about items, or its shadow run, whose findings are about transactions.
     fn trial(&self, is_shadow: bool) -> Standing {
-        if is_shadow && self.terms.mode == Mode::Return && !self.terms.skip_trial {
-            return (Skipped, "A repair or a return has none".into());
-        }
         let Some(Trial { coverage: trial, findings, .. }) = self.upgrade.and_then(|it| it.trial.as_ref())
         else {
-            return match self.ended {
-                _ if self.terms.skip_trial => (Failed, "Skipped by the operators".into()),
-                None if self.terms.mode != Mode::Return
-                    && !self.terms.gets_full_trial(self.chain.is_migrating()) =>
-                {
-                    (Skipped, "A repair or a return has none".into())
+            return match self.terms {
+                terms if terms.skip_trial => (Failed, "Skipped by the operators".into()),
+                _ if self.ended.is_some() || self.is_enacted() => {
+                    (Skipped, "This node has no record of one".into())
                 }
-                None => (Ahead, String::new()),
-                Some(_) => (Skipped, "This node has no record of one".into()),
+                terms if terms.mode == Mode::Return || terms.gets_full_trial(self.chain.is_migrating()) => {
+                    (Ahead, String::new())
+                }
+                _ => (Skipped, "A repair has none".into()),
             };
         };
         let (is_done, covered) = match is_shadow {

@@ -100,7 +100,7 @@ impl Devnet {
         let manifest = stepwise_vm::check(code).context("this is not a usable runtime")?;
         let (_, running) = running_module(nodes).await?;
         let chain = nodes.retry(|client| async move { client.governance().await }).await?;
-        check_follows(&chain, running.as_deref(), &manifest, mode)?;
+        check_follows(&chain, &running, &manifest, mode)?;
         let code_hash = Hash::of(code);
         anyhow::ensure!(chain.code_hash != code_hash, "the devnet runs this code already");
         let terms = |height| Upgrade {

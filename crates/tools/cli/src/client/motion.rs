@@ -28,11 +28,11 @@ pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
     read_json(path, "a proposal")
 }
 
-/// Everything that an approval signs, and what the drafter warns of.
-pub fn proposal_text(proposal: &Proposal) -> String {
+/// Everything that an approval signs, and what the drafter warns of. Only the `chain` knows the notice period.
+pub fn proposal_text(proposal: &Proposal, chain: Option<&Governance>) -> String {
     let branch = proposal.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
     let warning = proposal.closes_way_back_from.map(|height| format!("\n{}", text::closes_way_back(height)));
-    text::motion(&proposal.motion) + &branch.unwrap_or_default() + &warning.unwrap_or_default()
+    text::motion(&proposal.motion, chain) + &branch.unwrap_or_default() + &warning.unwrap_or_default()
 }
 
 /// What to do with a new motion.
@@ -98,8 +98,10 @@ impl Draft {
             );
         }
         match &self.key {
-            Some(key) => submit(&sign(&proposal, key, self.yes)?, &self.connection, output).await,
-            None => output.print(&proposal, proposal_text(&proposal)),
+            Some(key) => {
+                submit(&sign(&proposal, Some(&chain), key, self.yes)?, &self.connection, output).await
+            }
+            None => output.print(&proposal, proposal_text(&proposal, Some(&chain))),
         }
     }
 }
@@ -143,18 +145,25 @@ impl Approve {
         if let Some(module) = &mut module {
             check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;
             if is_new_code {
-                self.replaced.compare(module, self.out.is_none().then_some(&self.connection)).await?;
+                let running = match self.out {
+                    None => Some(running_module(&self.connection.for_reading()?).await?.1),
+                    Some(_) => None,
+                };
+                self.replaced.compare(module, running.as_deref())?;
             }
         } else if is_new_code {
             note("give --code to see what this upgrade changes");
         }
-        if is_new_code && self.out.is_none() {
-            let chain = governance::view(&self.connection.for_reading()?).await?;
+        let chain = match self.out.is_none() && proposal.motion.action.height().is_some() {
+            true => Some(governance::view(&self.connection.for_reading()?).await?),
+            false => None,
+        };
+        if let Some(chain) = chain.as_ref().filter(|_| is_new_code) {
             proposal.closes_way_back_from =
-                way_back_closed_by(&chain, &proposal.motion.action, module.as_ref().map(|it| &it.manifest))
+                way_back_closed_by(chain, &proposal.motion.action, module.as_ref().map(|it| &it.manifest))
                     .or(proposal.closes_way_back_from);
         }
-        let approvals = sign(&proposal, &self.key, self.yes)?;
+        let approvals = sign(&proposal, chain.as_ref(), &self.key, self.yes)?;
         let Some(path) = &self.out else { return submit(&approvals, &self.connection, output).await };
         write_json(path, &approvals)?;
         output.print(
@@ -178,27 +187,24 @@ pub struct Replaced {
 }
 
 impl Replaced {
-    /// Runs the examples of the new module, and shows how it differs. Gives the module that the node runs.
-    pub async fn compare(
-        &self,
-        new: &mut Report,
-        connection: Option<&Connection>,
-    ) -> anyhow::Result<Option<Vec<u8>>> {
+    /// Runs the examples of the new module, and shows how it differs.
+    pub fn compare(&self, new: &mut Report, running: Option<&[u8]>) -> anyhow::Result<()> {
         let against = self.against.as_deref().map(read_code).transpose()?;
-        let running = match connection {
-            Some(connection) => running_module(&connection.for_reading()?).await?.1,
-            None => None,
-        };
-        new.review(against.as_deref().or(running.as_deref()))?;
+        new.review(against.as_deref().or(running))?;
         note(new);
-        Ok(running)
+        Ok(())
     }
 }
 
 /// Shows what is being signed and, at a terminal, asks first.
-fn sign(proposal: &Proposal, key: &Path, yes: bool) -> anyhow::Result<Vec<Approval>> {
+fn sign(
+    proposal: &Proposal,
+    chain: Option<&Governance>,
+    key: &Path,
+    yes: bool,
+) -> anyhow::Result<Vec<Approval>> {
     let keys = Signer::read(key)?;
-    note(proposal_text(proposal));
+    note(proposal_text(proposal, chain));
     keys.iter().for_each(|key| note(text::row("signing as", key.public())));
     if !yes && io::stdin().is_terminal() {
         ask(io::stdin().lock())?;

@@ -170,7 +170,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Ready(ready) => return ready.run(output).await,
         Command::Show { proposal } => {
             let proposal = motion::read_proposal(&proposal)?;
-            return output.print(&proposal, motion::proposal_text(&proposal));
+            return output.print(&proposal, motion::proposal_text(&proposal, None));
         }
         Command::Submit { approvals, connection } => {
             let files = approvals.iter().map(|path| read_json::<Vec<Approval>>(path, "an approval file"));
@@ -258,14 +258,16 @@ pub struct Propose {
 impl Propose {
     async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
-        let running = self.replaced.compare(&mut module, Some(&self.draft.connection)).await?;
+        let (_, running) =
+            stepwise_admin::upgrade::running_module(&self.draft.connection.for_reading()?).await?;
+        self.replaced.compare(&mut module, Some(&running))?;
         module.examples_hold()?;
         let (code_hash, manifest) = (module.code_hash, module.manifest);
         self.draft.module = Some(manifest.clone());
         let choose = |chain: &Governance| {
             let mode = Mode::forward(self.provisional);
             stepwise_client::governance::check_safe_protocol(chain)?;
-            check_follows(chain, running.as_deref(), &manifest, mode)?;
+            check_follows(chain, &running, &manifest, mode)?;
             let ceiling =
                 stepwise_admin::upgrade::ceiling_for(chain, code_hash, &manifest, self.ceiling.get())?;
             let skip_trial = self.unsafe_skip_trial;

@@ -62,12 +62,17 @@ pub fn migration(migration: &Migration) -> Vec<String> {
 }
 
 /// Everything that an approval signs.
-pub fn motion(motion: &Motion) -> String {
+pub fn motion(motion: &Motion, chain: Option<&api::Governance>) -> String {
+    let deadline = match (chain, motion.action.height()) {
+        (Some(chain), _) => chain.last_height_for(motion).to_string(),
+        (None, None) => motion.expires.to_string(),
+        (None, Some(height)) => format!("{}, and at least the notice period before {height}", motion.expires),
+    };
     [
         row("action", action(&motion.action)),
         row("chain", motion.chain_id),
         row("sequence", motion.sequence),
-        row("open until", format!("height {}", motion.expires)),
+        row("decide by", format!("height {deadline}")),
         row("motion hash", motion.hash()),
     ]
     .join("\n")

@@ -6,7 +6,7 @@ use crate::{
 };
 use stepwise_types::{
     Height,
-    api::{Cause, Governance, MAX_HOPS, Migration, ParkedItem, ParkedItems, PendingUpgrade, Scheduled},
+    api::{Governance, MAX_HOPS, Migration, ParkedItems, PendingUpgrade, Scheduled},
     governance::Decision,
 };
 
@@ -39,15 +39,7 @@ pub async fn present(nodes: &Nodes) -> Result<Governance, Error> {
 pub(super) async fn present_from(nodes: &Nodes, height: Height) -> Result<Governance, Error> {
     let ask = async |nodes: Nodes| {
         let ask = async |client: Client| {
-            let tip = nodes.on_chain(&client).ask_tip(MAX_HOPS).await.map_err(|error| {
-                match error.is(Cause::NotFound) {
-                    true => not_yet(format!(
-                        "{} runs a release before 0.7.0, which cannot show that it is up to date",
-                        client.url()
-                    )),
-                    false => error,
-                }
-            })?;
+            let tip = nodes.on_chain(&client).ask_tip(MAX_HOPS).await?;
             own_view(&nodes, &client, height.max(tip)).await
         };
         // The witnesses must show one height, or a liar among them could lower it.
@@ -144,11 +136,7 @@ pub(super) async fn recall(nodes: &Nodes, chain: &mut Governance, from: u64) -> 
 pub async fn parked(nodes: &Nodes) -> Result<ParkedItems, Error> {
     view(nodes).await?;
     let ask = async |client| nodes.on_chain(&client).parked().await;
-    // A node of 0.6.0 gives no names.
-    let unnamed = |list: &ParkedItems| {
-        Vec::from_iter(list.items.iter().map(|it| ParkedItem { item: String::new(), ..it.clone() }))
-    };
-    let groups = nodes.concur(ask, unnamed, true).await?;
+    let groups = nodes.concur(ask, |list| list.items.clone(), true).await?;
     let earliest = groups.into_iter().filter_map(|group| group.into_iter().min_by_key(|list| list.height));
     Ok(earliest.max_by_key(|list| list.height).expect("the nodes have concurred"))
 }
