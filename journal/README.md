@@ -287,6 +287,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [fold-memory-near-its-limit.md](bugs/checks/fold-memory-near-its-limit.md) | A large account's fold took nearly all the memory that its test allows |
 | [tests-that-assumed-a-fast-follower.md](bugs/checks/tests-that-assumed-a-fast-follower.md) | Two tests assumed that a follower was fast |
 | [k162-devnet-upgrade-lapses.md](bugs/checks/k162-devnet-upgrade-lapses.md) | `devnet upgrade` succeeded, and its upgrade then lapsed on a busy machine (K162) |
+| [k98-job-never-ends.md](bugs/checks/k98-job-never-ends.md) | Nothing checked that a long job ends (K98) |
+| [k100-correction-reads-account-whole.md](bugs/checks/k100-correction-reads-account-whole.md) | Comparing two folds held an account in memory (K100) |
+| [k105-planted-mistakes-pass.md](bugs/checks/k105-planted-mistakes-pass.md) | Planted mistakes passed every check (K105, K109) |
+| [k106-three-features-pass.md](bugs/checks/k106-three-features-pass.md) | A call that fails only with three features at once passes (K106) |
+| [k107-member-starves-the-shadow-run.md](bugs/checks/k107-member-starves-the-shadow-run.md) | One member made the shadow run skip blocks (K107) |
+| [k108-trial-of-large-accounts.md](bugs/checks/k108-trial-of-large-accounts.md) | The trial checks no invariant of a large account (K108) |
+| [k110-verify-believes-one-node.md](bugs/checks/k110-verify-believes-one-node.md) | `verify` took one node's word that it was up to date (K110) |
+| [k111-migrate-checks-only-money.md](bugs/checks/k111-migrate-checks-only-money.md) | `migrate` passes a conversion that changes every owner (K111) |
+| [k112-return-ignores-traps.md](bugs/checks/k112-return-ignores-traps.md) | `rehearse --provisional` ignored traps during the return (K112) |
+| [k113-examples-have-no-pots.md](bugs/checks/k113-examples-have-no-pots.md) | A call that takes from a pot can have no example (K113, K114) |
+| [k115-next-layout-in-block-f.md](bugs/checks/k115-next-layout-in-block-f.md) | `verify` failed a chain whose next layout was uploaded in block F (K115) |
+| [k116-schedule-signs-members-calls.md](bugs/checks/k116-schedule-signs-members-calls.md) | The checks failed a module that drops a schedule (K116) |
 
 ### Clients
 
@@ -456,7 +468,6 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | File | Bug |
 |---|---|
 | [k14-roster-without-bound.md](bugs/governance/k14-roster-without-bound.md) | A roster could outgrow the store's records |
-| [open-rows-of-upgrades.md](bugs/governance/open-rows-of-upgrades.md) | Known faults of upgrades that have no fix |
 | [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
 | [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
 | [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
@@ -491,6 +502,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
 | [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
 | [abandoned-motion-revives-ceiling.md](bugs/governance/abandoned-motion-revives-ceiling.md) | An abandoned motion brought a lifted ceiling back |
+| [k94-tip-misses-a-final-block.md](bugs/governance/k94-tip-misses-a-final-block.md) | A confirmed tip missed a block that one validator had applied (K94) |
+| [k101-member-blocks-rollback.md](bugs/governance/k101-member-blocks-rollback.md) | One member could make a rollback lapse (K101) |
+| [dashboard-deadline-timeline-counter.md](bugs/governance/dashboard-deadline-timeline-counter.md) | The dashboard misled about a deadline, a cancelled repair and a fold |
+| [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K89, K90, K91, K95, K96, K102) |
 
 ### Import
 

@@ -44,7 +44,9 @@ def test_a_motions_deadline_leaves_the_notice_period(devnet, page):
 
 @small
 def test_a_cancelled_repair_leaves_the_open_upgrades_timeline(devnet, page):
-    devnet.lock_in("--code", RUNTIMES / "faulty/marrow-v2-fail-all.wasm", "--skip-trial", "--items-per-block=1")
+    devnet.lock_in(
+        "--code", RUNTIMES / "faulty/marrow-v2-fail-all.wasm", "--skip-trial", "--items-per-block=1"
+    )
     devnet.run("upgrade", "propose", "--code", V2, "--height=100000", OPERATORS)
     devnet.run("upgrade", "cancel", OPERATORS)
     expect(page.locator("#terms .setback")).to_contain_text("cancelled")

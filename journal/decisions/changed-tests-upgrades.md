@@ -15,3 +15,8 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | `offline/src/correct/tests/unfinished.rs` | `snapshot balances` must refuse too | Only a refusal was added |
 | `known_issue_validators_object_to_a_return_that_changes_a_field` | It is an ordinary test, in the crate `trial`, where the fix is | It has the same chain, demands the field and the account, and has two sound controls |
 | `server/src/payments.rs`, the sample | A held call joins the refusals | The expected count is the same |
+| The expected failures of K94 and K101 | They are ordinary tests | Their steps and assertions are the same. The second also demands that the difference is shown |
+| `test_a_node_whose_old_block_is_new_by_this_clock_gives_no_verdict` | Its stand-in refuses `/v1/tip` as a node that is cut off does, and not as one of 0.6.0 | It has the same forged time and the same exit code. The commands no longer wait for a node of 0.6.0 |
+| `test_a_motions_deadline_leaves_the_notice_period` | It also reads the command's deadline | Only an assertion was added |
+| The simulator's books | They know numbers and merges, and a read of a name with two meanings must be refused | Without those, every rule is the same. Each account's number is now compared too |
+| `sim/src/check/once.rs` | A node below layout 5 may call `merge` malformed | No earlier workload sends that call, and from layout 5 on a refusal still fails |
