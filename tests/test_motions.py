@@ -181,7 +181,7 @@ def test_a_node_whose_old_block_is_new_by_this_clock_gives_no_verdict(net):
     def answer(path):
         """As a node that is cut off looks to an operator whose clock is slow."""
         if path not in old:
-            return 503, {"type": "urn:stepwise:not-yet", "title": "", "status": 503, "detail": ""}
+            return 503, None
         return 200, old[path] | {"time_ms": int(time.time() * 1000)}
 
     with scripted(answer) as behind:
