@@ -299,6 +299,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k113-examples-have-no-pots.md](bugs/checks/k113-examples-have-no-pots.md) | A call that takes from a pot can have no example (K113, K114) |
 | [k115-next-layout-in-block-f.md](bugs/checks/k115-next-layout-in-block-f.md) | `verify` failed a chain whose next layout was uploaded in block F (K115) |
 | [k116-schedule-signs-members-calls.md](bugs/checks/k116-schedule-signs-members-calls.md) | The checks failed a module that drops a schedule (K116) |
+| [k99-seen-once.md](bugs/checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
 
 ### Clients
 
