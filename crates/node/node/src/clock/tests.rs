@@ -95,7 +95,9 @@ impl Network {
             self.now += BLOCK_MS;
             let time_ms = self.reading(leader, up).stamp(true);
             let waits = (0..up).filter_map(|voter| self.reading(voter, up).until_accepted(time_ms));
-            if waits.filter(|wait| wait.as_millis() <= BLOCK_MS.into()).count() >= quorum(self.steady.len()) {
+            if waits.filter(|wait| wait.as_millis() <= u128::from(BLOCK_MS)).count()
+                >= quorum(self.steady.len())
+            {
                 self.last = Anchor { time_ms, seen: Duration::from_millis(self.now) };
                 errors.push(time_ms as i64 - self.now as i64);
             }
