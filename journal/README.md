@@ -701,6 +701,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
 | [k24-join-replaces-live-mark.md](bugs/recovery/k24-join-replaces-live-mark.md) | An old home that joined an abandoned quorum replaced the live mark (K24) |
 | [k23-unproven-needs-no-word.md](bugs/recovery/k23-unproven-needs-no-word.md) | Operators could sign a recovery that was not proven safe without saying so (K23) |
+| [k38-waits-for-a-lost-height.md](bugs/recovery/k38-waits-for-a-lost-height.md) | A node that learnt of a loss and a later term at once waited for a lost height (K38) |
 
 ### Restarts
 

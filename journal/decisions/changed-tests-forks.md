@@ -31,3 +31,5 @@
 | The expected failure on K9 | Another user's folder takes the name, or a link without root | The old stand-in was the user's own open folder, which another test demands be refused |
 | The expected failure on K24 | Its witness says that no word was given, as a real one does | It also covers a newcomer |
 | The expected failures on K18, K35, K43 and K77 | Now pass | K18's also demands the reason, and K77's became three tests |
+| `a_quorums_false_word_that_the_old_witnesses_are_gone_forks_the_chain` | Has the prefix `known_issue_` again | Its body is unchanged |
+| `a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks` | Shares its body with K31's expected failure | Same steps and assertion |

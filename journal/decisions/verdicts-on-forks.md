@@ -4,11 +4,31 @@ The README's known issues describe each open one, and name its test.
 
 | Rows | Verdict |
 |---|---|
-| K16, K20 to K22, K25, K29, K41 | Fixed. Each has an entry in `bugs/` |
-| K3, K9, K24, K26, K32, K35, K43, K77 | Open, with a test that is expected to fail |
-| K17, K18, K34 | Open. Every node in reach agrees with the false word or the old branch, so by reading no node can tell |
-| K23 | Open. [No rule can find the hidden block](what-a-draft-can-prove.md). Asking for `--accept-loss` was not tried |
-| K146 | Open. Seed 5000741 of `disasters` passes now, but only because other changes moved its events. A validator still waits only for the highest sealed block that a quorum shows. Waiting for every certified block could deadlock, since its seal may need that validator |
-| K19, K27, K28, K30, K31, K33, K36 to K40, K42, K147 | Open, with no test and no new attempt |
+| K3, K9, K16, K20 to K22, K24 to K29, K35, K38, K41, K43, K77 | Fixed. Each has an entry in `bugs/` |
+| K17, K18, an exact clone | No node can tell. With no later block in reach, a false word looks exactly like a true one after a power cut. `node vouch` could only ask for `--last-witness-is-gone` every time, which adds no knowledge |
+| K19 | No node can tell. The seal looks exactly like the forgery in `a_former_quorums_seal_stops_nobody_...`, so counting it would let former keys halt any chain |
+| K23 | [No rule can find the hidden block](what-a-draft-can-prove.md). Signing now needs `--accept-loss` |
+| K30, K31 | Open, and reproduced. The rule of a signed loss decides which blocks are valid, so it cannot change afterwards. No fix was tried |
+| K32 | See `bugs/clocks/` |
+| K33, K34 | No node can tell, since it sees one history that verifies from the chain id. The test shows K34 |
+| K36 | Did not happen. `a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself` covers the first case. A restored home that a loss did not name halted with its remedy in one scripted run, without a change of roster |
+| K37 | Did not happen in `a_true_word_counts_although_the_only_holder_of_the_last_block_is_off`. That shows the last block. The one before it was not tried |
+| K39 | It is the fix of K30's kind, which `the_tag_is_required_for_good_...` demands: a payment with no tag may be a lost one. The false tag was not tried |
+| K40 | No node can tell. A key whose machine has rebooted may have voted, and `test_slips_in_a_founding_...` demands the refusal |
+| K42 | Did not happen in `a_follower_that_has_halted_a_fork_halts_too` |
+| K146 | Its traced cause is removed, but [no test fails without that](../bugs/restarts/k146-votes-before-catching-up.md) |
+| K147 | Open, and reproduced. No fix was tried. Holding back those blocks until peers answer would keep them from a recovery's draft too. The simulated operators still empty such homes |
 
-An exact clone looks like a reboot in every way. So `node vouch` could only ask for `--last-witness-is-gone` after every power cut, which was not done.
+## The simulator's witness
+
+It now has the rule of the last writer. It still does not run the real custody, which uses real files and HTTP, so it cannot see faults in `witness.json`, receipts or words.
+
+## New seeds
+
+`disasters` 9000000 to 9000299 passed, shortly before the fixes reached their final form. 9100000 to 9100299 ran with remote witnesses, only `images` and `lost-homes`, and K146's fix switched off. Three failed, and later changes have moved their events.
+
+| Seed | What happened |
+|---|---|
+| 9100252 | K146. A validator caught up to height 2, an informed quorum answered 20 s later, and it voted at once |
+| 9100004 | Open. A follower that was emptied at the moment of a recovery got a given-up seal from an upstream node, and halted as an old home. It is of K34's kind |
+| 9100058 | A node halted on a disagreement too. Not traced |

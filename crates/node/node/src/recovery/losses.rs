@@ -1,6 +1,7 @@
 //! Forgets what belongs to blocks that the operators have given up.
 
 use crate::{
+    chain::handed_over,
     life::{Event, Life},
     pool::Pool,
 };
@@ -24,12 +25,11 @@ impl Losses {
 
     /// Stops waiting for the final blocks that the operators have given up.
     pub fn forget_lost(&self, peers: &Peers) {
-        self.pool.empty_after_loss(&peers.epochs());
-        let latest = peers.epochs().latest().clone();
-        let Some(recovery) = latest.recovery().filter(|it| it.may_lose_payments) else { return };
-        let term = latest.committee.id();
-        if std::mem::replace(&mut *self.forgotten.lock(), term) != term {
-            self.forget_above(recovery.end(), peers);
+        let epochs = peers.epochs();
+        self.pool.empty_after_loss(&epochs);
+        let Some(loss) = epochs.losses().pop() else { return };
+        if std::mem::replace(&mut *self.forgotten.lock(), loss.hash()) != loss.hash() {
+            self.forget_above(loss.end().max(handed_over(epochs.latest())), peers);
         }
     }
 

@@ -341,3 +341,29 @@ fn known_issue_a_validator_applies_no_given_up_block_from_its_consensus_data() {
         assert!(cluster.held(3) < lost, "known issue: it applied a given-up block");
     });
 }
+
+#[test]
+fn a_node_that_learns_of_a_loss_and_a_later_term_at_once_waits_for_no_lost_block() {
+    simulate_on(Protocol::newest(), 4, 1, async |cluster| {
+        cluster.reach(120, FOUNDERS).await;
+        cluster.crash_all(FOUNDERS).await;
+        let others = &[0, 1, 2];
+        others.iter().for_each(|&index| crate::recoveries::restore_to_the_start(cluster, index));
+        cluster.wipe(3);
+        cluster.start_all(FOUNDERS).await;
+        cluster.until("it knows the lost height", || cluster.node(3).health().network_height >= 120).await;
+        cluster.split(&[others, &[3]]);
+        recover(cluster, others, |_| ()).await;
+        cluster.reach(3, others).await;
+        cluster.crash_all(others).await;
+        cluster.remake(2, FOUNDERS);
+        cluster.start_all(others).await;
+        let file = cluster.draft(others).await;
+        assert!(file.loss().is_none());
+        crate::recoveries::apply(cluster, &file, others).await;
+        cluster.reach(10, others).await;
+        cluster.sim.heal();
+        cluster.reach(15, FOUNDERS).await;
+        assert!(cluster.held(3) < 100, "it served only at {}", cluster.held(3));
+    });
+}

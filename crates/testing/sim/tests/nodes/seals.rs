@@ -135,6 +135,39 @@ fn no_word_for_an_image_counts_while_a_running_follower_holds_later_blocks() {
     }
 }
 
+#[test]
+fn restored_validators_cast_no_vote_before_they_have_the_blocks_that_a_late_answer_shows() {
+    simulate(10, async |cluster| {
+        cluster.reach(2, ALL).await;
+        cluster.crash(3).await;
+        let old = cluster.back_up(3);
+        cluster.start(3).await;
+        let restore_three = |cluster: &mut Cluster, index: usize, backup: &Backup| {
+            if index < 3 {
+                cluster.sites[index].restore(backup);
+            }
+        };
+        let lost = lose(cluster, 100, &[], restore_three).await.header.height;
+        let (latest, votes) = (cluster.back_up(3), cluster.sim.votes().len());
+        // First everybody answers, and nobody knows of the blocks. Then one has their seal, and only then the blocks.
+        cluster.sites[3].restore(&old);
+        cluster.start_all(ALL).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        cluster.crash(3).await;
+        cluster.sites[3].restore(&latest);
+        crate::recoveries::restore_to_the_start(cluster, 3);
+        cluster.start(3).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        assert!(cluster.held(0) < lost);
+        assert!(cluster.node(0).health().network_height >= lost);
+        assert_eq!(cluster.sim.votes().len(), votes, "a validator voted before it had caught up");
+        cluster.crash(3).await;
+        cluster.sites[3].restore(&latest);
+        cluster.start(3).await;
+        cluster.reach(lost + 2, ALL).await;
+    });
+}
+
 async fn take_no_word(cluster: &mut Cluster, nodes: &[usize]) {
     for &index in nodes {
         cluster.vouch(index).await;
