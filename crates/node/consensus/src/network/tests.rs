@@ -8,9 +8,8 @@ fn addresses_that_never_finish_their_handshakes_keep_no_validator_out() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a replayed greeting holds a place")]
-fn known_issue_a_replayed_greeting_keeps_no_validator_out() {
-    assert_eq!(validators_that_get_in(12, true), 3, "known issue: a replayed greeting holds a place");
+fn a_replayed_greeting_keeps_no_validator_out() {
+    assert_eq!(validators_that_get_in(12, true), 3, "a replayed greeting holds a place");
 }
 
 /// Three validators dial while strangers do, who are silent unless they replay a fourth one's greeting.

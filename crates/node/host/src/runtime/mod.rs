@@ -113,7 +113,7 @@ impl Context {
         self
     }
 
-    /// Drops the oldest caller that has not been answered, when this many wait.
+    /// Drops a caller that has not finished its handshake, when this many wait.
     pub fn with_max_strangers(mut self, count: usize) -> Self {
         self.settings.max_strangers = count;
         self

@@ -3,8 +3,9 @@
 //! Data moves in pieces, each with its own timeout. So a large message on a slow link gets through,
 //! and a claimed length takes memory only as its bytes arrive.
 //!
-//! A caller is a stranger until it has been answered, which the library does once it has shown a peer's signature.
-//! When too many strangers wait, the oldest is dropped. So idle connections keep nobody out, however many there are.
+//! A caller is a stranger until it has acknowledged the answer to its greeting, which ends the handshake either way.
+//! The greeting is signed, but anybody can replay it. When too many strangers wait, the oldest of the larger group is
+//! dropped: those that were answered, or the others. So neither idle connections nor replays keep anybody out.
 
 use super::{Backend, Context};
 use crate::sim::net;
@@ -15,7 +16,10 @@ use commonware_runtime::{
 use std::{
     collections::VecDeque,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, Weak, atomic::Ordering},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 use tokio::sync::Notify;
@@ -25,8 +29,27 @@ const PIECE_BYTES: usize = 256 << 10;
 /// The library calls `accept` again at once, though the cause, such as a lack of descriptors, has hardly passed.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// Tells a stranger's stream to end. Its sink keeps it alive until the first answer.
-type Dismissal = Weak<Notify>;
+/// The size of a handshake's last message. The reads of its length are shorter.
+const ACKNOWLEDGMENT_BYTES: usize = 32;
+
+/// A caller in its handshake. Its stream keeps this alive until that is over.
+#[derive(Default)]
+struct Stranger {
+    is_answered: AtomicBool,
+    /// Tells its stream to end.
+    dismissal: Notify,
+}
+
+/// Ends the handshake of the oldest stranger of the larger group.
+fn dismiss_one(strangers: &mut VecDeque<Weak<Stranger>>) {
+    let is_answered =
+        |it: &Weak<Stranger>| it.upgrade().is_some_and(|it| it.is_answered.load(Ordering::Relaxed));
+    let are_most_answered = 2 * strangers.iter().filter(|it| is_answered(it)).count() > strangers.len();
+    let oldest = strangers.iter().position(|it| is_answered(it) == are_most_answered);
+    if let Some(oldest) = oldest.and_then(|index| strangers.remove(index)?.upgrade()) {
+        oldest.dismissal.notify_one();
+    }
+}
 
 enum Either<R, S> {
     Real(R),
@@ -36,9 +59,9 @@ enum Either<R, S> {
 type Sending = Either<SinkOf<real::Context>, net::Sink>;
 type Receiving = Either<StreamOf<real::Context>, net::Stream>;
 
-pub struct Listener(Either<ListenerOf<real::Context>, net::Listener>, Arc<Context>, VecDeque<Dismissal>);
-pub struct Sink(Sending, Arc<Context>, Option<Arc<Notify>>);
-pub struct Stream(Receiving, Arc<Context>, Dismissal);
+pub struct Listener(Either<ListenerOf<real::Context>, net::Listener>, Arc<Context>, VecDeque<Weak<Stranger>>);
+pub struct Sink(Sending, Arc<Context>, Weak<Stranger>);
+pub struct Stream(Receiving, Arc<Context>, Option<Arc<Stranger>>);
 
 async fn unless_silent<T>(
     context: &Context,
@@ -74,7 +97,7 @@ impl runtime::Network for Context {
             }
         };
         let context = Arc::new(self.child("socket"));
-        Ok((Sink(sink, context.clone(), None), Stream(stream, context, Weak::new())))
+        Ok((Sink(sink, context.clone(), Weak::new()), Stream(stream, context, None)))
     }
 }
 
@@ -104,15 +127,13 @@ impl runtime::Listener for Listener {
         }
         let (address, sink, stream) = accepted?;
         strangers.retain(|stranger| stranger.strong_count() > 0);
-        if strangers.len() >= context.settings.max_strangers
-            && let Some(oldest) = strangers.pop_front().and_then(|oldest| oldest.upgrade())
-        {
-            oldest.notify_one();
+        if strangers.len() >= context.settings.max_strangers {
+            dismiss_one(strangers);
         }
-        let dismissal = Arc::new(Notify::new());
-        strangers.push_back(Arc::downgrade(&dismissal));
-        let stream = Stream(stream, context.clone(), Arc::downgrade(&dismissal));
-        Ok((address, Sink(sink, context.clone(), Some(dismissal)), stream))
+        let stranger = Arc::<Stranger>::default();
+        strangers.push_back(Arc::downgrade(&stranger));
+        let sink = Sink(sink, context.clone(), Arc::downgrade(&stranger));
+        Ok((address, sink, Stream(stream, context.clone(), Some(stranger))))
     }
 
     fn local_addr(&self) -> std::io::Result<SocketAddr> {
@@ -126,7 +147,9 @@ impl runtime::Listener for Listener {
 impl runtime::Sink for Sink {
     async fn send(&mut self, data: impl Into<IoBufs> + Send) -> Result<(), Error> {
         let mut data = data.into();
-        self.2 = None;
+        if let Some(stranger) = std::mem::take(&mut self.2).upgrade() {
+            stranger.is_answered.store(true, Ordering::Relaxed);
+        }
         while !data.is_empty() {
             let piece = data.split_to(data.len().min(PIECE_BYTES));
             self.1.traffic().sent_bytes.fetch_add(piece.len() as u64, Ordering::Relaxed);
@@ -156,12 +179,14 @@ impl Stream {
 
 impl runtime::Stream for Stream {
     async fn recv(&mut self, length: usize) -> Result<IoBufs, Error> {
-        let Some(dismissal) = self.2.upgrade() else { return self.read(length).await };
-        tokio::select! {
+        let Some(stranger) = self.2.clone() else { return self.read(length).await };
+        let read = tokio::select! {
             biased;
             result = self.read(length) => result,
-            () = dismissal.notified() => Err(Error::Closed),
-        }
+            () = stranger.dismissal.notified() => Err(Error::Closed),
+        };
+        self.2.take_if(|it| length >= ACKNOWLEDGMENT_BYTES && it.is_answered.load(Ordering::Relaxed));
+        read
     }
 
     fn peek(&self, length: usize) -> &[u8] {
