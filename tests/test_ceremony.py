@@ -66,10 +66,7 @@ def test_sixty_operators_get_one_chain_id(tmp_path):
     assert {report["chain_id"] for report in joined} == {chain}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K84: the token is not in the backup of the keys"
-)
-def test_known_issue_a_rebuilt_home_takes_the_token_that_its_followers_have(tmp_path):
+def test_a_rebuilt_home_takes_the_token_that_its_followers_have(tmp_path):
     ceremony, tokens = Ceremony(tmp_path, 4), set()
     chain, home = ceremony.run(*ceremony.assemble(ceremony.cards))["chain_id"], ceremony.operators[0] / "home"
     for _ in range(2):

@@ -14,6 +14,7 @@ pub use config::Config;
 pub use founding::{Site, found, split_address};
 pub use keys::{read_keys, write_keys};
 pub use lock::{Lock, running_chains, running_pid};
+pub use secrets::write_token;
 pub use witness::{WitnessHome, witness_key};
 
 use keys::KEYS;

@@ -99,6 +99,7 @@ pub fn card(name: &str, address: &str, existing: Option<&Path>, out: &Path) -> a
         None => Card::new(name, address, &operator, &validator)?,
     };
     home::write_keys(out, &validator)?;
+    home::write_token(out)?;
     note_new_key(&memory, &validator.identity)?;
     if existing.is_none() {
         keys::write_folder(&out.join(OPERATOR), &[operator])?;
@@ -151,6 +152,7 @@ impl Seat {
             ..Config::default()
         };
         let home = Home::create(&self.home, &config, genesis, Some(&home::read_keys(&self.keys)?))?;
+        home.take_token(&self.keys)?;
         let has_mark = pass_first_mark(&self.keys, &home)?;
         Ok((home, has_mark))
     }
