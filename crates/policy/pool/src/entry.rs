@@ -10,16 +10,18 @@ pub use stepwise_engine::size::{COMMON_COST, cost};
 /// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
 pub const OVERHEAD_BYTES: u64 = 512;
 
+/// Bytes beyond this many count twice. A large call keeps the allocator from reusing the buffers that lay beside it.
+const SMALL_BYTES: u64 = 8 << 10;
+
 pub fn memory(transaction: &Transaction) -> u64 {
-    transaction.encoded_size() as u64 + OVERHEAD_BYTES
+    let bytes = transaction.encoded_size() as u64;
+    bytes + bytes.saturating_sub(SMALL_BYTES) + OVERHEAD_BYTES
 }
 
 /// When a transaction reached its first node: the finalized height, and hundredths of a second since that block.
 pub type Arrival = (Height, u64);
 
 /// What a node tells a leader about a transaction: when it came, and whether it is only queued.
-///
-/// Release 0.6.0 sends a bare height, and only accepted calls. It orders by the whole number, and so takes queued calls last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label(pub u64);
 
@@ -40,7 +42,7 @@ impl Label {
 
     fn arrival(self) -> Arrival {
         let number = self.0 % Self::TIMED;
-        if self.0 & Self::TIMED == 0 { (number, 0) } else { (number / Self::MOMENTS, number % Self::MOMENTS) }
+        (number / Self::MOMENTS, number % Self::MOMENTS)
     }
 }
 

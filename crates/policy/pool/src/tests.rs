@@ -163,7 +163,7 @@ impl Node {
     /// Whether a peer's copy of a call that it has accepted `since` a height is kept.
     fn copy(&mut self, peer: u16, since: Height, number: u64) -> bool {
         let checked = admitted(0, number, 100);
-        self.insert_copy(key(peer), Label(since), checked.clone());
+        self.insert_copy(key(peer), Label::new((since, 0), true), checked.clone());
         self.get(&checked.id()).is_some()
     }
 

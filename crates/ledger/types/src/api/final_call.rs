@@ -130,7 +130,7 @@ impl RanCall {
                 entry: posting.entry.map(const_hex::encode),
             }))
         });
-        // Before protocol 4, clients compare the answer with that of a node of 0.6.0.
+        // Clients compare the answers of several nodes, and those of 0.7.0 lack both before protocol 4.
         let (origin, references) =
             if postings.is_some() { (Some(origin), references(call)) } else { Default::default() };
         let (call, excerpt) = (call.clone(), false);

@@ -208,7 +208,7 @@ impl Data {
         Ok(current)
     }
 
-    /// Packs later blocks if the chain has reached protocol 4. Until then a node can go back to 0.6.0, which cannot read them.
+    /// Packs later blocks if the chain has reached protocol 4. Until then it writes them as earlier releases did.
     fn pack_under(&self, protocol: u32) {
         if protocol >= 4 {
             self.0.history.pack_from_now(&self.0.genesis);

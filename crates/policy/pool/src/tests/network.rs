@@ -228,7 +228,11 @@ fn a_node_gains_little_by_calling_a_flood_overdue() {
     for _ in 0..30 {
         let leader = &mut network.nodes[network.height as usize % 4];
         for number in network.numbers.by_ref().take(USUAL) {
-            leader.insert_copy(key(9), Label(0), signed(STRANGER, number, network.height + 1, 2));
+            leader.insert_copy(
+                key(9),
+                Label::new((0, 0), true),
+                signed(STRANGER, number, network.height + 1, 2),
+            );
             network.open.insert(number, (STRANGER, network.height, false));
         }
         network.send_usual(1);

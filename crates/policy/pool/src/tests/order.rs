@@ -134,7 +134,7 @@ fn any_label_from_a_peer_is_safe() {
 fn a_leader_that_one_member_has_filled_still_takes_anothers_call_from_the_same_peer() {
     let mut queue = queue();
     assert!((0..10_000).any(|number| !queue.copy(1, 0, number)));
-    queue.insert_copy(key(1), Label(1), admitted(7, 10_000, 100));
+    queue.insert_copy(key(1), Label::new((1, 0), true), admitted(7, 10_000, 100));
     assert!(queue.first(4).contains(&10_000));
 }
 

@@ -67,7 +67,7 @@ impl Reading<'_> {
             }
         }
         let Page { calls, mut next, .. } = page;
-        // Before protocol 4 a node of 0.6.0 may get the cursor, and cannot read a hash.
+        // Clients compare the cursors of several nodes, and those of 0.7.0 have no hash before protocol 4.
         if next != from {
             next.after = if state.rules().version >= 4 { hash_at(next)? } else { None };
         }
