@@ -3,8 +3,8 @@
 import json
 
 import pytest
-from harness import Devnet, eventually, follower, stop
 from test_witness import Machines, goes_on, name_witness, node
+from harness import Devnet, attempt, eventually, follower, frozen, own_ports, stop
 
 
 def give_witness(devnet, machines, index, witness, url):
@@ -68,3 +68,20 @@ def test_a_roster_lapses_if_too_few_of_it_can_reach_their_witness(tmp_path):
         devnet.run("upgrade", "roster", "--height=+40", removal, "--key=net/operators")
         ending = eventually("its end", lambda: devnet.run("upgrade", "status")["roster_change"]["ending"])
         assert ending == "lapsed"
+
+
+def test_a_witness_remembers_its_ward_in_a_stall(tmp_path):
+    with Devnet(tmp_path, accounts=50) as devnet, Machines(tmp_path) as machines:
+        home, url = start_follower(devnet, machines)
+        give_witness(devnet, machines, 2, url)
+        ward = int((devnet.homes[2] / "node.pid").read_text())
+        with frozen(devnet.pids[3]), frozen(ward):
+            eventually("the stall", lambda: (node(url)["since_last_block_ms"] or 0) > 17_000)
+            assert "it is the witness of" in leave(machines, home)["reason"]
+
+
+def test_a_host_that_is_only_a_witness_says_why_it_gets_no_leave(tmp_path):
+    (tmp_path / "witness.key").write_text("07" * 32)
+    (tmp_path / "config.toml").write_text(f'api = "127.0.0.1:{own_ports(1)[0]}"')
+    ended = attempt("node", "may-stop", "--home", tmp_path)
+    assert ended.returncode == 3 and "it is only a witness" in ended.stdout, ended

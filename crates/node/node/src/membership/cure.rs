@@ -28,36 +28,10 @@ impl Cure {
             Some(Suspect::Blocks) => Discard::Blocks,
             Some(Suspect::Everything) => Discard::Everything,
         };
-        // Without a mark, only its vote record can bring it back to a stalled chain.
-        let is_replaceable = async || {
-            self.find_keepers(network, data).await;
-            while what == Discard::Everything && !network.has_mark() {
-                self.env.host.sleep(self.env.tick()).await;
-            }
-        };
-        let stalled = async {
-            while !self.life.status().is_stale(self.env.host.elapsed()) {
-                self.env.host.sleep(self.env.tick()).await;
-            }
-            let give_up = async {
-                self.env.host.sleep(INQUIRY).await;
-                tracing::warn!(
-                    "keeping consensus storage, since the chain does not move without this validator"
-                );
-                if let Some(wait) = failed_runs.recovery_wait() {
-                    self.await_recovery(network, data, wait).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                () = is_replaceable() => true,
-                () = give_up => false,
-            }
-        };
         let may_discard = tokio::select! {
             biased;
             () = self.see_new_blocks(data) => true,
-            has_keepers = stalled => has_keepers,
+            has_keepers = self.is_replaceable_in_stall(network, data, what, failed_runs) => has_keepers,
         };
         self.testifier.set_recorded(None);
         if may_discard {
@@ -65,6 +39,38 @@ impl Cure {
             network.discard(what).await.map_err(|error| Error::Fault(error.to_string()))?;
         }
         Ok(())
+    }
+
+    /// Waits until the chain has stalled, and says whether others then hold `what` this validator would discard.
+    async fn is_replaceable_in_stall(
+        &self,
+        network: &Network,
+        data: &Data,
+        what: Discard,
+        failed_runs: FailedRuns,
+    ) -> bool {
+        while !self.life.status().is_stale(self.env.host.elapsed()) {
+            self.env.host.sleep(self.env.tick()).await;
+        }
+        // Without a mark, only its vote record can bring it back to a stalled chain.
+        let is_replaceable = async {
+            self.find_keepers(network, data).await;
+            while what == Discard::Everything && !network.has_mark() {
+                self.env.host.sleep(self.env.tick()).await;
+            }
+        };
+        let give_up = async {
+            self.env.host.sleep(INQUIRY).await;
+            tracing::warn!("keeping consensus storage, since the chain does not move without this validator");
+            if let Some(wait) = failed_runs.recovery_wait() {
+                self.await_recovery(network, data, wait).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_replaceable => true,
+            () = give_up => false,
+        }
     }
 
     /// Waits until the validators whose consensus works hold every recent block.

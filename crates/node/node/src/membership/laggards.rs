@@ -42,27 +42,26 @@ impl Laggards {
 
     /// Asks each connected validator for its latest block: once a period while it keeps up, and more often otherwise.
     pub async fn watch(&self, exchange: &Arc<Exchange>) -> Infallible {
-        let (mut due, mut asking) = (BTreeMap::new(), FuturesUnordered::new());
+        // When each peer last answered, or failed to. It has no time while it is being asked.
+        let (mut answered, mut asking) = (BTreeMap::<_, Option<Duration>>::new(), FuturesUnordered::new());
         loop {
             let period = peer_period(self.env.block_time(), self.life.validators());
             let connected = self.voting.connected();
             self.lags.lock().retain(|peer, _| connected.contains(peer));
-            due.retain(|peer, at| connected.contains(peer) || *at == Duration::MAX);
+            answered.retain(|peer, at| connected.contains(peer) || at.is_none());
             for peer in connected {
-                // A time that is over a period away was set while blocks were longer.
-                let now = self.env.host.elapsed();
-                if due.get(&peer).is_none_or(|at| *at <= now || (*at > now + period && *at != Duration::MAX))
+                let pause = if keeps_up(self.lag_of(&peer)) { period } else { period / 10 };
+                if answered
+                    .get(&peer)
+                    .is_none_or(|at| at.is_some_and(|at| at + pause <= self.env.host.elapsed()))
                 {
-                    due.insert(peer, Duration::MAX);
+                    answered.insert(peer, None);
                     asking.push(async move { (peer, self.ask_lag(exchange, peer, period).await) });
                 }
             }
             let note_answers = async {
                 while let Some((peer, lag)) = asking.next().await {
-                    due.insert(
-                        peer,
-                        self.env.host.elapsed() + if keeps_up(lag) { period } else { period / 10 },
-                    );
+                    answered.insert(peer, Some(self.env.host.elapsed()));
                     match lag {
                         Some(lag) => self.lags.lock().insert(peer, lag),
                         None => self.lags.lock().remove(&peer),

@@ -26,6 +26,7 @@ use crate::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::{Arc, OnceLock},
@@ -35,7 +36,7 @@ use stepwise_chain::{Request, Response};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
 use stepwise_types::{
-    Epoch, Hash, PublicKey,
+    Epoch, Hash, Height, PublicKey,
     api::LEAVE_SECONDS,
     lag::{peer_period, stale_after},
     quorum,
@@ -47,6 +48,9 @@ const PATIENCE: Duration = Duration::from_secs(4);
 
 /// The block times that it has beside that to apply a block. A view whose leader is away yields none.
 const PROGRESS_BLOCKS: u32 = 5;
+
+/// A ward that runs asks its witness within so many blocks.
+const WARD_BLOCKS: u64 = 3;
 
 /// How long a leave lasts. The operator hears of it a little after it is given.
 const LASTS: Duration = Duration::from_secs(LEAVE_SECONDS + 8);
@@ -83,8 +87,8 @@ pub struct Leave {
     latest: Mutex<Answers>,
     /// Tells that a peer has got leave.
     news: Notify,
-    /// When this node last served each validator as its witness.
-    witnessed: Mutex<BTreeMap<PublicKey, Duration>>,
+    /// When this node last served each validator as its witness, and the chain's height then, once it knows that.
+    witnessed: Mutex<BTreeMap<PublicKey, (Duration, Option<Height>)>>,
 }
 
 impl Leave {
@@ -117,15 +121,26 @@ impl Leave {
         self.exchange.get_or_init(|| exchange);
     }
 
-    /// Notes that this node has just served a validator as its witness.
+    /// Notes that this node holds the mark of a validator that may be running.
     pub fn has_witnessed(&self, ward: PublicKey) {
-        self.witnessed.lock().insert(ward, self.env.host.elapsed());
+        let seen = (self.env.host.elapsed(), self.tip());
+        self.witnessed.lock().insert(ward, seen);
     }
 
-    /// The running validators whose witness this node is.
+    fn tip(&self) -> Option<Height> {
+        self.life.keeps_up().then(|| self.life.height())
+    }
+
+    /// The validators whose witness this node is, and that may be running. One that runs is silent on a stalled chain too,
+    /// so blocks must have passed without it. A halted node sees none, and goes by the time alone.
     fn wards(&self) -> Vec<PublicKey> {
+        let (tip, is_halted) = (self.tip(), self.is_halted());
         let (mut witnessed, lately) = (self.witnessed.lock(), stale_after(self.env.block_time()));
-        witnessed.retain(|_, at| self.env.host.elapsed() < *at + lately);
+        witnessed.retain(|_, (at, height)| {
+            *height = height.or(tip);
+            let has_moved = tip.zip(*height).is_some_and(|(tip, height)| tip >= height + WARD_BLOCKS);
+            self.env.host.elapsed() < *at + lately || !(has_moved || is_halted)
+        });
         witnessed.keys().copied().collect()
     }
 
@@ -247,8 +262,10 @@ impl Leave {
 
     /// Whether the chain can spare this node and its wards, if these peers say that they stay.
     fn judge(&self, answers: &Answers) -> Staying {
-        let (wards, mut answers) = (self.wards(), answers.clone());
-        answers.retain(|peer, _| !wards.contains(peer));
+        let (wards, mut answers) = (self.wards(), Cow::Borrowed(answers));
+        for ward in &wards {
+            answers.to_mut().remove(ward);
+        }
         let staying = self.judge_among(&answers);
         // A yes that counted no voters says nothing about the wards.
         if wards.is_empty() || staying.may_stop && staying.voters.len() >= quorum(self.life.validators()) {
@@ -257,7 +274,7 @@ impl Leave {
         let names = Vec::from_iter(wards.iter().map(|ward| self.env.names.of(ward).to_string())).join(", ");
         let reason = format!(
             "it is the witness of {names}, which cannot vote without it. First stop each of them with leave of its \
-             own, or give it another witness"
+             own, or give it another witness. They count as stopped once this node has seen blocks pass without them"
         );
         Staying { may_stop: false, reason: Some(reason), ..staying }
     }

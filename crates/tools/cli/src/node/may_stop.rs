@@ -8,6 +8,11 @@ use std::path::PathBuf;
 use stepwise_admin::may_stop;
 use stepwise_admin::processes::local_client;
 use stepwise_client::Client;
+use stepwise_home::WitnessHome;
+use stepwise_types::api::Leave;
+
+const ONLY_A_WITNESS: &str = "it is only a witness, and follows no chain. Its validators cannot vote without it, so run \
+                              `node may-stop` for each of them, and stop it once all have leave";
 
 #[derive(clap::Args)]
 pub struct MayStop {
@@ -23,9 +28,12 @@ pub struct MayStop {
 
 impl MayStop {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let home = self.settings.open(&self.home)?;
-        let client = local_client(&home)?;
-        let leave = may_stop::decide(&home, &client, self.witness.as_ref()).await?;
+        let leave = if WitnessHome::open(&self.home)?.is_some() {
+            Leave::no(ONLY_A_WITNESS.to_owned())
+        } else {
+            let home = self.settings.open(&self.home)?;
+            may_stop::decide(&home, &local_client(&home)?, self.witness.as_ref()).await?
+        };
         let (may_stop, reason) = (leave.may_stop, leave.to_string());
         output.print(&json!({ "may_stop": may_stop, "reason": reason }), &reason)?;
         ensure!(may_stop, Exit::CheckFailed("the node may not stop now".to_owned()));
