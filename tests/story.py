@@ -1,0 +1,87 @@
+"""A network with two members, whose operators pass one motion after another."""
+
+import json
+
+import urllib3
+from harness import HANG_SECONDS, ROOT, RUNTIMES, Devnet, attempt, eventually
+from stepwise_client import Client, Expired, Key
+
+API = json.loads((ROOT / "docs/openapi.json").read_text())
+ALL = "--key=net/operators"
+
+# The refusals that say nothing about the request.
+PASSING = {f"urn:stepwise:{cause}" for cause in ["syncing", "stale", "busy", "not-yet"]}
+
+
+def ask(url, body=None):
+    """Gives a node's status and answer, once it is in a condition to give one."""
+
+    def look():
+        answer = urllib3.request(
+            "POST" if body else "GET", url, json=body, retries=False, timeout=HANG_SECONDS
+        )
+        content = answer.json() if "json" in answer.headers.get("Content-Type", "") else answer.data
+        return (answer.status < 400 or content["type"] not in PASSING) and (answer.status, content)
+
+    return eventually(url, look)
+
+
+class Story(Devnet):
+    def __init__(self, folder, **options):
+        super().__init__(folder, accounts=50, **options)
+        self.client = Client(self.apis[:3], self.run("status")["chain_id"])
+        self.keys = [Key.load(folder / f"genesis/keys/{index}.key") for index in range(2)]
+        self.members = [self.public(f"genesis/keys/{index}.key") for index in range(2)]
+        # Each transaction that ran, and its outcome.
+        self.ran = []
+
+    def public(self, path):
+        return self.run("keys", "show", path)["public"][0]
+
+    def new_key(self, name):
+        return self.run("keys", "new", "--out", name)["public"][0]
+
+    def height(self):
+        return ask(f"{self.apis[0]}/v1/status")[1]["height"]
+
+    def reach(self, height):
+        self.status_when(f"block {height}", lambda status: status["height"] >= height)
+
+    def send(self, member, kind, error=None, **fields):
+        """Runs a call, which must fail with these words if there are any."""
+
+        def look():
+            transaction = self.client.sign(self.keys[member], json.dumps({kind: fields}))
+            outcome = self.client.settle(transaction)
+            return outcome != Expired() and (transaction, outcome)
+
+        self.ran.append(eventually("the call", look))
+        found = getattr(self.ran[-1][1], "error", None)
+        assert error in (found or "") if error else found is None, (kind, fields, found)
+
+    def motion(self, *arguments):
+        return self.run("upgrade", *arguments, ALL)["decision"]
+
+    def failing_call(self, error, **call):
+        ended = attempt("upgrade", "call", json.dumps(call), ALL, "--node", self.apis[0], cwd=self.folder)
+        assert error in ended.stdout + ended.stderr, ended
+
+    def change(self, *arguments):
+        """Passes a motion that names a height. It gets more time whenever it was decided or got ready too late."""
+        for lead in [16, 32, 64, 128, 256]:
+            line = ["--json", "upgrade", *arguments, f"--height=+{lead}", ALL, "--node", self.apis[0]]
+            ended = attempt(*line, cwd=self.folder)
+            if ended.returncode == 0:
+                ((kind, terms),) = json.loads(ended.stdout)["decision"]["motion"]["action"].items()
+                self.reach(terms["height"] + 1)
+                field = "ended" if kind == "upgrade" else f"{kind}_change"
+                if self.run("upgrade", "status")[field]["ending"] == "enacted":
+                    return terms["height"]
+        raise AssertionError(ended)
+
+    def enact(self, module, *options):
+        self.reach(self.lock_in("--code", RUNTIMES / f"{module}.wasm", *options))
+
+    def migrate(self, module, *options):
+        self.enact(module, *options)
+        self.await_phase("finished")
