@@ -174,6 +174,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
 | [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
 | [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
+| [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 
 ## Bugs
 
@@ -615,6 +616,15 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
 | [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
 | [shorter-blocks-leave-nodes-syncing.md](bugs/operations/shorter-blocks-leave-nodes-syncing.md) | After blocks got shorter, nodes refused clients until they restarted |
+| [halts-told-by-their-words.md](bugs/operations/halts-told-by-their-words.md) | Halts were told apart by their words |
+| [k10-a-call-halts-every-leader.md](bugs/operations/k10-a-call-halts-every-leader.md) | A call that met a bug halted every leader |
+| [k15-modules-are-never-freed.md](bugs/operations/k15-modules-are-never-freed.md) | Compiled modules were never freed |
+| [k01-replayed-greeting.md](bugs/operations/k01-replayed-greeting.md) | A replayed greeting kept validators from connecting |
+| [k83-headers-past-the-limit.md](bugs/operations/k83-headers-past-the-limit.md) | Long headers passed, or got no problem document |
+| [k84-rebuilt-home-strands-followers.md](bugs/operations/k84-rebuilt-home-strands-followers.md) | A rebuilt home's new token stranded its followers |
+| [vanished-withdrawn-list.md](bugs/operations/vanished-withdrawn-list.md) | A vanished list readmitted every certificate at the next start |
+| [three-members-fill-a-lane.md](bugs/operations/three-members-fill-a-lane.md) | Three members could take all of a lane |
+| [witness-forgets-its-wards.md](bugs/operations/witness-forgets-its-wards.md) | A witness forgot its wards in a stall |
 
 ### Pool
 

@@ -345,3 +345,22 @@ def test_a_node_starts_with_a_cut_list_and_takes_one_with_comments(net):
         assert node.poll() is None and statuses() == [503, 503]
         (home / "tls/withdrawn.crt").write_text("# ---- The bank's spare key ----\n" + entry)
         eventually("the list", lambda: statuses() == [200, 403])
+
+
+def test_a_list_that_vanishes_readmits_nobody_at_the_next_start(net):
+    home, (port,) = net.folder / "renewed", own_ports(1)
+    api, url, path = follower(net, home), f"https://localhost:{port}", home / "tls/withdrawn.crt"
+    net.add_listener(home, port)
+
+    def status_after_a_start():
+        with running([PROGRAM, "node", "--home", home], net.folder / "renewed.log"):
+            eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
+            return net.ask("spare", "/v1/genesis", url=url).status
+
+    assert status_after_a_start() == 200
+    path.write_text((net.folder / "spare.crt").read_text())
+    assert status_after_a_start() == 403
+    path.unlink()
+    assert status_after_a_start() == 503
+    path.touch()
+    assert status_after_a_start() == 200

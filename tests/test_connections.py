@@ -1,8 +1,10 @@
 """A flood of one kind of request leaves connections for the others."""
 
+import http.client
+import json
 import select
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 
 import pytest
 import urllib3
@@ -44,7 +46,18 @@ def test_two_kinds_of_waiting_request_leave_room_for_queries(devnet, tmp_path):
         eventually("a query", lambda: fetch(f"http://{api}/v1/query", b'{"account": {"account": "ann"}}'))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K83: the HTTP library answers by itself")
-def test_known_issue_headers_past_the_limit_get_a_problem(shared_devnet):
-    answer = urllib3.request("GET", f"{shared_devnet.apis[0]}/v1/status", headers={"Padding": "x" * 40_000})
+@pytest.mark.parametrize("size", [33_000, 40_000, 200_000])
+def test_headers_past_the_limit_get_a_problem(shared_devnet, size):
+    answer = urllib3.request("GET", f"{shared_devnet.apis[0]}/v1/status", headers={"Padding": "x" * size})
+    assert (answer.status, answer.json()["type"]) == (413, "urn:stepwise:too-large")
     assert answer.headers.get("Content-Type") == "application/problem+json"
+
+
+def test_a_request_that_is_no_http_gets_a_problem_also_after_an_answer(shared_devnet):
+    with closing(http.client.HTTPConnection(shared_devnet.apis[0].removeprefix("http://"))) as link:
+        link.request("GET", "/livez")
+        assert link.getresponse().read() == b"ok\n"
+        link.sock.sendall(b"GET /livez HTTP/1.1\r\nno colon\r\n\r\n")
+        answer = http.client.HTTPResponse(link.sock)
+        answer.begin()
+        assert (answer.status, json.load(answer)["type"]) == (400, "urn:stepwise:malformed")

@@ -3,10 +3,8 @@
 Models that wrote none of the code read these out of the fixes. None is reproduced.
 
 - `node vouch` may fail against a running node of 0.7.0. By reading it does, since that takes no signed word, so the changelog says to use the node's own release.
-- A witness forgets its wards at a restart or in a stall, and one of 0.7.0 names none. `may-stop` may then miss them.
+- A witness of 0.7.0 names no wards, so `may-stop` may miss them.
 - A `node release` that fails may still cancel a waiting word. No word waits any more.
-- Three flooding members can take all of a lane's room for members.
-- If `withdrawn.crt` vanishes, the next start readmits every certificate.
 - Two clocks an hour fast and a third 3 s slow moved timestamps by an hour, in one of two runs.
 
 The tester of the API's shares, leaves, old homes and archives made only one run, so those fixes count as untried.

@@ -70,6 +70,15 @@ pub struct Proposal {
     pub set_aside: Vec<Hash>,
 }
 
+/// Why a leader has no block.
+#[derive(Debug)]
+pub struct Unbuilt {
+    /// What it met.
+    pub fault: Fault,
+    /// The candidates that were in the block by then, or had yet to run.
+    pub transactions: Vec<Transaction>,
+}
+
 /// How much a leader lets its block's calls write. No clock shows that while they run, and their weight hardly does.
 #[derive(Clone, Copy, Debug)]
 pub struct WriteLimit {
@@ -237,6 +246,7 @@ impl Draft {
             iter::empty(),
             (in_time, WriteLimit::NONE, None),
         )
+        .map_err(|unbuilt| unbuilt.fault)
     }
 
     /// The same as [`Self::propose`]. Once the candidates have run it goes on to each `late` batch, while there is
@@ -245,18 +255,32 @@ impl Draft {
         &self,
         steps: u32,
         time_ms: u64,
+        governance: Vec<Message>,
+        mut candidates: Vec<Transaction>,
+        late: impl Iterator<Item = Vec<Transaction>>,
+        limits: (&(dyn Fn() -> bool + Sync), WriteLimit, Option<DueShare<'_>>),
+    ) -> Result<Proposal, Unbuilt> {
+        let mut body = Body::default();
+        self.fill(steps, time_ms, governance, (&mut candidates, &mut body), late, limits)
+            .map_err(|fault| Unbuilt { fault, transactions: [body.transactions, candidates].concat() })
+    }
+
+    /// Moves transactions from `batch`, which the `late` ones refill, to `body`. After a fault, the two hold them all.
+    fn fill(
+        &self,
+        steps: u32,
+        time_ms: u64,
         mut governance: Vec<Message>,
-        candidates: Vec<Transaction>,
+        (batch, body): (&mut Vec<Transaction>, &mut Body),
         late: impl Iterator<Item = Vec<Transaction>>,
         (in_time, write_limit, due): (&(dyn Fn() -> bool + Sync), WriteLimit, Option<DueShare<'_>>),
     ) -> Result<Proposal, Fault> {
         let block_weight = self.last().system.block_weight;
-        let wanted =
-            weight::of_typical_transaction(self.parent.rules()).saturating_mul(candidates.len() as u64);
+        let wanted = weight::of_typical_transaction(self.parent.rules()).saturating_mul(batch.len() as u64);
         let steps = self.leaving_room(steps, wanted).min(self.intact_steps());
         let census = self.census();
         let mut execution = self.execution(steps, time_ms, census.as_deref())?.limited(write_limit);
-        let (mut body, mut set_aside) = (Body::default(), Vec::new());
+        let mut set_aside = Vec::new();
         self.stages[steps as usize].system.ration_demands(&mut governance);
         body.governance = due.map_or(Ok(Vec::new()), |share| execution.due(share))?;
         body.governance.extend(execution.accepted(governance)?);
@@ -267,11 +291,12 @@ impl Draft {
             Err(LeftOut::NoRoom) => false,
             _ => true,
         };
-        for batch in iter::once(candidates).chain(late.take_while(|_| in_time())) {
-            let fates = execution.transactions(&batch, has_room, in_time)?;
+        for next in iter::once(std::mem::take(batch)).chain(late.take_while(|_| in_time())) {
+            *batch = next;
+            let fates = execution.transactions(batch, has_room, in_time)?;
             let is_whole = fates.len() == batch.len() && fates.last().is_none_or(|(_, fate)| has_room(fate));
             body.transactions.reserve(fates.len());
-            for (transaction, (id, fate)) in batch.into_iter().zip(fates) {
+            for (transaction, (id, fate)) in batch.drain(..).zip(fates) {
                 match fate {
                     Ok(()) => body.transactions.push(transaction),
                     Err(LeftOut::Deferred(_)) if has_room(&fate) => set_aside.push(id),
@@ -284,7 +309,7 @@ impl Draft {
         }
         // No call affects a demand, and no demand a call, so they may as well be added last.
         body.governance.extend(execution.accepted(execution.demands())?);
-        let applied = execution.finish(steps, time_ms, &body)?;
+        let (applied, body) = (execution.finish(steps, time_ms, body)?, std::mem::take(body));
         Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
     }
 

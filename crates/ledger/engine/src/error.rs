@@ -5,7 +5,7 @@ use stepwise_types::{
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_ERROR_BYTES, MAX_LIFE_BLOCKS},
 };
 
-/// A failure of this node rather than of its input. It is never a result: the node must stop.
+/// A failure of this node rather than of its input. It is never a result.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
     /// A disk error or a damaged page.
@@ -23,6 +23,11 @@ pub enum Fault {
 }
 
 impl Fault {
+    /// Whether every node might meet it in the same work. Only a final block may then stop the node.
+    pub fn may_be_bug(&self) -> bool {
+        matches!(self, Self::Inconsistent(_) | Self::Vm(_))
+    }
+
     /// Whether the disk has refused a read or a write, or has given other bytes than were written.
     pub fn is_of_disk(&self) -> bool {
         use stepwise_state::Fault::{Damaged, Disk, Retired};

@@ -64,7 +64,7 @@ pub use ballots::{Ballots, OpenMotion};
 pub use calls::{Bodies, CALLS_PER_THREAD, RecordName, Traced};
 pub use conversion::{Conversion, Converted, Converter};
 pub use correction::authorized_corrections;
-pub use draft::{Applied, Draft, Proposal, WriteLimit};
+pub use draft::{Applied, Draft, Proposal, Unbuilt, WriteLimit};
 pub use due::{DueShare, KIND as DUE_KIND};
 pub use error::{ApplyError, Fault, MessageError, QueryError, Rejection};
 pub use fold::{Folded, Job, Jobs, MAX_DEMANDED, PartialFold, Unfolded};

@@ -305,6 +305,13 @@ impl State {
         }
     }
 
+    /// Frees the compiled modules that nothing has used since the last call, and gives their hashes. It keeps those
+    /// that a later block may start to run, so at least one block must have run since that call.
+    pub fn free_unused_modules(&self) -> Vec<Hash> {
+        let pending = self.system.pending.as_ref().map(|pending| pending.upgrade.code_hash);
+        self.runtimes.free_unused(pending.as_slice())
+    }
+
     /// The enacted conversion, while a migration is open.
     pub fn conversion(&self) -> Result<Option<Conversion>, Fault> {
         self.system.open_migration().map(|migration| self.conversion_of(migration)).transpose()

@@ -38,3 +38,18 @@ fn checked_bytes(code: &[u8]) -> Option<u64> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    #[should_panic(expected = "known issue: a module has no bound on arm64")]
+    fn known_issue_the_frames_of_arm64_are_read() {
+        // A function with no frame: stp x29, x30, [sp, #-16]!; mov x29, sp; ldp x29, x30, [sp], #16; ret
+        let code = [0xa9bf_7bfd_u32, 0x9100_03fd, 0xa8c1_7bfd, 0xd65f_03c0].map(u32::to_le_bytes);
+        assert_eq!(
+            super::checked_bytes(code.as_flattened()),
+            Some(0),
+            "known issue: a module has no bound on arm64"
+        );
+    }
+}

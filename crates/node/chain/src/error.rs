@@ -30,6 +30,13 @@ pub enum Error {
         /// The final header that shows it: that block's, its child's, or a recovery's last.
         evidence: Box<Header>,
     },
+    /// The peers' headers do not lead back to this block of the caller, which may be an old home, or only far behind.
+    #[error(
+        "its peers' headers do not lead back to its block {0}, and after a loss that 0.5.0 signed only the blocks can \
+         show that their state follows from its own. Restore a snapshot of the live chain: see \
+         docs/operate/disaster-recovery.md"
+    )]
+    Unlinked(Height),
     /// Stored data is missing or fails its check. A node must stop, and fetch it again.
     #[error("{0}")]
     Damaged(String),

@@ -27,6 +27,5 @@ pub use snapshot::{Archived, Snapshot, Writer};
 pub use stepwise_trust::{Epochs, Handover, Sealed, Tenure};
 pub use sync::{
     Difference, Differences, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, Peers, Proposal,
-    ProposalPart, Request, Response, Server, Source, SourceError, Supply, Tip, Transfer, UNLINKED,
-    fetch_genesis,
+    ProposalPart, Request, Response, Server, Source, SourceError, Supply, Tip, Transfer, fetch_genesis,
 };

@@ -44,20 +44,27 @@ impl Failure {
     pub(crate) fn refusal(&self) -> Option<Unavailable> {
         match &self.0 {
             stepwise_chain::Error::Retry(reason) => Some(Unavailable::Archive(reason.clone())),
-            stepwise_chain::Error::Inconsistent(reason) => Some(Unavailable::Inconsistent(reason.clone())),
+            stepwise_chain::Error::Inconsistent(_)
+            | stepwise_chain::Error::Refused(_)
+            | stepwise_chain::Error::Pruned(_) => Some(Unavailable::Inconsistent(self.0.to_string())),
             _ => None,
         }
     }
 
     pub(crate) fn at(self, height: Height) -> Halt {
         let damaged = matches!(self.0, stepwise_chain::Error::Damaged(_));
-        Halt::Fault { height, reason: self.0.to_string(), damaged }
+        let unlinked = matches!(self.0, stepwise_chain::Error::Unlinked(_));
+        Halt::Fault { height, reason: self.0.to_string(), damaged, unlinked }
     }
 }
 
 impl From<stepwise_engine::Fault> for Failure {
     fn from(fault: stepwise_engine::Fault) -> Self {
-        Self(fault.into())
+        Self(if fault.may_be_bug() {
+            stepwise_chain::Error::Inconsistent(fault.to_string())
+        } else {
+            fault.into()
+        })
     }
 }
 

@@ -64,7 +64,7 @@ pub use run::{recorded_differences, recorded_halt, remove_record};
 pub use stepwise_chain::Storage;
 pub use stepwise_consensus::Wait;
 pub use stepwise_host::Traffic;
-pub use stepwise_lifecycle::{Halt, TWO_HISTORIES};
+pub use stepwise_lifecycle::Halt;
 pub use stepwise_producer::{Work, pace::Limiter};
 pub use stepwise_trust::{Cut, Recovery, RecoveryFile, Testimony};
 pub use wiring::{Role, Validator};

@@ -10,7 +10,7 @@ use std::{mem, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
-use stepwise_lifecycle::{Anchor, GIVEN_UP, Halt, Lifecycle, Phase};
+use stepwise_lifecycle::{Anchor, Fork, Halt, Lifecycle, Phase};
 use stepwise_types::Height;
 use tokio::sync::watch;
 
@@ -220,10 +220,12 @@ impl Life {
                 height: evidence.height,
                 finalized_root: evidence.state_root(),
                 our_root: None,
+                fork: Some(theirs.map_or(Fork::GivenUp, |_| Fork::Rival)),
                 reason: match theirs {
                     Some(_) => format!("{error}. Stop all payments, and follow docs/operate/disaster-recovery.md"),
                     None => format!(
-                        "{error}. {GIVEN_UP}{doubt}: keep it, make a new one, and see docs/operate/disaster-recovery.md"
+                        "{error}. A recovery gave up the branch that this home is on{doubt}: keep it, make a new one, \
+                         and see docs/operate/disaster-recovery.md"
                     ),
                 },
             }),

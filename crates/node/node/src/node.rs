@@ -138,7 +138,12 @@ impl Node {
     /// Stops voting and serving, for a process that is about to start again. It leaves no record, and the run goes on.
     pub fn stand_down(&self, reason: String) {
         let Parts { life, voting, .. } = &*self.0;
-        life.tell(Event::Obstructed(Halt::Fault { height: life.height(), reason, damaged: false }));
+        life.tell(Event::Obstructed(Halt::Fault {
+            height: life.height(),
+            reason,
+            damaged: false,
+            unlinked: false,
+        }));
         voting.stop();
     }
 

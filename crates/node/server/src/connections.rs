@@ -3,12 +3,14 @@
 use crate::{
     access::{Door, Peer, Viewer},
     shares::{Caller, Queues, Seat, Seats, in_turn},
+    unparsed::{Answering, OwnAnswers},
 };
 use axum::{
     Router,
     extract::Request,
     http::{HeaderMap, HeaderValue, header},
 };
+use http_body_util::BodyExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
@@ -112,7 +114,9 @@ async fn converse(
     peer: Option<&Arc<Peer>>,
     viewer_of: &(dyn Fn(&HeaderMap) -> Viewer + Sync),
 ) {
+    let answering = Answering::default();
     let service = service_fn(|mut request: Request<Incoming>| {
+        let answer = answering.begin();
         let viewer = viewer_of(request.headers());
         let caller = Caller::new(viewer, address);
         let origin = Origin { address, is_spare: !seat.claim(caller) };
@@ -131,14 +135,25 @@ async fn converse(
             if origin.is_spare || matches!(viewer, Viewer::Barred(_)) {
                 headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            Ok::<_, Infallible>(response)
+            // The body keeps the answer open.
+            Ok::<_, Infallible>(response.map(|body| {
+                body.map_err(move |error| {
+                    let _open = &answer;
+                    error
+                })
+            }))
         }
     });
     // An error here is the client's broken connection or broken HTTP, and ends only this connection.
-    let _ = http1::Builder::new()
+    let mut stream = OwnAnswers::new(stream, &answering);
+    let served = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE)
         .max_buf_size(BUFFER_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
+        .max_header_size(BUFFER_BYTES)
+        .serve_connection(TokioIo::new(&mut stream), service)
         .await;
+    if let Err(error) = served {
+        let _ = stream.refuse(error).await;
+    }
 }

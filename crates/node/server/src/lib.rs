@@ -30,6 +30,7 @@ mod routes;
 mod shares;
 mod time_left;
 mod turns;
+mod unparsed;
 mod validators;
 mod views;
 mod voters;

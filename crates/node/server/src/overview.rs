@@ -94,6 +94,10 @@ fn without_notices(app: &App, staying: Staying) -> (api::NodeStatus, Absent) {
             Some(Unavailable::Halted(_)) => Condition::Halted,
         },
         reason: health.unavailable.as_ref().map(|reason| reason.to_string()),
+        has_met_fork: match &health.unavailable {
+            Some(Unavailable::Halted(halt)) => Some(halt.is_fork()),
+            _ => None,
+        },
         notices: Vec::new(),
         identity: health.identity,
         name: health.identity.map(|identity| app.names.of(&identity)),

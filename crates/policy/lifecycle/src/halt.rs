@@ -8,7 +8,7 @@ use stepwise_types::{Hash, Height};
 #[serde(tag = "cause", rename_all = "snake_case")]
 pub enum Halt {
     /// It cannot reproduce a finalized block, or has met a second history. It stays halted until a person has looked.
-    #[error("{}", disagreement(*height, finalized_root, reason))]
+    #[error("{}", disagreement(*height, finalized_root, reason, *fork))]
     Disagreement {
         /// The block.
         height: Height,
@@ -18,6 +18,9 @@ pub enum Halt {
         our_root: Option<Hash>,
         /// What differs.
         reason: String,
+        /// Set if it has met a sealed history that lacks one of its own final blocks.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        fork: Option<Fork>,
     },
     /// A read or write failed, or a page was damaged. It recovers by itself.
     #[error("a fault of this machine after block {height}: {reason}")]
@@ -28,20 +31,26 @@ pub enum Halt {
         reason: String,
         /// Whether stored data is damaged, and must be fetched again.
         damaged: bool,
+        /// Whether it could not link its peers' state to its own, and so may be on a branch that was given up.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        unlinked: bool,
     },
 }
 
-/// Every release's record of a halt over a conflict between sealed blocks begins with these words. Further on,
-/// a reason may quote a member's call.
-pub const TWO_HISTORIES: &str = "the validators have sealed two histories";
-
-/// Follows them if a recovery ends the other history below the node's block.
-pub const GIVEN_UP: &str = "A recovery gave up the branch that this home is on";
+/// How a second history stands to the node's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fork {
+    /// Both have a sealed block at one height.
+    Rival,
+    /// A recovery ends the other history below the node's block.
+    GivenUp,
+}
 
 impl Halt {
     /// Whether the node's blocks and terms would only lead others astray.
     pub fn is_given_up(&self) -> bool {
-        self.is_fork() && matches!(self, Self::Disagreement { reason, .. } if reason.contains(GIVEN_UP))
+        matches!(self, Self::Disagreement { fork: Some(Fork::GivenUp), .. })
     }
 
     /// How much it takes to go on after this halt.
@@ -54,7 +63,7 @@ impl Halt {
 
     /// Whether the node has met a sealed history that lacks one of its own final blocks.
     pub fn is_fork(&self) -> bool {
-        matches!(self, Self::Disagreement { reason, .. } if reason.starts_with(TWO_HISTORIES))
+        matches!(self, Self::Disagreement { fork: Some(_), .. })
     }
 
     /// The block at which the node halted.
@@ -64,8 +73,8 @@ impl Halt {
     }
 }
 
-fn disagreement(height: Height, finalized_root: &Hash, reason: &str) -> String {
-    match reason.starts_with(TWO_HISTORIES) {
+fn disagreement(height: Height, finalized_root: &Hash, reason: &str, fork: Option<Fork>) -> String {
+    match fork.is_some() {
         true => {
             format!("{reason}. Restore nothing over this home: it may hold the only copy of final payments")
         }

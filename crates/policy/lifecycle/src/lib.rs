@@ -33,7 +33,7 @@ mod restart;
 mod status;
 
 pub use event::Event;
-pub use halt::{GIVEN_UP, Halt, TWO_HISTORIES};
+pub use halt::{Fork, Halt};
 pub use lifecycle::Lifecycle;
 pub use restart::{FailedRun, FailedRuns, Suspect};
 pub use status::{Anchor, Phase, Status, may_be_in_reach};

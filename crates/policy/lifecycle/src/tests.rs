@@ -60,15 +60,16 @@ impl Node {
 }
 
 fn fault(damaged: bool) -> Halt {
-    Halt::Fault { height: 0, reason: "a fault".to_owned(), damaged }
+    Halt::Fault { height: 0, reason: "a fault".to_owned(), damaged, unlinked: false }
 }
 
-fn disagreement(reason: &str) -> Halt {
+fn disagreement(reason: &str, fork: Option<Fork>) -> Halt {
     Halt::Disagreement {
         height: 0,
         finalized_root: Hash::default(),
         our_root: None,
         reason: reason.to_owned(),
+        fork,
     }
 }
 
@@ -157,8 +158,8 @@ fn an_obstacle_passes_and_a_halt_gives_way_only_to_a_graver_one() {
     let mut node = Node::serving();
     assert_eq!(node.tell(Obstructed(fault(false))), Phase::Halted(fault(false)));
     assert_eq!(node.tell(Cleared), Phase::Serving);
-    let given_up = disagreement(&format!("{TWO_HISTORIES}. {GIVEN_UP}"));
-    let halts = [fault(false), fault(true), disagreement("a root"), given_up];
+    let given_up = disagreement("a recovery", Some(Fork::GivenUp));
+    let halts = [fault(false), fault(true), disagreement("a root", None), given_up];
     for (index, halt) in halts.iter().enumerate() {
         assert_eq!(node.tell(Halted(halt.clone())), Phase::Halted(halt.clone()));
         for event in halts[..index].iter().cloned().map(Halted).chain([Cleared]) {
@@ -198,7 +199,10 @@ fn a_promised_expiry_is_in_reach_of_every_node_that_still_serves() {
 
 #[test]
 fn words_that_a_reason_quotes_do_not_make_it_a_fork() {
-    let halt = disagreement(&format!("invalid block: malformed call: {TWO_HISTORIES}. {GIVEN_UP}"));
+    let halt = disagreement(
+        "the validators have sealed two histories. A recovery gave up the branch that this home is on",
+        None,
+    );
     assert!(!halt.is_fork() && !halt.is_given_up());
     assert!(halt.to_string().starts_with("it cannot reproduce block"));
 }

@@ -141,6 +141,8 @@ pub struct Built {
     pub state: State,
     /// The offered transactions that cannot run yet.
     pub set_aside: Vec<Hash>,
+    /// The bug that something of the offer met. That was left out.
+    pub bug: Option<Fault>,
 }
 
 /// How a block differs from what this node makes of it.

@@ -6,11 +6,12 @@ use crate::{
     machine::timed,
     pace::{Limiter, Measured, Orders, Pace, Probe, Step},
     probe::probe,
+    sift::{Parts, sift},
     staging::{Aim, Piece, stage},
 };
-use std::{sync::Arc, time::Duration};
+use std::{iter, sync::Arc, time::Duration};
 use stepwise_engine::{
-    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, size, weight,
+    Applied, ApplyError, Draft, DueShare, Fault, Signatures, Staged, Stager, State, Unbuilt, size, weight,
 };
 use stepwise_types::{Block, Hash, Seal};
 
@@ -236,14 +237,37 @@ impl Ahead {
             bytes: orders.due_bytes,
             time_used: &|| (machine.now().saturating_sub(start).as_nanos() * 1000 / due_ns) as u64,
         };
-        let proposal = self.draft.propose_with_late(
+        let limits = |has_due: bool| {
+            (&in_time as &(dyn Fn() -> bool + Sync), orders.write_limit, has_due.then_some(due))
+        };
+        let whole = self.draft.propose_with_late(
             steps,
             time_ms,
-            governance,
+            governance.clone(),
             transactions,
             late,
-            (&in_time, orders.write_limit, Some(due)),
-        )?;
+            limits(true),
+        );
+        let build = |Parts { has_due, governance, transactions }: Parts<'_>| {
+            self.draft
+                .propose_with_late(
+                    steps,
+                    time_ms,
+                    governance.into(),
+                    transactions.into(),
+                    iter::empty(),
+                    limits(has_due),
+                )
+                .map_err(|unbuilt| unbuilt.fault)
+        };
+        let (proposal, bug) = match whole {
+            Ok(proposal) => (proposal, None),
+            Err(Unbuilt { fault, transactions }) if fault.may_be_bug() => {
+                let offered = Parts { has_due: true, governance: &governance, transactions: &transactions };
+                (sift(self.draft.parent().chain_id(), offered, in_time, build)?, Some(fault))
+            }
+            Err(unbuilt) => return Err(unbuilt.fault),
+        };
         let calls = proposal.applied.calls();
         machine.charge(Effort::Calls(calls));
         machine.charge(Effort::Roots(calls));
@@ -253,6 +277,7 @@ impl Ahead {
             block: proposal.block,
             state: proposal.applied.state.clone(),
             set_aside: proposal.set_aside,
+            bug,
         };
         let executed = self.account(proposal.applied, work, None);
         Ok(Outcome::Built(self, executed, built))
@@ -272,7 +297,7 @@ impl Ahead {
         let result = match self.execute(block, machine) {
             Ok(executed) => Ok(executed),
             // Every voter may meet the same in a proposal. If only this one does, it halts once the block is final.
-            Err(ApplyError::Fault(fault @ (Fault::Inconsistent(_) | Fault::Vm(_)))) if !is_final => {
+            Err(ApplyError::Fault(fault)) if fault.may_be_bug() && !is_final => {
                 Err(Disagreement { reason: fault.to_string(), ours: None, state: None })
             }
             Err(ApplyError::Fault(fault)) => return Err(fault),

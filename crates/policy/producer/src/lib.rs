@@ -21,6 +21,7 @@ mod machine;
 pub mod pace;
 mod probe;
 mod producer;
+mod sift;
 mod staging;
 mod waits;
 mod work;

@@ -17,7 +17,7 @@ use stepwise_engine::{
     Fault, Inverse, Reverter, State,
     registers::{Counter, Effects},
 };
-use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome, is_trap};
+use stepwise_inspect::{Item, Problem, accepts_in_call, changed_outcome};
 use stepwise_types::{
     Block, Hash, PublicKey, Transaction,
     postings::{Origin, Postings},
@@ -173,7 +173,7 @@ impl Shadow {
     ) -> Result<Option<Vec<Problem>>, Stopped> {
         let was = old.run(call, &mut View::new(&self.fork, None))?;
         if let Err(failure) = &was {
-            let broke_down = matches!(failure, Failure::Unbalanced(_)) || is_trap(&failure.to_string());
+            let broke_down = !matches!(failure, Failure::Rejected(_));
             let unconfirmed = Reason::Provisional.with(&[&""]);
             let is_held_back = matches!(failure, Failure::Rejected(why) if why.starts_with(&unconfirmed));
             if broke_down || is_held_back || old.instance.prepare(call.text())?.result.is_err() {

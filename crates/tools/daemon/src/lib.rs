@@ -1,6 +1,7 @@
 //! The process around a node: its threads, log, API and signals, and how it starts itself again after a fault.
 
 mod log;
+mod modules;
 mod process;
 mod restart;
 mod upstream;

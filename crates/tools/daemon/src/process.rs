@@ -72,7 +72,9 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         };
         let (listener, token) = (listen(api).await?, home.required_token()?);
         let tls = match home.config().tls_api {
-            Some(address) => Some((listen(address).await?, Tls::open(home.tls_dir())?)),
+            Some(address) => {
+                Some((listen(address).await?, Tls::open(home.tls_dir(), home.withdrawals_note())?))
+            }
             None => None,
         };
         let stopped = stop_requested(stop_with_stdin)?;
@@ -94,6 +96,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
         };
         let server = api_threads.spawn(stepwise_server::serve(node.clone(), options));
         api_threads.spawn(tell_systemd(node.clone()));
+        api_threads.spawn(crate::modules::free_unused(node.clone()));
         api_threads.spawn(restart::watch_votes(node.clone()));
         let runner = tokio::spawn({
             let node = node.clone();

@@ -77,6 +77,7 @@ impl From<stepwise_chain::Error> for Error {
         match error {
             stepwise_chain::Error::Refused(reason) => Self::Refused(reason),
             stepwise_chain::Error::Conflict { .. } => Self::Refused(error.to_string()),
+            stepwise_chain::Error::Unlinked(_) => Self::Fault(error.to_string()),
             stepwise_chain::Error::Retry(reason) => Self::Retry(reason),
             stepwise_chain::Error::Pruned(height) => Self::Pruned(height),
             stepwise_chain::Error::Damaged(reason)

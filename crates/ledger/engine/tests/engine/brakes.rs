@@ -120,19 +120,26 @@ fn a_roster_never_outgrows_a_record() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: compiled modules are never freed")]
-fn known_issue_the_module_of_a_cancelled_upgrade_is_freed() {
-    let mut chain = Chain::new(&accounts(2, 0));
-    // An empty custom section makes it a module that no other test compiles.
-    let module = [&code("marrow-v2")[..], b"\x00\x05\x04once"].concat();
+fn the_module_of_a_cancelled_upgrade_is_freed() {
+    let (mut chain, runtimes) = (Chain::new(&[]), stepwise_engine::Runtimes::default());
+    let tree = chain.store.empty();
+    let genesis =
+        stepwise_types::Genesis { ledger_root: tree.ledger_root(), ..chain.state.genesis_document().clone() };
+    chain.state = State::genesis(runtimes.clone(), tree, &genesis, &code("marrow-v1")).unwrap();
+    let idle_and_free = |chain: &mut Chain| {
+        chain.idle_until(chain.state.height() + 1);
+        chain.state.free_unused_modules()
+    };
+    let module = code("marrow-v2");
     let code_hash = Hash::of(&module);
     let terms = Upgrade { code_hash, height: 20, ..chain.terms("marrow-v2") };
     authorize(&mut chain, Action::Upgrade(terms));
     assert_eq!(chain.govern(vec![Message::Upload(module)]), 1);
     assert_eq!(chain.state.trial().unwrap(), None);
+    assert!((0..3).all(|_| idle_and_free(&mut chain).is_empty()), "it is still pending");
     authorize(&mut chain, Action::Cancel);
-    chain.idle_until(300);
-    assert!(RUNTIMES.get(&code_hash).is_none(), "known issue: compiled modules are never freed");
+    assert_eq!(Vec::from_iter((0..3).flat_map(|_| idle_and_free(&mut chain))), [code_hash]);
+    assert!(runtimes.get(&code_hash).is_none());
 }
 
 #[test]

@@ -423,6 +423,22 @@ fn a_heavy_block_is_replayed_through_the_disk() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a heavy sweep is held in memory")]
+fn known_issue_a_heavy_block_that_nobody_staged_is_not_swept_in_memory() {
+    let params = Params { step_weight: 200_000, block_weight: 1_000_000, ..*Chain::new(&[]).state.params() };
+    let mut chain = Chain::with_params(&accounts(6000, 5000), params);
+    chain.prepare("marrow-v2");
+    let block = chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
+    // As a recovery's check and `genesis from-snapshot` run a block.
+    let mut draft = chain.state.draft().unwrap();
+    draft.apply(&block).unwrap();
+    assert!(
+        draft.unstaged_weight() <= 2 * params.block_weight,
+        "known issue: a heavy sweep is held in memory"
+    );
+}
+
+#[test]
 fn block_h_adopts_the_giants_largest_first_and_runs_their_payments() {
     let ledger = [accounts(2000, 1500), vec![("second".to_owned(), 100, vec![1; 900])]].concat();
     let mut follower = Follower::before("marrow-v3", &ledger, 4, Protocol::newest());

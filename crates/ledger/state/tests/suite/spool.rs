@@ -71,6 +71,25 @@ fn spooled_files_stay_while_they_are_held_and_go_afterwards() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a commit takes up a damaged staged file")]
+fn known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state() {
+    let (random, (disk, store)) = (&mut random(1), new_store());
+    let all = Range::ALL.map(|_| Spans::between(&[], None));
+    let excerpt = Version::filled(&store, random, 300).tree.excerpt(all).unwrap();
+    let mut spool = store.spool().unwrap();
+    spool.write(&excerpt, 0).unwrap();
+    spool.sync().unwrap();
+    let adopted = store.empty().overlaid(&excerpt).unwrap();
+    for name in disk.list().unwrap().iter().filter(|name| *name != "manifest") {
+        disk.flip(name, disk.open(name).unwrap().size().unwrap() / 2);
+    }
+    // It would be right to refuse this commit.
+    let _ = store.commit(&adopted, &[]);
+    let checked = Store::open(Arc::new(disk)).and_then(|store| store.latest().0.check(&|_| ()));
+    assert!(checked.is_ok(), "known issue: a commit takes up a damaged staged file");
+}
+
+#[test]
 fn a_spooled_file_that_is_written_to_is_lost_only_if_its_bytes_change() {
     for (flipped, appended, is_lost) in [(0, 0, false), (1, 0, true), (0, 1, true)] {
         let (random, (disk, store)) = (&mut random(1), new_store());

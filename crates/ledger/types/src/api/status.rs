@@ -191,6 +191,9 @@ pub struct NodeStatus {
     pub condition: Condition,
     /// Why it does not.
     pub reason: Option<String>,
+    /// If it has halted, whether that was over a second sealed history. Release 0.7.0 leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_met_fork: Option<bool>,
     /// What its operator should know, the gravest first.
     #[serde(default)]
     pub notices: Vec<Notice>,
@@ -254,6 +257,12 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
+    /// Whether it has halted over a second sealed history. A node of 0.7.0 says so only in words.
+    pub fn has_met_fork(&self) -> bool {
+        let says_so = |reason: &String| reason.contains("the validators have sealed two histories");
+        self.has_met_fork.unwrap_or_else(|| self.reason.as_ref().is_some_and(says_so))
+    }
+
     /// Whether the node may stop. The page, the commands and the metrics all show this.
     pub fn verdict(&self) -> Leave {
         match (&self.leave, &self.voters) {

@@ -11,10 +11,6 @@ use stepwise_types::{Header, Height, PublicKey};
 
 const GIVEN_UP: &str = "it is on a branch that a recovery gave up";
 
-/// Is in the fault of a node that may be an old home, or only far behind.
-pub const UNLINKED: &str =
-    "after a loss that 0.5.0 signed only the blocks can show that their state follows from its own";
-
 impl Data {
     /// Whether seals cannot show that a later block descends from the node's own, so that only its parents can.
     pub fn may_have_twin(&self) -> bool {
@@ -86,11 +82,7 @@ impl Peers {
         self.note_final(height);
         match self.relate(&ours, offered).await {
             Ok(relation) if relation.agrees() => Ok(()),
-            Ok(_) | Err(Error::Pruned(_)) => Err(Error::Fault(format!(
-                "its peers' headers do not lead back to its block {}, and {UNLINKED}. Restore a snapshot of the live \
-                 chain: see docs/operate/disaster-recovery.md",
-                ours.height
-            ))),
+            Ok(_) | Err(Error::Pruned(_)) => Err(Error::Unlinked(ours.height)),
             Err(error) => Err(error),
         }
     }

@@ -34,7 +34,6 @@ pub use blocks::Tip;
 pub use differences::{Difference, Differences};
 pub use handovers::Proposal;
 pub use import::Transfer;
-pub use legacy::UNLINKED;
 pub use peers::{Peers, Source, SourceError, fetch_genesis};
 pub use protocol::{MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Offer, Part, ProposalPart, Request, Response};
 pub use server::Server;

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use std::{sync::Arc, time::Duration};
-use stepwise_chain::{Data, Epochs, Error, Handover, Request, Response, Snapshot, Source, UNLINKED};
+use stepwise_chain::{Data, Epochs, Error, Handover, Request, Response, Snapshot, Source};
 use stepwise_engine::Proposal;
 use stepwise_fixtures::chain::{
     Machine, RUNTIMES, delayed, garbling, genesis_folder, honest, operators, peer, simulate,
@@ -461,7 +461,7 @@ fn after_a_loss_of_0_5_0_the_very_state_that_is_taken_must_follow_from_the_nodes
             // The live peer gives the tip and the headers, and only the other a state.
             let is_withheld = |it: &Request| matches!(it, Request::Lease(_) | Request::Headers { .. });
             let mixed = vec![without(&live, is_withheld, || Response::Pruned), lacking_blocks(&twin)];
-            assert!(matches!(sync(mixed).await, Err(Error::Fault(reason)) if reason.contains(UNLINKED)));
+            assert!(matches!(sync(mixed).await, Err(Error::Unlinked(_))));
         });
     }
 }

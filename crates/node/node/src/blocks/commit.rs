@@ -72,6 +72,7 @@ impl Commits {
     pub fn disagree(&self, finalized: &Header, Disagreement { reason, ours, state }: Disagreement) {
         *self.disputed.lock() = state;
         self.life.halt(Halt::Disagreement {
+            fork: None,
             height: finalized.height,
             finalized_root: finalized.state_root(),
             our_root: ours.as_ref().map(Header::state_root),

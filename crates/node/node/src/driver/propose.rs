@@ -65,7 +65,10 @@ impl Leader {
         self.env.wait_out(|| until_slot().saturating_sub(building_time(enacts) + ordering_time())).await;
 
         let start = self.env.host.elapsed();
-        let Built { block, state, set_aside } = self.build(parent, building_time(false)).await?;
+        let Built { block, state, set_aside, bug } = self.build(parent, building_time(false)).await?;
+        if let Some(reason) = bug {
+            tracing::error!(%reason, "left work that met a bug out of its block");
+        }
         self.pool.set_aside(set_aside);
         let head_start = (self.env.host.elapsed() - start).min(params.budget() / 2);
         self.env.wait_out(|| until_slot().saturating_sub(head_start)).await;

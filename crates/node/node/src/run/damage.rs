@@ -54,7 +54,7 @@ impl Damage {
                 Data::mend(&storage.disks)?;
                 // A restart from here on must resume the sync, and not drop it.
                 let reason = "it dropped damaged data".to_owned();
-                write_record(&*storage.home, Halt::Fault { height, reason, damaged: false });
+                write_record(&*storage.home, Halt::Fault { height, reason, damaged: false, unlinked: false });
                 Ok(())
             })
             .await

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::{io, time::Duration};
 use stepwise_chain::Differences;
-use stepwise_lifecycle::Halt;
+use stepwise_lifecycle::{Fork, Halt};
 use stepwise_state::Disk;
 
 /// The record's name in the home.
@@ -38,7 +38,24 @@ pub fn remove_record(home: &dyn Disk) -> io::Result<()> {
 /// Why the node in `home` halted. An unreadable record is dropped: the node meets the same block or page
 /// again, and halts again.
 pub fn recorded_halt(home: &dyn Disk) -> Option<Halt> {
-    read_record(home).map(|record| record.halt)
+    read_record(home).map(|record| with_types(record.halt))
+}
+
+/// The records of 0.7.0 and before tell these halts only by the words with which their reasons begin.
+fn with_types(mut halt: Halt) -> Halt {
+    match &mut halt {
+        Halt::Disagreement { reason, fork: fork @ None, .. }
+            if reason.starts_with("the validators have sealed two histories") =>
+        {
+            let is_given_up = reason.contains("A recovery gave up the branch that this home is on");
+            *fork = Some(if is_given_up { Fork::GivenUp } else { Fork::Rival });
+        }
+        Halt::Disagreement { .. } => {}
+        Halt::Fault { reason, unlinked, .. } => {
+            *unlinked |= reason.starts_with("its peers' headers do not lead back to its block");
+        }
+    }
+    halt
 }
 
 fn read_record(home: &dyn Disk) -> Option<Record> {
@@ -76,6 +93,23 @@ mod tests {
     use stepwise_types::Hash;
 
     #[test]
+    fn a_fork_is_known_by_its_type_and_in_an_old_record_by_its_first_words() {
+        let read = |fields: &str| {
+            let root = "01".repeat(32);
+            let text = format!(r#"{{"cause":"disagreement","height":7,"finalized_root":"{root}",{fields}}}"#);
+            let halt = with_types(serde_json::from_str(&text).unwrap());
+            (halt.is_fork(), halt.is_given_up())
+        };
+        let rival = "the validators have sealed two histories: block 7";
+        let given_up = format!("{rival}. A recovery gave up the branch that this home is on");
+        assert_eq!(read(r#""reason":"other words","fork":"rival""#), (true, false));
+        assert_eq!(read(r#""reason":"other words","fork":"given_up""#), (true, true));
+        assert_eq!(read(&format!(r#""reason":"{rival}""#)), (true, false));
+        assert_eq!(read(&format!(r#""reason":"{given_up}""#)), (true, true));
+        assert_eq!(read(&format!(r#""reason":"malformed call: {given_up}""#)), (false, false));
+    }
+
+    #[test]
     fn the_record_keeps_its_format() {
         let root = "01".repeat(32);
         let text = format!(
@@ -86,6 +120,7 @@ mod tests {
             finalized_root: Hash([1; 32]),
             our_root: None,
             reason: "why".into(),
+            fork: None,
         };
         let record = Record { version: VERSION, in_a_row: 1, halt };
         assert_eq!(serde_json::to_string(&record).unwrap(), text);

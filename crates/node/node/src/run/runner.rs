@@ -148,7 +148,7 @@ impl Runner {
         let reason = format!("its disk has less than {} MiB free", MIN_FREE_BYTES >> 20);
         tracing::error!("waiting: {reason}");
         let height = recorded_halt(&*self.env.storage.home).map_or(0, |halt| halt.height());
-        self.life.tell(Event::Obstructed(Halt::Fault { height, reason, damaged: false }));
+        self.life.tell(Event::Obstructed(Halt::Fault { height, reason, damaged: false, unlinked: false }));
         while self.env.free_bytes() < MIN_FREE_BYTES {
             if self.env.storage.options.history_archive.is_some() {
                 let genesis = self.env.genesis.clone();

@@ -10,7 +10,7 @@ use crate::{
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
-use stepwise_chain::{Handover, History, Request, Response, Sealed, Server, UNLINKED};
+use stepwise_chain::{Handover, History, Request, Response, Sealed, Server};
 use stepwise_lifecycle::Halt;
 
 /// Answers peers' requests.
@@ -94,7 +94,7 @@ impl Answerer {
 /// Whether the node's blocks may be those of a branch that was given up, and would lead new nodes astray. One that could
 /// not link its peers' state to its own cannot tell.
 fn may_mislead(status: &Status) -> bool {
-    let is_unlinked = |halt: &Halt| matches!(halt, Halt::Fault { reason, .. } if reason.contains(UNLINKED));
+    let is_unlinked = |halt: &Halt| matches!(halt, Halt::Fault { unlinked: true, .. });
     status.halt().is_some_and(|halt| halt.is_given_up() || is_unlinked(halt))
         || status.earlier_halt().is_some_and(is_unlinked)
 }

@@ -47,6 +47,8 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 /// The certificates in one folder, kept up to date.
 pub struct Tls {
     folder: PathBuf,
+    /// A file outside the folder, which exists once the folder has had a list of withdrawn certificates.
+    note: PathBuf,
     current: watch::Sender<Arc<Files>>,
 }
 
@@ -95,12 +97,12 @@ impl Bar {
 
 impl Tls {
     /// Reads the folder. A list that cannot be read bars all certificates, as it does later, and stops no vote.
-    pub fn open(folder: PathBuf) -> io::Result<Arc<Self>> {
-        let files = Files {
-            keys: read_keys(&folder)?,
-            withdrawn: read_withdrawn(&folder).ok().map(Option::unwrap_or_default),
-        };
-        Ok(Arc::new(Self { folder, current: watch::Sender::new(files.into()) }))
+    /// So does one that has vanished, as the file `note` shows.
+    pub fn open(folder: PathBuf, note: PathBuf) -> io::Result<Arc<Self>> {
+        let is_first = matches!(note.try_exists(), Ok(false));
+        let withdrawn = withdrawn_or(&folder, &note, is_first.then(HashSet::new).as_ref()).ok();
+        let files = Files { keys: read_keys(&folder)?, withdrawn };
+        Ok(Arc::new(Self { folder, note, current: watch::Sender::new(files.into()) }))
     }
 
     /// Follows the folder for ever. Keys that are half replaced leave the old ones in use, but while the withdrawn
@@ -119,14 +121,8 @@ impl Tls {
     }
 
     fn reload(&self) -> Option<String> {
-        let (keys, withdrawn) = (read_keys(&self.folder), read_withdrawn(&self.folder));
-        let last = self.current.borrow().clone();
-        // A list may vanish in a renewal of the folder, which readmits nobody.
-        let withdrawn = withdrawn.and_then(|list| {
-            let gone =
-                || io::Error::other(format!("{WITHDRAWN} is gone: write it again, even if it is empty"));
-            list.or_else(|| last.withdrawn.clone()).ok_or_else(gone)
-        });
+        let (keys, last) = (read_keys(&self.folder), self.current.borrow().clone());
+        let withdrawn = withdrawn_or(&self.folder, &self.note, last.withdrawn.as_ref());
         let trouble = withdrawn.as_ref().err().or(keys.as_ref().err()).map(io::Error::to_string);
         let keys = keys.unwrap_or_else(|_| last.keys.clone());
         self.current.send_replace(Files { keys, withdrawn: withdrawn.ok() }.into());
@@ -201,6 +197,21 @@ fn read_keys(folder: &Path) -> io::Result<Keys> {
     let server =
         read(&folder.join(CERTIFICATE), |text| Ok(server.with_single_cert(certificates(text)?, key)?))?;
     Ok(Keys { acceptor: Arc::new(server).into(), verifier })
+}
+
+/// The list, or else the `known` one. A list may vanish in a renewal of the folder, which readmits nobody.
+fn withdrawn_or(
+    folder: &Path,
+    note: &Path,
+    known: Option<&HashSet<Vec<u8>>>,
+) -> io::Result<HashSet<Vec<u8>>> {
+    let list = read_withdrawn(folder);
+    if !matches!(list, Ok(None)) && !note.exists() {
+        // A full disk bars nobody, and the next reading tries again.
+        let _ = fs::File::create(note).and_then(|file| file.sync_all());
+    }
+    let gone = || io::Error::other(format!("{WITHDRAWN} is gone: write it again, even if it is empty"));
+    list?.or_else(|| known.cloned()).ok_or_else(gone)
 }
 
 /// The list, unless the folder has none. A link to nothing is a list that cannot be read.

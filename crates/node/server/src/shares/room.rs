@@ -7,6 +7,9 @@ use std::{collections::BTreeMap, sync::Arc};
 /// One part in so many is for operators alone.
 const OPERATORS_PART: usize = 8;
 
+/// Another is for callers that hold nothing yet, so that those who flood the room together leave some to the rest.
+const NEWCOMERS_PART: usize = 8;
+
 /// A caller, and perhaps one kind of its requests.
 type Holder = (Caller, Option<usize>);
 
@@ -37,8 +40,8 @@ impl Room {
     pub fn take(&self, amount: usize) -> Option<Taken> {
         let caller = Caller::current();
         self.take_if((caller, None), amount, |held, free| {
-            matches!(caller, Caller::Operator(_))
-                || held < free && free - amount >= self.size / OPERATORS_PART
+            let kept = self.size / OPERATORS_PART + if held == 0 { 0 } else { self.size / NEWCOMERS_PART };
+            matches!(caller, Caller::Operator(_)) || held < free && free - amount >= kept
         })
     }
 
@@ -85,11 +88,14 @@ mod tests {
     async fn each_member_leaves_room_for_the_next_and_all_leave_some_for_operators() {
         let (room, mut taken) = (Room::new(64), Vec::new());
         let fill = async || Vec::from_iter(from_fn(|| room.take(1)));
-        for member in 0..4 {
+        for member in 0..11 {
             taken.push(Caller::Member(PublicKey([member; 32])).asks(fill()).await);
         }
         taken.push(fill().await);
-        assert_eq!(Vec::from_iter(taken.drain(..).map(|it| it.len())), [32, 16, 8, 0, 8]);
+        assert_eq!(
+            Vec::from_iter(taken.drain(..).map(|it| it.len())),
+            [&[32, 16][..], &[1; 8], &[0, 8]].concat()
+        );
         assert_eq!(fill().await.len(), 64);
         assert!(room.holdings.lock().held.is_empty());
     }

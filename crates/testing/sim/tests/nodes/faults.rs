@@ -298,7 +298,7 @@ fn a_finalized_block_that_cannot_be_reproduced_halts_the_node_for_good() {
             };
             assert_eq!(
                 halt(cluster, 3),
-                Some(Halt::Disagreement { height, finalized_root, our_root, reason })
+                Some(Halt::Disagreement { height, finalized_root, our_root, reason, fork: None })
             );
             assert_eq!(votes(cluster), before);
             cluster.crash(3).await;

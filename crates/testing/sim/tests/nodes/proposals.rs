@@ -32,14 +32,27 @@ fn inconsistent() -> (Chain, Producer) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the leader halts")]
-fn known_issue_a_leader_leaves_out_a_call_that_meets_a_bug() {
+fn a_leader_leaves_out_a_call_that_meets_a_bug() {
     let (mut chain, mut producer) = inconsistent();
-    let (parent, transactions) =
-        (chain.state.header().hash(), vec![chain.sign(&transfer("odd", "other", 1))]);
+    let is_odd = |index: &usize| [0, 7, 8, 39].contains(index);
+    let transactions = Vec::from_iter(
+        (0..40).map(|index| chain.sign(&transfer(if is_odd(&index) { "odd" } else { "even" }, "other", 1))),
+    );
+    let (odd, sound): (Vec<_>, Vec<_>) =
+        transactions.iter().cloned().enumerate().partition(|it| is_odd(&it.0));
+    let parent = chain.state.header().hash();
     let offer = Offer { parent, time_ms: 1, governance: Vec::new(), transactions, late: None };
     let outputs = producer.settle(&Idle, Event::Asked(0, Request::Build(offer)));
-    assert!(!outputs.iter().any(|it| matches!(it, Output::Fault(_))), "known issue: the leader halts");
+    assert!(!outputs.iter().any(|it| matches!(it, Output::Fault(_))), "the leader halts");
+    let built = outputs.into_iter().find_map(|it| match it {
+        Output::Answer(_, Answer::Built(built)) => Some(built),
+        _ => None,
+    });
+    let built = built.expect("a block");
+    assert!(matches!(built.bug, Some(Fault::Inconsistent(_))));
+    assert_eq!(built.block.body.transactions, Vec::from_iter(sound.into_iter().map(|it| it.1)));
+    assert_eq!(built.set_aside, Vec::from_iter(odd.iter().map(|it| it.1.id(chain.state.chain_id()))));
+    chain.state.draft().unwrap().apply(&built.block).unwrap();
 }
 
 #[test]

@@ -8,7 +8,7 @@ use anyhow::Result;
 use std::{cmp::Reverse, path::Path};
 use stepwise_chain::{Disks, History, Request, Response};
 use stepwise_client::Client;
-use stepwise_node::{TWO_HISTORIES, recorded_halt};
+use stepwise_node::recorded_halt;
 use stepwise_state::OsDisk;
 use stepwise_trust::{Survivor, Testimony};
 use stepwise_types::{Header, Height};
@@ -36,7 +36,7 @@ impl Holder {
                 _ => None,
             },
             cuts: Some(testimony.cuts.clone()),
-            has_met_fork: client.node().await?.reason.is_some_and(|it| it.contains(TWO_HISTORIES)),
+            has_met_fork: client.node().await?.has_met_fork(),
             has_unread_votes: false,
             has_unread_handovers: false,
             testimony: Some(testimony.clone()),
