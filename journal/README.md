@@ -625,6 +625,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [vanished-withdrawn-list.md](bugs/operations/vanished-withdrawn-list.md) | A vanished list readmitted every certificate at the next start |
 | [three-members-fill-a-lane.md](bugs/operations/three-members-fill-a-lane.md) | Three members could take all of a lane |
 | [witness-forgets-its-wards.md](bugs/operations/witness-forgets-its-wards.md) | A witness forgot its wards in a stall |
+| [may-stop-forgets-wards.md](bugs/operations/may-stop-forgets-wards.md) | The ward of a stopped witness still counted |
+| [readmitting-last-certificate-bars-all.md](bugs/operations/readmitting-last-certificate-bars-all.md) | Readmitting the last certificate barred everybody |
 
 ### Pool
 

@@ -362,5 +362,5 @@ def test_a_list_that_vanishes_readmits_nobody_at_the_next_start(net):
     assert status_after_a_start() == 403
     path.unlink()
     assert status_after_a_start() == 503
-    path.touch()
+    path.write_text("# The bank's spare key was here\n")
     assert status_after_a_start() == 200

@@ -85,3 +85,14 @@ def test_a_host_that_is_only_a_witness_says_why_it_gets_no_leave(tmp_path):
     (tmp_path / "config.toml").write_text(f'api = "127.0.0.1:{own_ports(1)[0]}"')
     ended = attempt("node", "may-stop", "--home", tmp_path)
     assert ended.returncode == 3 and "it is only a witness" in ended.stdout, ended
+
+
+def test_the_ward_of_a_witness_that_has_just_stopped_does_not_count(tmp_path):
+    with (
+        Devnet(tmp_path, accounts=50, validators=7, block_time="2s") as devnet,
+        Machines(tmp_path) as machines,
+    ):
+        give_witness(devnet, machines, 2, devnet.apis[1])
+        eventually("the witness's leave", lambda: leave(machines, devnet.homes[1])["may_stop"])
+        stop(devnet.homes[1])
+        assert not leave(machines, devnet.homes[3])["may_stop"]

@@ -198,13 +198,23 @@ impl Leave {
         others.retain(|peer| !answers.contains_key(peer));
         let wards = self.leaving_with(others.into_iter()).await;
         answers.retain(|peer, _| !wards.contains(peer));
-        if let Some(exchange) = self.exchange.get().filter(|_| self.judge(&answers).may_stop) {
+        self.keep_advancing(&mut answers).await;
+        // One that has stopped names no wards. They notice at their next vote, which may be in the block after that one.
+        if answers.len() + 1 < self.life.validators() && self.judge(&answers).may_stop {
+            self.keep_advancing(&mut answers).await;
+            answers = self.answers(&answers.into_keys().collect()).await;
+        }
+        self.judge(&answers)
+    }
+
+    /// Keeps the peers that apply another block, unless they are too few anyway.
+    async fn keep_advancing(&self, answers: &mut Answers) {
+        if let Some(exchange) = self.exchange.get().filter(|_| self.judge(answers).may_stop) {
             let patience = PATIENCE + PROGRESS_BLOCKS * self.env.block_time();
             let progress = answers.keys().map(|peer| self.laggards.advances(exchange, *peer, patience));
             let mut advanced = join_all(progress).await.into_iter();
             answers.retain(|_, _| advanced.next() == Some(true));
         }
-        self.judge(&answers)
     }
 
     /// The verdict on what the peers said last. It asks nobody.

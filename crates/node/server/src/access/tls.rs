@@ -223,7 +223,8 @@ fn read_withdrawn(folder: &Path) -> io::Result<Option<HashSet<Vec<u8>>>> {
     read(&path, |text| {
         // A PEM reader skips what it does not know, and so would pass over a key, a CRL or a damaged entry.
         let listed = certificates(text)?;
-        if whole_entries(text) != Some(listed.len()) || listed.is_empty() != text.trim().is_empty() {
+        let is_blank = text.lines().map(str::trim).all(|line| line.is_empty() || line.starts_with('#'));
+        if whole_entries(text) != Some(listed.len()) || listed.is_empty() != is_blank {
             return Err("it may hold only certificates in PEM form".into());
         }
         Ok(Some(listed.iter().map(public_key).collect::<Result<_, _>>()?))
