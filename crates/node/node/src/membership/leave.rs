@@ -49,9 +49,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// The block times that it has beside that to apply a block. A view whose leader is away yields none.
 const PROGRESS_BLOCKS: u32 = 5;
 
-/// A ward that runs asks its witness within so many blocks.
-const WARD_BLOCKS: u64 = 3;
-
 /// How long a leave lasts. The operator hears of it a little after it is given.
 const LASTS: Duration = Duration::from_secs(LEAVE_SECONDS + 8);
 
@@ -132,16 +129,17 @@ impl Leave {
     }
 
     /// The validators whose witness this node is, and that may be running. One that runs is silent on a stalled chain too,
-    /// so blocks must have passed without it. A halted node sees none, and goes by the time alone.
+    /// so the chain must be moving without it. A halted node sees none, and goes by the time alone.
     fn wards(&self) -> Vec<PublicKey> {
         let (tip, is_halted) = (self.tip(), self.is_halted());
         let (mut witnessed, lately) = (self.witnessed.lock(), stale_after(self.env.block_time()));
-        witnessed.retain(|_, (at, height)| {
+        let blocks = (lately.as_millis() / self.env.block_time().as_millis() / 2) as u64;
+        let may_run = |(ward, (at, height)): (&PublicKey, &mut (Duration, Option<Height>))| {
             *height = height.or(tip);
-            let has_moved = tip.zip(*height).is_some_and(|(tip, height)| tip >= height + WARD_BLOCKS);
-            self.env.host.elapsed() < *at + lately || !(has_moved || is_halted)
-        });
-        witnessed.keys().copied().collect()
+            let has_moved = tip.zip(*height).is_some_and(|(tip, height)| tip > height + blocks);
+            (self.env.host.elapsed() < *at + lately || !(has_moved || is_halted)).then_some(*ward)
+        };
+        witnessed.iter_mut().filter_map(may_run).collect()
     }
 
     /// The answer to [`Request::LeavesWith`].
