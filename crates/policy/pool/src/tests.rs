@@ -162,8 +162,12 @@ impl Node {
 
     /// Whether a peer's copy of a call that it has accepted `since` a height is kept.
     fn copy(&mut self, peer: u16, since: Height, number: u64) -> bool {
+        self.copy_labelled(peer, Label::new((since, 0), true), number)
+    }
+
+    fn copy_labelled(&mut self, peer: u16, label: Label, number: u64) -> bool {
         let checked = admitted(0, number, 100);
-        self.insert_copy(key(peer), Label::new((since, 0), true), checked.clone());
+        self.insert_copy(key(peer), label, checked.clone());
         self.get(&checked.id()).is_some()
     }
 

@@ -125,7 +125,7 @@ fn labels_are_pinned() {
 fn any_label_from_a_peer_is_safe() {
     let mut queue = queue();
     for (number, label) in (0..).zip([0, u64::MAX, (1 << 61) - 1, (1 << 62) - 1, 1 << 63]) {
-        assert!(queue.copy(1, label, number));
+        assert!(queue.copy_labelled(1, Label(label), number));
     }
     assert_eq!(queue.take(9).len(), 5);
 }
