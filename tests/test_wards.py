@@ -73,7 +73,7 @@ def test_a_roster_lapses_if_too_few_of_it_can_reach_their_witness(tmp_path):
 def test_a_witness_remembers_its_ward_in_a_stall(tmp_path):
     with Devnet(tmp_path, accounts=50) as devnet, Machines(tmp_path) as machines:
         home, url = start_follower(devnet, machines)
-        give_witness(devnet, machines, 2, url)
+        give_witness(devnet, machines, 2, home, url)
         ward = int((devnet.homes[2] / "node.pid").read_text())
         with frozen(devnet.pids[3]), frozen(ward):
             eventually("the stall", lambda: (node(url)["since_last_block_ms"] or 0) > 17_000)
@@ -92,7 +92,7 @@ def test_the_ward_of_a_witness_that_has_just_stopped_does_not_count(tmp_path):
         Devnet(tmp_path, accounts=50, validators=7, block_time="2s") as devnet,
         Machines(tmp_path) as machines,
     ):
-        give_witness(devnet, machines, 2, devnet.apis[1])
+        give_witness(devnet, machines, 2, devnet.homes[1], devnet.apis[1])
         eventually("the witness's leave", lambda: leave(machines, devnet.homes[1])["may_stop"])
         stop(devnet.homes[1])
         assert not leave(machines, devnet.homes[3])["may_stop"]

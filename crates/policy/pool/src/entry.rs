@@ -10,7 +10,7 @@ pub use stepwise_engine::size::{COMMON_COST, cost};
 /// The memory that an entry takes beside its encoded bytes, in all indexes of the pool and of the node.
 pub const OVERHEAD_BYTES: u64 = 512;
 
-/// Bytes beyond this many count twice. A large call keeps the allocator from reusing the buffers that lay beside it.
+/// Bytes beyond this many count twice. The large blocks of such calls need the rest of a node's memory.
 const SMALL_BYTES: u64 = 8 << 10;
 
 pub fn memory(transaction: &Transaction) -> u64 {
