@@ -9,7 +9,7 @@
 | Peak of anonymous memory on a busy machine | MiB |
 |---|---|
 | Before | 3,148, 2,578 and 3,158 |
-| After | 2,264 and 2,682 |
+| After. In a third run the client could not open its connections | 2,264 and 2,682 |
 | In its place, returning freed memory after 1 s or after 10 s | 2,122 and 2,560 |
 
 Returning memory was not taken, since blocks would pay for the page faults again, and that cost was not measured.
