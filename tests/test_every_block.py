@@ -13,7 +13,19 @@ PRICE = {"currency": "USD", "amount": "4"}
 # These take something, or speak Borsh. The follower and the snapshots use `/v1/sync`.
 NOT_READS = {
     ("post", f"/v1/{route}")
-    for route in ["briefing/module", "check", "governance", "keys", "node/leave", "recovery", "seals", "sync", "tip", "transactions", "witness"]
+    for route in [
+        "briefing/module",
+        "check",
+        "governance",
+        "keys",
+        "node/leave",
+        "recovery",
+        "seals",
+        "sync",
+        "tip",
+        "transactions",
+        "witness",
+    ]
 }
 
 

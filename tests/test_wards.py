@@ -3,8 +3,8 @@
 import json
 
 import pytest
-from test_witness import Machines, goes_on, name_witness, node
 from harness import Devnet, attempt, eventually, follower, frozen, own_ports, stop
+from test_witness import Machines, goes_on, name_witness, node
 
 
 def give_witness(devnet, machines, index, witness, url):
