@@ -660,6 +660,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarts in a flood takes it for the usual volume (open) |
 | [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 | [k05-pool-of-large-calls.md](bugs/pool/k05-pool-of-large-calls.md) | A pool full of large calls took a validator past 3 GiB |
+| [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments (fixed in part) |
 
 ### Recovery
 

@@ -9,7 +9,7 @@
 | `a_leader_does_not_read_the_entries_of_all_its_candidates`, `a_validator_that_restarts_after_its_report_keeps_its_budget_and_catches_up` | They share their setup with new tests | Workloads and assertions are the same |
 | The same test of a failing disk | It also demands that the node has halted, for a fault of its disk | Stricter |
 | The payday in `test_pool.py` | 18,000 calls in place of 6,000, in arrays of the old size. The other member's call is the last of the last array, and has the payday's expiry | Blocks hold up to 2,586 calls, not 1,200, so a right pool could end the payday before that call was signed. It now stands behind seven blocks or more, and must still pass them. The assertions are the same |
-| `a_burst_on_a_parked_item_keeps_nobody_out`, `a_call_with_two_blocks_left_after_its_repair_runs` | Calls on a parked item must get `queued`, not 202. The second was a known issue | That 202 was the bug. All must still run |
+| `a_call_with_two_blocks_left_after_its_repair_runs` | It was a known issue | The call must now succeed |
 | `with_one_block_left_a_transaction_is_accepted_only_while_it_can_make_that_block`, `a_transaction_that_reaches_no_leader_in_time_ends_as_expired` | A call with one or two blocks left must get `queued` | That 202 was the bug. What is kept must still run, or end as expired |
 | `a_repeat_is_accepted_and_runs_once_even_after_its_expiry` | Its calls have five blocks, not three | They need five for a 202. It repeats them in two more blocks |
 | `a_call_whose_last_block_comes_within_a_second_is_only_queued` | The first 202 comes at five blocks. A new case of 125 ms blocks keeps the rule of a second | Still exact |

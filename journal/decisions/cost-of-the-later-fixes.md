@@ -2,7 +2,7 @@
 
 This compares `c420f42b` (before) with `95e37b5f` (after), 96 commits later, in an upgrade to v2. H to F was the same, finality p99 was within 0.2 s, and no block overran. The validators' median processor time rose 3% with no fault, and fell 3% with two down.
 
-**One figure is worse.** With no fault, nodes refused 133 to 4,016 of about 190,000 transactions at least once, where they had refused none. The load sent them again, and all became final. The reasons and times of the refusals were not kept, but a later run showed [the cause](../bugs/pool/first-traffic-is-queued.md).
+**One figure is worse.** With no fault, nodes refused 133 to 4,016 of about 190,000 transactions at least once, where they had refused none. The load sent them again, and all became final. The reasons and times of the refusals were not kept, but a later run showed [one cause](../bugs/pool/first-traffic-is-queued.md).
 
 ## Method
 

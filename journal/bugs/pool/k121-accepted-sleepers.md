@@ -4,7 +4,7 @@
 
 **Cause.** A node answers before it knows whether a call can run, and none can extend a signed expiry.
 
-**Fixed in part.** While any item is parked, a node tries each new call, and answers `queued` if it has to wait. `a_burst_on_a_parked_item_keeps_nobody_out` demands that.
+**Tried, and undone.** While any item was parked, a node tried each new call, and answered `queued` if it had to wait. A model then showed that in a fold, one member's payday kept the pool so busy with those tries that others had no answer for 35 blocks.
 
 **What no node can fix.** The obstacle may come after the answer: a hold, or new code that cannot convert the item. Running the call would then break the hold or give a wrong balance, and running it later would break its signed expiry. Its status says `expired`, so the client can sign again.
 

@@ -6,7 +6,7 @@ Calls had slept on parked items for all of their 50 blocks, and the 300 ms block
 **Cause.** A node woke its sleeping calls once it had committed the repair, and only then forwarded them. The next short blocks may be built before that.
 In eight more runs under load, a node's sleeping calls first ran one to five blocks after the repair, usually two. In every run some took three or more. Those runs were stopped before their verdicts.
 
-**Fix.** A node also wakes them in the block before new code, so leaders have them however long it takes over the repair. A call on a parked item also gets `queued` now, and no promise.
+**Fix.** A node also wakes them in the block before new code, so leaders have them however long it takes over the repair.
 A node that already lags before the repair still forwards late, as it does any call.
 
 **Cost.** Sleeping calls are tried once more for each upgrade.

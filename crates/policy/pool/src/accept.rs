@@ -83,12 +83,6 @@ impl Queue {
         }
     }
 
-    /// Promises nothing for a new transaction that has to sleep, before its client is answered. It keeps its place.
-    pub fn disclaim(&mut self, id: &Hash) -> Answer {
-        self.change(id, |entry| entry.is_promised = false);
-        Answer::Queued
-    }
-
     /// Hastens each promised call that two more blocks would leave late, and its member's earlier ones with it.
     pub(crate) fn keep_promises(&mut self) {
         let (mut members, mut ids) = (BTreeSet::new(), Vec::new());

@@ -285,18 +285,6 @@ impl State {
         })
     }
 
-    /// Tries all of `transactions` likewise, and says of each whether it has to wait.
-    pub fn try_each<'t>(
-        &self,
-        transactions: impl Iterator<Item = &'t Transaction>,
-    ) -> Result<Vec<bool>, Fault> {
-        self.trying(|calls| {
-            transactions
-                .map(|it| Ok(calls.run_alone(Signer::Member(it.signer), &it.call)?.is_err()))
-                .collect()
-        })
-    }
-
     /// What a transaction would weigh as the only one in a block on this state, unless it cannot run yet.
     pub fn try_weight(&self, transaction: &Transaction) -> Result<Option<u64>, Fault> {
         self.trying(|calls| {

@@ -65,11 +65,6 @@ impl Owner {
         }
         .into_iter();
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
-        let mut blocked = match state.header().migration.parked {
-            0 => Vec::new(),
-            _ => aside(calls.len(), || state.try_each(checked.iter().flatten().map(|it| &**it)))?,
-        }
-        .into_iter();
         let void = self.chain.void_after(state.header());
         let place = |checked: Result<Checked, Rejected>| {
             let checked = match checked {
@@ -78,7 +73,6 @@ impl Owner {
             };
             let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
-            let must_sleep = blocked.next() == Some(true) && self.queue.answer(&id).is_none();
             if state.has_run(&id, &checked) {
                 return Decided(Ok(id));
             }
@@ -99,7 +93,6 @@ impl Owner {
             let Some(answer) = self.queue.insert(checked.clone(), weigh) else {
                 return Decided(Err(Refused::Full));
             };
-            let answer = if must_sleep { self.queue.disclaim(&id) } else { answer };
             if must_ask {
                 self.asked.open.insert(id);
                 return Open(checked);
