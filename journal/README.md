@@ -818,3 +818,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
 | [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
 | [sync-that-never-ends.md](bugs/storage/sync-that-never-ends.md) | A node downloaded the state again and again |
+| [fresh-snapshot-fails-archive-restore.md](bugs/storage/fresh-snapshot-fails-archive-restore.md) | A recent snapshot failed a restore from the archive |
+| [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
+| [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
+| [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |

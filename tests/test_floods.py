@@ -147,7 +147,7 @@ def test_reads_of_a_silent_bucket_are_refused_and_hold_up_no_others(net, tmp_pat
         )
 
     with running([*node, archive], tmp_path / "first.log"):
-        eventually("an archived file", lambda: any(archive.iterdir()))
+        eventually("an archived file", lambda: any(archive.glob("*.blocks")))
         eventually("blocks", lambda: fetch(f"http://{api}/v1/blocks/230"))
         eventually("pruning", lambda: all(int(it.stem[-20:]) > 2 for it in home.glob("history/*-0*.log")))
         seen = {"Stepwise-Seen": f"2-{ask('/v1/blocks/2').json()['hash']}"}

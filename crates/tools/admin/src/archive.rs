@@ -4,14 +4,14 @@ use crate::{
     Exit,
     snapshot::{persevere, storage_as_last_run, unusable_data},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use std::path::Path;
 use stepwise_chain::{CheckedArchive, Data, Error, HistoryArchive, Peers};
 use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_state::Range;
-use stepwise_types::{Hash, Height};
+use stepwise_types::{Hash, Header, Height};
 
 /// The archive in a folder, or at `s3://BUCKET/PREFIX`.
 pub fn open(location: &str) -> Result<HistoryArchive> {
@@ -32,12 +32,25 @@ pub fn check(
     chain_id: Hash,
     heights: (Option<Height>, Option<Height>),
 ) -> Result<CheckedArchive> {
+    metered(|progress| archive.check(chain_id, heights, progress))
+}
+
+/// The same for [`HistoryArchive::check_after`].
+pub fn check_after(
+    archive: &HistoryArchive,
+    chain_id: Hash,
+    last: &Header,
+) -> Result<Option<CheckedArchive>> {
+    metered(|progress| archive.check_after(chain_id, last, progress))
+}
+
+fn metered<T>(check: impl FnOnce(&dyn Fn(usize, usize)) -> Result<T, Error>) -> Result<T> {
     let meter = Meter::new("checking the archive", 0, "files");
     let progress = |done: usize, total: usize| {
         meter.set_total(total as u64);
         meter.set(done as u64);
     };
-    archive.check(chain_id, heights, &progress).map_err(as_failed_check)
+    check(&progress).map_err(as_failed_check)
 }
 
 /// The same for [`HistoryArchive::check_end`].
@@ -84,15 +97,19 @@ pub fn begun_replay(archive: &HistoryArchive, checked: &CheckedArchive, home: &H
 /// came since, as the node's own do when it is restored. Gives all that was checked.
 pub async fn replay(
     archive: &HistoryArchive,
-    checked: &CheckedArchive,
+    checked: Option<CheckedArchive>,
     data: &Data,
-) -> Result<CheckedArchive> {
-    run_blocks(archive, checked.last_height, data).await?;
-    let Some(further) = archive.check_further(checked).map_err(as_failed_check)? else {
-        return Ok(checked.clone());
+) -> Result<Option<CheckedArchive>> {
+    if let Some(checked) = &checked {
+        run_blocks(archive, checked.last_height, data).await?;
+    }
+    let state = data.state().context("the node has no state")?;
+    let Some(further) = check_after(archive, data.genesis().chain_id(), state.header())? else {
+        return Ok(checked);
     };
     run_blocks(archive, further.last_height, data).await?;
-    Ok(further)
+    let (first_height, files) = checked.map_or((further.first_height, 0), |it| (it.first_height, it.files));
+    Ok(Some(CheckedArchive { first_height, files: files + further.files, ..further }))
 }
 
 async fn run_blocks(archive: &HistoryArchive, last: Height, data: &Data) -> Result<()> {

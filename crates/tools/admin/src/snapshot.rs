@@ -80,7 +80,8 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
     .map_err(unusable_data)?;
     let hint = "nothing was restored (--discard-newer lets a node give up final blocks)";
     let may_lack_blocks = !discard_newer && !data.is_continued_by(snapshot).context(hint)?;
-    match data.archive_before_restoring(snapshot) {
+    match data.archive_before_restoring(snapshot, has_met_fork) {
+        Ok(()) if has_met_fork && archives => keep_unarchived("some may be of an abandoned branch")?,
         Err(Error::Damaged(reason)) if discard_newer => keep_unarchived(&reason)?,
         archived => archived.with_context(archive_first)?,
     }

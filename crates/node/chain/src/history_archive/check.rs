@@ -8,7 +8,7 @@ use crate::{Epochs, Result};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
-use stepwise_types::{Hash, Height};
+use stepwise_types::{Hash, Header, Height};
 
 /// The files that are checked at once.
 const PARALLEL_FILES: usize = 64;
@@ -93,14 +93,27 @@ impl HistoryArchive {
         })
     }
 
-    /// Extends `checked` by the blocks that the archive has gained since, if there are any.
-    pub fn check_further(&self, checked: &CheckedArchive) -> Result<Option<CheckedArchive>> {
-        let CheckedArchive { chain_id, first_height, last_height, files, .. } = *checked;
-        if self.list("")?.iter().all(|span| span.last <= last_height) {
-            return Ok(None);
+    /// Checks the blocks that follow `header`, if the archive has come that far.
+    pub fn check_after(
+        &self,
+        chain_id: Hash,
+        header: &Header,
+        progress: &dyn Fn(usize, usize),
+    ) -> Result<Option<CheckedArchive>> {
+        self.note(self.list("")?);
+        let (last, height) = (self.last_file()?, header.height);
+        if last.span.last <= height {
+            return self.epochs(&last, chain_id).map(|_| None);
         }
-        let further = self.check(chain_id, (Some(last_height + 1), None), &|_, _| {})?;
-        Ok(Some(CheckedArchive { first_height, files: files + further.files, ..further }))
+        let checked = self.check(chain_id, (Some(height + 1), None), progress)?;
+        // A genesis folder has another header than the chain that adopts it, and no branch.
+        match self.file_at(height + 1)?.filter(|file| height > 0 && file.hash_at(height) != header.hash()) {
+            Some(file) => {
+                let reason = format!("is of another branch than block {height}, which it should follow");
+                Err(file::refuse(self.objects(), &file.span.name(), reason))
+            }
+            None => Ok(Some(checked)),
+        }
     }
 
     /// Checks that the last file and its chain file can be opened. Every reader begins with those.

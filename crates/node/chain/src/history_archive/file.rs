@@ -43,7 +43,7 @@ impl Span {
 }
 
 /// One block in an index.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub header: Header,
     pub seal: Option<Seal>,

@@ -6,6 +6,7 @@
 mod check;
 mod file;
 mod gaps;
+mod kept;
 mod note;
 mod objects;
 mod source;
@@ -46,7 +47,7 @@ struct Shared {
     opened: Mutex<VecDeque<Arc<File>>>,
     /// The block that was read last. A reader asks for its body and then for its receipts.
     latest: Mutex<Option<(Hash, Vec<u8>)>>,
-    /// The highest block that its node has ever seen in it, or 0.
+    /// The highest block that its node has ever seen in it. It is 0 only until the node has seen any file there.
     reached: AtomicU64,
     gap_blocks: AtomicU64,
     /// Held while its node adds a file, or acts on a listing.
@@ -87,8 +88,8 @@ impl HistoryArchive {
             && !names.iter().any(|name| name.starts_with(CHAIN_FILE))
         {
             return Err(Error::Retry(format!(
-                "the archive {self:?} had blocks up to {reached}, and all its files are gone: is its disk mounted? To \
-                 begin it again, stop the node and remove history/{} from its home",
+                "all the files of the archive {self:?} are gone: is its disk mounted? If it was mounted over them, copy \
+                 them onto it. To begin again without them, stop the node and remove history/{} from its home",
                 crate::Disks::ARCHIVE_NOTE
             )));
         }

@@ -14,7 +14,8 @@ impl Disks {
     /// The note's file, in the history's folder.
     pub const ARCHIVE_NOTE: &str = "archived";
 
-    /// The archive that the node last ran with, and the highest block that it has seen there, or 0.
+    /// The archive that the node last ran with, and the highest block that it has seen there. That is 0 only if it
+    /// has seen no file.
     pub fn noted_archive(&self) -> Result<Option<(String, Height)>> {
         read_record(&*self.history, Self::ARCHIVE_NOTE)
     }
@@ -43,7 +44,7 @@ impl Data {
         Ok(())
     }
 
-    /// Notes that the archive has the block at `height`. A full disk must not stop the archiving that will free it.
+    /// Notes that the archive has come as far as `height`. A full disk must not stop the archiving that will free it.
     pub(super) fn note_archived(&self, height: Height) {
         if self.history_archive().is_some_and(|it| it.0.reached.fetch_max(height, Relaxed) < height)
             && let Err(error) = self.note_archive()

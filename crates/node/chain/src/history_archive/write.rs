@@ -1,15 +1,15 @@
 //! Copying a node's blocks into its archive. The history prunes none that this has not passed.
 
 use super::{
-    HistoryArchive, chain_file_name,
-    file::{self, Entry, Index, Span},
+    HistoryArchive, Objects, chain_file_name,
+    file::{self, Entry, File, Index, Span},
 };
 use crate::{
-    Data, Epochs, Error, History, Result, Sealed, Snapshot,
+    Data, Epochs, Error, Handover, History, Result, Sealed, Snapshot,
     history::{pack, window_of},
 };
-use std::{io, ops::Range};
-use stepwise_types::{Block, Hash, Height, Receipts, Seal, encode};
+use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
+use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipts, Seal, encode};
 
 /// A file ends with the first seal at or after a multiple of this. So two followers write the same files.
 const FILE_BLOCKS: Height = 100;
@@ -24,15 +24,20 @@ impl Data {
         self.archive_below(self.history().end(), all, &self.epochs())
     }
 
-    /// Archives every sealed block that restoring `snapshot` would erase, but none that its chain has given up.
-    pub fn archive_before_restoring(&self, snapshot: &Snapshot) -> Result<()> {
+    /// Archives every sealed block that restoring `snapshot` would erase, but none that its chain has given up. If the
+    /// node `has_met_fork`, no seal shows that, so it stops at the last block that the snapshot names too.
+    pub fn archive_before_restoring(&self, snapshot: &Snapshot, has_met_fork: bool) -> Result<()> {
         if self.history_archive().is_none() {
             return Ok(());
         }
         let (history, epochs) = (self.history(), self.epochs_with(snapshot)?);
+        let is_named = |header: &Header| {
+            snapshot.handovers().iter().any(|handover| handover.last() == header)
+                || snapshot.history().header(header.height).is_ok_and(|it| it.as_ref() == Some(header))
+        };
         let mut end = history.end();
         while let Some((header, seal)) = history.header_and_seal(end - 1)?.filter(|_| end > 1)
-            && !seal.is_some_and(|it| epochs.contradiction(&header).is_none() && epochs.verify(&header, &it))
+            && !seal.is_some_and(|it| (!has_met_fork || is_named(&header)) && epochs.verify(&header, &it))
         {
             end -= 1;
         }
@@ -45,7 +50,7 @@ impl Data {
         let _writing = archive.0.writing.lock();
         let next = history.kept_from();
         // The first listing shows at once whether the archive can be used.
-        archive.around(next)?;
+        self.begin_archive(archive)?;
         // Peers keep what the node lacks only for a while, so a gap must show at once.
         let is_urgent = all || history.first().is_some_and(|first| first > next);
         if end <= if is_urgent { next } else { next.next_multiple_of(FILE_BLOCKS) } {
@@ -82,6 +87,15 @@ impl Data {
         Ok(true)
     }
 
+    /// Leaves a file in an archive that is new to the node, so that an empty folder shows from then on that it has gone.
+    fn begin_archive(&self, archive: &HistoryArchive) -> Result<()> {
+        if archive.around(Height::MAX)?[0].is_none() && archive.0.reached.load(Relaxed) == 0 {
+            archive.add_chain(&[], self.genesis())?;
+        }
+        self.note_archived(1);
+        Ok(())
+    }
+
     /// Archives blocks that peers gave, up to the last that has a seal, and gives its height.
     pub(crate) fn archive_run(&self, run: Run) -> Result<Option<Height>> {
         let Some(archive) = self.history_archive() else { return Ok(None) };
@@ -90,11 +104,16 @@ impl Data {
         Ok(archive.add(self, run, &self.epochs())?.map(|span| span.last))
     }
 
-    /// Forgets what is known of the archive, and lists all of it.
+    /// Forgets what is known of the archive, and lists all of it. A file that a recovery cut in two must be moved away,
+    /// so its final blocks get a file of their own.
     pub fn survey_archive(&self) -> Result<()> {
         let Some(archive) = self.history_archive() else { return Ok(()) };
         let _writing = archive.0.writing.lock();
         self.keep_lost(archive.survey()?);
+        let epochs = self.epochs();
+        for run in archive.kept_parts(&epochs)? {
+            archive.add(self, run, &epochs)?;
+        }
         Ok(())
     }
 
@@ -114,6 +133,8 @@ impl Data {
 /// Blocks in a row.
 #[derive(Default)]
 pub(crate) struct Run {
+    /// The headers before them, if they come from a file that has those.
+    before: Vec<Header>,
     entries: Vec<Entry>,
     packed: Vec<Vec<u8>>,
     bytes: usize,
@@ -147,6 +168,17 @@ impl Run {
         Ok(run)
     }
 
+    /// The blocks of a file, up to `last`.
+    pub(super) fn copy(objects: &dyn Objects, file: &File, last: Height) -> Result<Self> {
+        let heights = file.span.first..=last;
+        Ok(Self {
+            before: file.index.before.clone(),
+            entries: heights.clone().map(|height| file.entry(height).clone()).collect(),
+            packed: heights.map(|height| file.block(objects, height)).collect::<Result<_>>()?,
+            ..Self::default()
+        })
+    }
+
     /// Adds the next block.
     pub fn push(
         &mut self,
@@ -174,7 +206,7 @@ impl HistoryArchive {
     /// Writes a file with the blocks of `run` up to the last that has a seal, if one has.
     fn add(&self, data: &Data, run: Run, epochs: &Epochs) -> Result<Option<Span>> {
         let (history, chain_id) = (data.history(), data.genesis().chain_id());
-        let Run { mut entries, packed, .. } = run;
+        let Run { mut before, mut entries, packed, .. } = run;
         while entries.pop_if(|entry| entry.seal.is_none()).is_some() {}
         let Some(Entry { header, seal: Some(seal), .. }) = entries.last() else { return Ok(None) };
         let last = Sealed { header: header.clone(), seal: seal.clone() };
@@ -197,7 +229,6 @@ impl HistoryArchive {
             }
             archive_first = archive_first.min(other.index.archive_first);
         }
-        let mut before = Vec::new();
         if below.is_none_or(|below| below.last + 1 < first) {
             let mut wanted = parent;
             for height in window_of(first).rev().skip(1) {
@@ -210,9 +241,8 @@ impl HistoryArchive {
             }
         }
         let epochs = epochs.reached_at(span.last).without_proposals(Some(&last));
-        let chain = encode(&(Vec::from_iter(epochs.handovers()), data.genesis()));
-        let index = Index { chain_id, chain_file: Hash::of(&chain), archive_first, before, entries };
-        self.create(&chain_file_name(index.chain_file), chain)?;
+        let chain_file = self.add_chain(&Vec::from_iter(epochs.handovers()), data.genesis())?;
+        let index = Index { chain_id, chain_file, archive_first, before, entries };
         self.create(&span.name(), index.file(&packed[..index.entries.len()].concat()))?;
 
         // Another writer may have been first.
@@ -221,6 +251,13 @@ impl HistoryArchive {
         self.vouched(span.last, Some(&last.header), &epochs)?;
         tracing::info!(first, last = span.last, "archived blocks");
         Ok(Some(span))
+    }
+
+    /// Writes a chain file, and gives its hash.
+    fn add_chain(&self, handovers: &[&Handover], genesis: &Genesis) -> Result<Hash> {
+        let chain = encode(&(handovers, genesis));
+        let hash = Hash::of(&chain);
+        self.create(&chain_file_name(hash), chain).map(|()| hash)
     }
 
     fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {

@@ -43,16 +43,23 @@ impl Peers {
     }
 
     async fn keep_archiving(&self, data: &Data) -> Infallible {
+        // If this fails, so does the next step.
+        let survey = || self.on_data(data, Data::survey_archive).map(drop);
+        survey().await;
         loop {
             match self.on_data(data, |data| data.archive_history(false)).await {
                 Ok(true) => {}
                 Ok(false) => self.host().sleep(PAUSE).await,
                 Err(error) => {
+                    // A file's final blocks must be safe before the operator hears of it, and moves it.
+                    if matches!(error, Error::Damaged(_)) {
+                        survey().await;
+                    }
                     let blocks = data.unarchived_blocks();
                     tracing::error!(blocks, "blocks cannot be archived, and so are not pruned: {error}");
                     self.host().sleep(REST).await;
-                    // The operator may have moved or replaced a file. If this fails, so does the next step.
-                    self.on_data(data, Data::survey_archive).await.ok();
+                    // The operator may have moved or replaced a file.
+                    survey().await;
                 }
             }
         }

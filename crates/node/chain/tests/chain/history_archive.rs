@@ -319,6 +319,37 @@ fn nothing_is_written_or_pruned_while_the_archives_disk_is_away() {
 }
 
 #[test]
+fn a_disk_is_missed_before_the_node_has_archived_a_block_there() {
+    for disk in [MemDisk::new(), archived(&[4]).1] {
+        let machine = Machine::at(0);
+        archive_and_prune(&follower(&machine, &disk), false).unwrap();
+        let away = disk.copy();
+        away.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+        let data = follower(&machine, &disk);
+        advance(&data, LAST).unwrap();
+        assert!(archive_and_prune(&data, true).unwrap_err().to_string().contains("is its disk mounted?"));
+        assert!(disk.list().unwrap().is_empty());
+
+        away.list().unwrap().iter().for_each(|name| disk.replace(name, &away.read(name).unwrap()).unwrap());
+        archive_and_prune(&data, true).unwrap();
+        assert_eq!(check(&disk), Ok((1, LAST)));
+    }
+}
+
+#[test]
+fn blocks_that_a_new_home_archived_beneath_a_mount_point_count_as_a_gap_until_a_peer_gives_them() {
+    let ((data, disk), (_, mounted)) = (archived(&[100]), archived(&[4]));
+    disk.list().unwrap().iter().for_each(|name| disk.remove(name).unwrap());
+    mounted.list().unwrap().iter().for_each(|name| disk.replace(name, &mounted.read(name).unwrap()).unwrap());
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    assert!(
+        fill_from(&data, &Machine::at(0).open().unwrap()).is_err() && data.archive_gap_blocks() > Some(0)
+    );
+    fill_from(&data, &Machine::at(LAST).open().unwrap()).unwrap();
+    assert_eq!(check(&disk), Ok((1, LAST)));
+}
+
+#[test]
 fn archiving_goes_on_once_a_file_of_another_branch_is_moved_away() {
     let (_, disk) = archived(&[100]);
     forge(&disk, FIRST_FILE, 100);
@@ -348,7 +379,7 @@ fn a_restore_archives_a_history_that_was_set_aside() {
     machine.history.replace("installing", b"damaged").unwrap();
     let data = follower(&machine, &disk);
     assert_eq!((data.history().first(), data.history().last()), (None, Some(100)));
-    data.archive_before_restoring(&saved(110).1).unwrap();
+    data.archive_before_restoring(&saved(110).1, false).unwrap();
     assert_eq!(check(&disk), Ok((1, 100)));
 }
 

@@ -1,5 +1,6 @@
 //! The chain crate against crashes, damage and lying peers.
 
+mod abandoned;
 mod archive;
 mod blocks;
 mod data;

@@ -41,8 +41,11 @@ impl Restore {
         let snapshot = if self.link { snapshot.for_links() } else { snapshot.for_copies() };
         let archive = self.archive.as_deref().map(archive::open).transpose()?;
         let (chain_id, next) = (home.genesis().chain_id(), snapshot.state().height() + 1);
-        let mut checked =
-            archive.as_ref().map(|it| archive::check(it, chain_id, (Some(next), None))).transpose()?;
+        let mut checked = archive
+            .as_ref()
+            .map(|it| archive::check_after(it, chain_id, snapshot.state().header()))
+            .transpose()?
+            .flatten();
         let begun = match archive.as_ref().zip(checked.as_ref()).filter(|_| !self.discard_newer) {
             Some((archive, checked)) => archive::begun_replay(archive, checked, &home)?,
             None => None,
@@ -55,10 +58,13 @@ impl Restore {
         };
         let restore = || stepwise_admin::snapshot::restore(&home, &snapshot, self.discard_newer);
         let data = begun.map_or_else(restore, Ok)?;
-        if let Some((archive, checked)) = archive.as_ref().zip(checked.as_mut()) {
-            *checked = archive::replay(archive, checked, &data).await?;
-            let (first, last) = (kept.map_or(next, |height| height + 1), checked.last_height);
-            text.extend((first <= last).then(|| format!("\nRan the archive's blocks {first} to {last}.")));
+        if let Some(archive) = &archive {
+            checked = archive::replay(archive, checked, &data).await?;
+            let first = kept.map_or(next, |height| height + 1);
+            text += &match checked.as_ref().map(|it| it.last_height).filter(|last| first <= *last) {
+                Some(last) => format!("\nRan the archive's blocks {first} to {last}."),
+                None => "\nThe archive has no later block.".to_owned(),
+            };
         }
         output.print(&Restored { summary, archive: checked }, text)
     }
