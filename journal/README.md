@@ -518,6 +518,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [import-padded-split-number.md](bugs/import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [import-revives-revoked-key.md](bugs/import/import-revives-revoked-key.md) | Export and import revived a revoked key |
 | [known23-killed-export-imports.md](bugs/import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
+| [tools-choose-state.md](bugs/import/tools-choose-state.md) | Tools chose which state to notice |
 | [import-keeps-escapes-and-guards.md](bugs/import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
 | [import-split-number-in-a-short-row.md](bugs/import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
 | [import-split-hold-id-and-whole-quotes.md](bugs/import/import-split-hold-id-and-whole-quotes.md) | `genesis import` took a split hold id, and dropped a memo's own quotes |

@@ -9,6 +9,8 @@ Real nodes keep at least 16 blocks, which is 4 s at 250 ms, and they keep no mor
 
 **What remains.** A node that cannot fetch the changes of 100 blocks within 100 blocks still never catches up with peers that keep no more.
 
+**Tried.** Counting the 100 blocks from the last request for the state, or for an old block after it, passed the chain's tests. It was left out: by reading, an archiver that keeps asking for a pruned block would renew the lease, and stall pruning. Only a block that is served should count.
+
 **Test.** `the_blocks_after_a_downloaded_state_stay_for_one_window`.
 
 The same seed's log has three panics with `cannot open the blocks: PartitionCorrupt`. The run had flipped bytes in that validator's consensus storage, and it voted again by the end.

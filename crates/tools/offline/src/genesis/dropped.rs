@@ -2,7 +2,7 @@
 
 use crate::Error;
 use clap::ValueEnum;
-use stepwise_engine::{Pause, State};
+use stepwise_engine::{Ballots, Holds, Pause, Protocols, SinceV2, SinceV4, State, System};
 use stepwise_types::Hash;
 
 /// A kind of thing that a successor chain starts without.
@@ -24,38 +24,66 @@ pub enum Dropped {
     WayBack,
 }
 
+/// This names every field of the system state, so that a new one does not compile until it is carried or refused.
+///
+/// An export is the ledger alone, and its import a chain whose operators have decided nothing yet. Only the fields
+/// that say so concern them.
 fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
-    let (system, mut found) = (state.system(), Vec::new());
-    let holds = &system.v2.holds;
-    if holds.all {
+    let system @ System {
+        // Carried, with the code.
+        code_hash: _,
+        layout: _,
+        // Carried with the members. An export has rows for it, which an import refuses.
+        keyring: _,
+        // The new chain's founders choose its roster. One that is locked in is still a pending change.
+        epoch: _,
+        next_epoch: _,
+        // These only tell of the past.
+        ended: _,
+        correction_follows: _,
+        block_weight,
+        ballots: Ballots { open, sequence: _, subjects: _ },
+        pending,
+        // Completed, in an export too.
+        migration,
+        // The founders choose the protocol too.
+        protocols: protocols @ Protocols { current: _, earlier: _, change: _ },
+        timing,
+        // `Uncorrected` refuses an open correction, in an export too. A change of roster is refused below.
+        v2: SinceV2 { holds, correction: _, epoch: _, roster_change: _ },
+        // So is a way back. The code defines the registers, and a schedule's cursor may start anywhere.
+        v4: SinceV4 { way_back: _, pending_reverts: _, catalog: _, due: _ },
+    } = state.system();
+    let (Holds { all, kinds, since: _ }, mut found) = (holds, Vec::new());
+    if *all {
         found.push((Dropped::Holds, "the hold on every call".to_owned()));
     }
-    found.extend(holds.kinds.iter().map(|kind| (Dropped::Holds, format!("the hold on {kind:?} calls"))));
-    if system.open_migration().is_some_and(|migration| migration.pause == Some(Pause::Operators)) {
+    found.extend(kinds.iter().map(|kind| (Dropped::Holds, format!("the hold on {kind:?} calls"))));
+    if migration.as_ref().is_some_and(|it| it.is_open() && it.pause == Some(Pause::Operators)) {
         found.push((
             Dropped::Pause,
             "the pause of the migration, whose conversion runs to its end".to_owned(),
         ));
     }
-    let pending = system.pending.as_ref().filter(|it| Some(it.upgrade.code_hash) != enacted);
+    let pending = pending.as_ref().filter(|it| Some(it.upgrade.code_hash) != enacted);
     let changes = [
         pending.map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
-        system.protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
-        system.timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
+        protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
+        timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
         system.pending_roster().map(|it| format!("the change of roster at height {}", it.height)),
     ];
     found.extend(changes.into_iter().flatten().map(|change| (Dropped::Changes, change)));
-    let open = system.ballots.open.iter().filter(|open| open.motion.expires > state.height());
+    let open = open.iter().filter(|open| open.motion.expires > state.height());
     found.extend(open.map(|open| (Dropped::Motions, format!("the open motion \"{}\"", open.motion.action))));
-    if let Some(change) = system.timing.enacted.last() {
+    if let Some(change) = timing.enacted.last() {
         let time = change.block_time_ms;
         found.push((
             Dropped::BlockTime,
             format!("the block time, unless it is founded with --block-time {time}ms"),
         ));
     }
-    if system.block_weight != state.last_params().block_weight {
-        found.push((Dropped::Weight, format!("the block weight of {}", system.block_weight)));
+    if *block_weight != state.last_params().block_weight {
+        found.push((Dropped::Weight, format!("the block weight of {block_weight}")));
     }
     if let Some(way) = system.provisional() {
         found.push((Dropped::WayBack, format!("the way back to {}", way.old_code)));

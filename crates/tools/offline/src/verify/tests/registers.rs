@@ -7,7 +7,10 @@ use crate::{
 use serde_json::{Value, json};
 use stepwise_fixtures::tally::*;
 use stepwise_state::Range;
-use stepwise_types::governance::{Ceiling, Mode};
+use stepwise_types::{
+    BlockTimeChange, MemberKeys,
+    governance::{Ceiling, Mode},
+};
 
 fn send(chain: &mut Chain, calls: &[Value]) {
     chain.waiting = calls.iter().rev().map(Value::to_string).collect();
@@ -121,4 +124,56 @@ async fn a_successor_has_the_cells_that_its_own_code_defines() {
     let total = |key| json!({"total": {"register": POSITION, "key": key}}).to_string();
     assert_eq!(open(&out).query(&total(8)).unwrap(), chain.state.query(&total(1)).unwrap());
     assert!(report.to_string().contains("other indexes or sums"), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_tool_carries_or_names_what_protocol_4_keeps() {
+    use crate::Dropped::*;
+    let (mut chain, root) = (opened(&[BY_OWNER]), tempfile::tempdir().unwrap());
+    enact(&mut chain, &Tally::new(2, &[BY_OWNER, POSITION]), Mode::Provisional);
+    chain.sweep();
+    let [member, removed, new_key] = [30, 31, 32].map(|number| crate::fixture::key(number).public());
+    let rotated = |member| MemberKeys { member, keys: [new_key].into() };
+    chain.decide(Action::AddMembers(vec![member, removed]));
+    chain.decide(Action::MemberKeys(rotated(member)));
+    chain.decide(Action::MemberKeys(rotated(removed)));
+    chain.decide(Action::RemoveMembers(vec![removed]));
+    chain.replace_validators();
+    chain.decide(Action::Hold(None));
+    chain.decide(Action::BlockWeight(chain.state.system().block_weight + 1));
+    let height = chain.state.height() + 50;
+    chain.decide(Action::BlockTime(BlockTimeChange { height, block_time_ms: 5000 }));
+    chain.block(chain.approvals(Action::Lift(None))[..1].into());
+
+    let path = chain.save().await;
+    let snapshot = stepwise_chain::Snapshot::open(&path, crate::runtimes()).unwrap();
+    for name in ["successor", "migrated"] {
+        let (out, code) = (root.path().join(name), Tally::new(3, &[BY_OWNER, POSITION]).code());
+        let write = |drop| match name {
+            "successor" => {
+                let options = crate::SuccessorOptions { drop, ..Default::default() };
+                crate::from_snapshot(&snapshot, None, &options, &out).map(|_| ())
+            }
+            _ => {
+                let options = crate::MigrateOptions { drop, ..Default::default() };
+                crate::migrate(&path, &code, options, &out).map(|report| assert!(report.passed, "{report}"))
+            }
+        };
+        let all = [Holds, Changes, Motions, Weight, WayBack];
+        for kept in all {
+            let refusal = write(all.into_iter().filter(|it| *it != kept).collect()).unwrap_err().to_string();
+            assert!(refusal.contains("--drop holds,changes,motions,weight,way-back`"), "{refusal}");
+        }
+        write(all.into()).unwrap();
+        let new = open(&out);
+        assert_eq!(new.members(), chain.state.members());
+        assert_eq!(new.system().keyring.changed(), chain.state.system().keyring.changed());
+        assert!(!new.is_member(&removed) && !new.system().keyring.signs_for(&member, &member));
+        let total = json!({"total": {"register": POSITION, "key": 1}}).to_string();
+        assert_eq!(new.query(&total).unwrap(), chain.state.query(&total).unwrap());
+    }
+    let rows = exported(&chain.state, Format::JsonLines);
+    let row = rows.lines().find(|row| row.contains(&member.to_string())).unwrap();
+    let refusal = crate::fixture::Ledger::import(format!("{row}\n")).map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("has changed its keys"), "{refusal}");
 }
