@@ -175,6 +175,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
 | [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
+| [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 
 ## Bugs
 
