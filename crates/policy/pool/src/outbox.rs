@@ -139,7 +139,7 @@ impl Queue {
             outbox.spare = window.saturating_sub(sum);
         }
         let (mut owed, mut sum) = (Vec::from_iter(self.entries.values().filter(is_owed)), 0);
-        owed.sort_by_key(|entry| entry.due());
+        owed.sort_by_cached_key(|entry| entry.due());
         front.extend(owed.into_iter().take_while(|entry| add(&mut sum, entry.cost) < window));
         outbox.charged.clear();
         let front = by_arrival(front.into_iter()).into_iter();

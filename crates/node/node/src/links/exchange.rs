@@ -45,6 +45,18 @@ fn lane(request: &Request) -> usize {
 }
 
 impl Lanes {
+    /// Queues a request, or gives its refusal.
+    fn queue(&mut self, peer: PublicKey, number: u64, bytes: &[u8]) -> Option<Response> {
+        let held = self.waiting.iter().filter(|(from, ..)| *from == peer).count();
+        match Request::decode(bytes) {
+            Ok(request) if held < WAITING_PER_PEER => self.waiting.push_back((peer, number, request)),
+            // A refusal would count as that of 0.7.0, which knows of no later block.
+            Ok(Request::Ran) => {}
+            _ => return Some(Response::Unavailable),
+        }
+        None
+    }
+
     /// Takes the first request whose lane has room.
     fn start(&mut self) -> Option<(PublicKey, u64, Request)> {
         let index = self.waiting.iter().position(|(.., it)| self.answering[lane(it)] < ANSWERING)?;
@@ -126,13 +138,7 @@ impl Exchange {
                 let _ = self.asked.lock().remove(&(peer, number))?.send(bytes);
             }
             Envelope::Request(number, bytes) => {
-                let held = lanes.waiting.iter().filter(|(from, ..)| *from == peer).count();
-                match Request::decode(&bytes) {
-                    Ok(request) if held < WAITING_PER_PEER => {
-                        lanes.waiting.push_back((peer, number, request))
-                    }
-                    _ => return Some((peer, number, Response::Unavailable)),
-                }
+                return lanes.queue(peer, number, &bytes).map(|refusal| (peer, number, refusal));
             }
         }
         None
@@ -196,6 +202,14 @@ mod tests {
         let mut lanes = Lanes { waiting, ..Lanes::default() };
         let started = std::iter::from_fn(|| lanes.start()).map(|(_, number, _)| number);
         assert_eq!(Vec::from_iter(started), [0, 1, 2, 3, 10]);
+    }
+
+    #[test]
+    fn a_busy_node_does_not_deny_the_blocks_that_it_has_run() {
+        let mut lanes = Lanes::default();
+        let mut is_refused = |request| lanes.queue(PublicKey([1; 32]), 0, &encode(&request)).is_some();
+        assert!((0..=WAITING_PER_PEER).any(|_| is_refused(Request::Tip)));
+        assert!(!is_refused(Request::Ran));
     }
 
     #[test]

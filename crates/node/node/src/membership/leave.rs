@@ -163,7 +163,8 @@ impl Leave {
     /// counts on it.
     pub async fn ask(&self) -> Staying {
         let _asking = self.asking.lock().await;
-        let until = self.env.host.elapsed() + 4 * PATIENCE + PROGRESS_BLOCKS * self.env.block_time() + LASTS;
+        let until =
+            self.env.host.elapsed() + 5 * PATIENCE + 2 * PROGRESS_BLOCKS * self.env.block_time() + LASTS;
         let earlier = std::mem::replace(&mut *self.until.lock(), until);
         let staying = self.staying().await;
         *self.until.lock() = if staying.may_stop { self.env.host.elapsed() + LASTS } else { earlier };
