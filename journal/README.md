@@ -176,6 +176,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 | [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
+| [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
 
 ## Bugs
 

@@ -122,7 +122,7 @@ class Devnet:
         The command may have given a longer notice only if a busy machine was still compiling.
         """
         read = [len((home / "node.log").read_text()) for home in self.homes]
-        before = self.run("upgrade", "status")["height"]
+        before = self.run("upgrade", "status")["sequence"]
         terms = self.run("devnet", "upgrade", "--dir=net", *options)
 
         def was_tried_by(height):
@@ -136,12 +136,15 @@ class Devnet:
             pending, ended = chain["pending"], chain["ended"]
             if ended and ended["upgrade"]["terms"] == terms:
                 assert ended["ending"] == "enacted", ended
-                return True
-            if ended and ended["ending"] == "lapsed" and ended["height"] > before:
-                assert not was_tried_by(ended["height"] - REPORT_BLOCKS + 1), ended
-            return pending and pending["stage"] == "locked-in"
+                return chain, ended["upgrade"]
+            return pending and pending["stage"] == "locked-in" and (chain, pending)
 
-        eventually("the upgrade to lock in", look)
+        chain, upgrade = eventually("the upgrade to lock in", look)
+        lead = terms["height"] - upgrade["lock_height"]
+        for decision in chain["decisions"]:
+            action = decision["motion"]["action"]
+            if before <= decision["number"] < upgrade["sequence"] and "upgrade" in action:
+                assert not was_tried_by(action["upgrade"]["height"] - lead - REPORT_BLOCKS + 1), decision
         return terms["height"]
 
     def await_phase(self, phase):

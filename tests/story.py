@@ -27,8 +27,8 @@ def ask(url, body=None):
 
 
 class Story(Devnet):
-    def __init__(self, folder, **options):
-        super().__init__(folder, accounts=50, **options)
+    def __init__(self, folder, accounts=50, **options):
+        super().__init__(folder, accounts=accounts, **options)
         self.client = Client(self.apis[:3], self.run("status")["chain_id"])
         self.keys = [Key.load(folder / f"genesis/keys/{index}.key") for index in range(2)]
         self.members = [self.public(f"genesis/keys/{index}.key") for index in range(2)]

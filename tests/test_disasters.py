@@ -86,6 +86,11 @@ def height_of(api: str) -> int:
     return int(json.loads(fetch(f"http://{api}/v1/node") or "{}").get("applied_height", 0))
 
 
+def is_open_to_a_word(api: str) -> bool:
+    status = json.loads(fetch(f"{api}/v1/node") or "{}")
+    return bool(status.get("applied_height")) and not status.get("vouch_refusal")
+
+
 def has_stopped(api: str) -> bool:
     return bool(json.loads(fetch(f"{api}/v1/recovery") or "{}").get("is_stopped"))
 
@@ -111,6 +116,7 @@ def test_a_named_node_below_the_end_must_be_on_its_history(
     monkeypatch.setenv("STEPWISE_MEMORY_DIR", empty_memory)
     backups = [folder / f"backup/node{index}" for index in (1, 2, 3)]
     site.start(*backups, folder / "rival", folder / "behind")
+    eventually("their states", lambda: all(map(is_open_to_a_word, live)))
     site.tell(backups, "vouch")
     site.go_on(1, past=eventually("its height", lambda: height_of(rival)))
     site.run("snapshot", "save", "--node", live[0], "--out=last")

@@ -185,9 +185,10 @@ def read_blocks(read, first_with_postings, last):
 
 
 def test_every_block_can_be_read_through_every_route(tmp_path):
-    with Story(tmp_path, block_time="200ms", options=["--protocol=2"]) as net:
+    with Story(tmp_path, accounts=500, block_time="200ms", options=["--protocol=2"]) as net:
         api = f"http://{follower(net, tmp_path / 'index')}"
         with running([PROGRAM, "node", "--home", tmp_path / "index", "--statements"], tmp_path / "index.log"):
+            eventually("the follower", lambda: fetch(f"{api}/readyz"))
             for member, account in enumerate(["ann", "bob"]):
                 net.send(member, "open", account=account)
             net.run("tx", "send", calls.transfer("DE77100000000000000000", "ann", 5000), "--key=genesis/keys")

@@ -50,10 +50,13 @@ def test_a_payday_that_is_resent_to_every_node_runs_once_and_is_passed_by_others
             go_back_to_the_release(devnet, index, stack)
         start = devnet.status_when("a status", bool)
         chain, call = start["chain_id"], calls.open_account("newcomer")
-        payday = [payer.sign(call, chain, start["height"] + 90) for _ in range(PAYDAY)]
+        payday = [payer.sign(call, chain, start["height"] + 120) for _ in range(PAYDAY)]
         client = Client(devnet.apis[:1], chain)
         quiet = other.sign(calls.open_account("quiet"), chain, payday[0].expires)
-        left = send(devnet.apis[0], [*payday, quiet])
+        # The signing must not use up their 90 blocks.
+        devnet.status_when("their start", lambda status: status["height"] + 90 >= quiet.expires)
+        left = send(devnet.apis[0], payday)
+        send(devnet.apis[0], [quiet])
         assert set(left.values()) == {"urn:stepwise:queued"}
 
         pool = devnet.status_when(

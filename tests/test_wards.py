@@ -76,7 +76,7 @@ def test_a_witness_remembers_its_ward_in_a_stall(tmp_path):
         give_witness(devnet, machines, 2, home, url)
         ward = int((devnet.homes[2] / "node.pid").read_text())
         with frozen(devnet.pids[3]), frozen(ward):
-            eventually("the stall", lambda: (node(url)["since_last_block_ms"] or 0) > 17_000)
+            eventually("the stall", lambda: (node(url).get("since_last_block_ms") or 0) > 17_000)
             assert "it is the witness of" in leave(machines, home)["reason"]
 
 

@@ -261,7 +261,7 @@ def test_a_quorum_that_was_moved_goes_on_once_operators_release_and_vouch(devnet
         assert refused.returncode == 1 and "stepwise node release" in refused.stderr
         receipt = json.loads(machines.node("release", left).stdout)["receipt"]
         machines.start(home)
-        eventually("its API", lambda api=api: node(api))
+        eventually("its state", lambda api=api: node(api).get("applied_height"))
         assert machines.node("vouch", home, "--receipt", receipt).returncode == 0
     goes_on(apis, height)
 
@@ -446,6 +446,7 @@ def test_a_recovery_that_is_not_proven_safe_is_signed_only_with_open_eyes(devnet
     chain = devnet.run("status")["chain_id"]
     machines.cut_power(*devnet.homes[:2])
     machines.start(*devnet.homes[:2])
+    eventually("their states", lambda: all(node(api).get("applied_height") for api in devnet.apis))
     draft = ["recover", "draft", "--node", ",".join(devnet.apis), "--chain-id", chain, "--out=draft"]
     eventually("a draft", lambda: attempt(*draft, cwd=devnet.folder).returncode == 0)
     sign = ["recover", "sign", "draft", "--key=net/operators", "--out=signed"]

@@ -11,7 +11,7 @@ The numbers are those of the review that found them.
 | 15 | A thousand peers | Restored: the search for a state has 100 ms again, apart from the wait for later terms |
 | 17 | Further seeds until an event occurs | **Not restored.** A scenario cannot force a lie or a pace |
 | 18 | The `pace` checker | In part: each block with no step needs a cause. Short stretches still have no floor: with the floor of eight blocks, 7 of the first 13 seeds failed, mostly on one to six blocks after H. A slowing of 6 under a ceiling failed 1 of 48 (`migration` 39) |
-| 19 | Lapsed upgrades | [Fixed in the command](../bugs/checks/k162-devnet-upgrade-lapses.md), and the loops are gone |
+| 19 | Lapsed upgrades | [Fixed in the command](../bugs/checks/k162-devnet-upgrade-lapses.md), which now proposes again itself. The tests' loops are gone |
 | 20 | `Discard` | In part: it earns no time for a download. Real losses of data still earn it without bound |
 | 21 | `load` without `--faults` | Restored: it excuses no wait, and judges falling behind. `without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait` became `without_a_list_nothing_excuses_a_wait` |
 | 22 | A garbling inverse | Restored, with a module whose two mistakes cancel |

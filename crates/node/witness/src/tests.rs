@@ -552,3 +552,16 @@ async fn known_issue_vouching_on_an_exact_clone_asks_for_a_release() {
     advance(&machine.run(&home), 1).await;
     assert!(clone.run(&home).check_released(None).await.is_err(), "known issue: a clone passes for a reboot");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a restored folder brings back an old mark")]
+async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
+    let machine = Machine::new();
+    let home = machine.found();
+    advance(&machine.run(&home), 1).await;
+    let paths = fs::read_dir(machine.memory().path()).unwrap().map(|it| it.unwrap().path());
+    let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    advance(&machine.run(&home), 2).await;
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
+}

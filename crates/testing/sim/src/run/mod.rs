@@ -26,7 +26,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use stepwise_host::{Task, sim::Sim};
 use stepwise_producer::pace::RECOVERY_BLOCKS;
 use stepwise_timekeeper::FaultKind;
-use stepwise_types::{Height, lag::stale_after, quorum};
+use stepwise_types::{Height, quorum};
 use watch::Watch;
 use watched::Watched;
 
@@ -215,8 +215,9 @@ impl Run {
     fn outdate(&mut self) {
         let now = self.world.now();
         self.past.push_back((now, self.well_known));
-        // A node turns stale without a block, and that block may itself have been held up for as long.
-        let patience = 2 * stale_after(self.world.block_time()) + Duration::from_secs(1);
+        // A node turns stale after 15 s and five block times, and its last block may have been held up for as long.
+        let stale_after = (5 * self.world.block_time()).max(Duration::from_secs(15));
+        let patience = 2 * stale_after + Duration::from_secs(1);
         while let Some((_, height)) = self.past.pop_front_if(|(time, _)| *time + patience < now) {
             for site in self.world.seated() {
                 let least = &mut self.world.least.lock()[site];

@@ -311,7 +311,7 @@ fn forwarded_calls_that_are_malformed_fail_in_a_block() {
 }
 
 #[test]
-fn with_one_block_left_a_transaction_is_accepted_only_while_it_can_make_that_block() {
+fn with_one_block_left_a_transaction_is_queued() {
     simulate(5, async |cluster| {
         cluster.sim.set_delay(Duration::from_millis(50)..=Duration::from_millis(100));
         let mut taken = Vec::new();

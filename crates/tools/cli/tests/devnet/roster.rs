@@ -256,8 +256,8 @@ fn operators_recover_a_chain_by_hand_only_with_enough_signatures_and_open_eyes()
     });
     let _running = Vec::from_iter((0..4).map(|node| network.start(&format!("node --home net/node{node}"))));
     for node in 1..4 {
-        let word = format!("node release --home net/node{node} --last-witness-is-gone");
-        eventually("its start", || (network.start(&word).wait().code == Some(0)).then_some(()));
+        eventually("its start", || network.ask(node, async |client| client.node().await).ok());
+        network.run(&format!("node release --home net/node{node} --last-witness-is-gone"));
     }
     eventually("the draft", || network.start(&draft).wait().stderr.contains("--accept-loss").then_some(()));
     eventually("a draft", || {

@@ -33,7 +33,6 @@ fn with_one_disk_left_the_page_needs_a_loss_to_be_accepted_and_still_loses_nothi
             ("rm -r net/node2", "rm -r net/node1 net/node2"),
             ("-om2", "-om1"),
             ("in net/node0 net/node1;", "in net/node0;"),
-            ("last --out successor", "last --accept-loss --out successor"),
             ("kill $(jobs -p)", &format!("{unaccepted}\nkill $(jobs -p)")),
         ]
         .iter()
