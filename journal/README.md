@@ -177,6 +177,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 | [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 | [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
+| [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
 
 ## Bugs
 
@@ -775,6 +776,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k18-restart-forgets-a-claim.md](bugs/restarts/k18-restart-forgets-a-claim.md) | A restart forgot a client's checkpoint from a later term (K18) |
 | [k146-votes-before-catching-up.md](bugs/restarts/k146-votes-before-catching-up.md) | A restored validator voted before it had the latest blocks (K146) |
 | [last-block-without-its-seal.md](bugs/restarts/last-block-without-its-seal.md) | The only validator with the state could not offer it |
+| [updated-witness-refuses-its-validator.md](bugs/restarts/updated-witness-refuses-its-validator.md) | An updated witness refused its validator, and called itself ready |
+| [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark (open) |
 
 ### Storage
 

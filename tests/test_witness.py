@@ -414,7 +414,9 @@ def test_a_validator_and_a_witness_need_each_others_keys(devnet, machines):
         config.write_text(f"{line}\n{config.read_text()}")
         machines.start(home)
         waits(api, reason)
+    assert not fetch(f"http://{address}/readyz")
     stepwise("node", "witness", "--home", witness, "--validator", node(api)["identity"])
+    assert fetch(f"http://{address}/readyz")
     goes_on(devnet.apis)
 
 

@@ -10,6 +10,7 @@ use crate::{
 use axum::{
     Router,
     extract::State,
+    http::StatusCode,
     middleware,
     routing::{get, post},
 };
@@ -35,17 +36,21 @@ pub async fn witness(State(app): State<Arc<App>>, body: Bytes) -> Result<Vec<u8>
     Ok((app.desk)(&body)?)
 }
 
-/// Serves a node that is only a witness, until the future is dropped.
+/// Serves a node that is only a witness, until the future is dropped. It is ready once it `has_wards`.
 pub async fn serve_witness(
     desk: Desk,
+    has_wards: impl Fn() -> bool + Clone + Send + Sync + 'static,
     listener: TcpListener,
     requests_per_second: NonZeroU32,
 ) -> io::Result<()> {
     let lane = middleware::from_fn_with_state(Lane::new(LIMITS, requests_per_second), lanes::admit);
+    let advice =
+        "this witness has no validator: run `stepwise node witness --home DIR --validator IDENTITY`\n";
+    let ready = async move || has_wards().then_some("ok\n").ok_or((StatusCode::SERVICE_UNAVAILABLE, advice));
     let router = Router::new()
         .route("/v1/witness", post(async move |body: Bytes| desk(&body).map_err(Refusal)).route_layer(lane))
         .route("/livez", get("ok\n"))
-        .route("/readyz", get("ok\n"));
+        .route("/readyz", get(ready));
     connections::accept(listener, Door::Open, router, connections::limit()).await;
     Ok(())
 }

@@ -531,6 +531,12 @@ async fn a_process_that_was_replaced_while_cut_off_does_not_refill_a_rebooted_wi
 #[tokio::test]
 #[should_panic(expected = "known issue: a replaced process brings back its old mark")]
 async fn known_issue_a_replaced_process_does_not_refill_a_witness_that_boots_an_image_of_its_time() {
+    let [is_taken, _] = refills_after_an_older_image().await;
+    assert!(!is_taken, "known issue: a replaced process brings back its old mark");
+}
+
+/// Whether a witness that boots an image of the first of two processes takes the mark of each. The second asks first.
+async fn refills_after_an_older_image() -> [bool; 2] {
     let (machine, far, rebooted, folder) =
         (Machine::new(), Machine::new(), Machine::new(), tempdir().unwrap());
     let (client, address) = serve(far.desk(&folder)).await;
@@ -538,10 +544,11 @@ async fn known_issue_a_replaced_process_does_not_refill_a_witness_that_boots_an_
     let mut old = Process::start(&machine, &home).await;
     let record = fs::read_dir(folder.path().join("wards")).unwrap().next().unwrap().unwrap().path();
     let image = fs::read(&record).unwrap();
-    Process::start(&machine, &home).await;
+    let mut new = Process::start(&machine, &home).await;
     fs::write(record, image).unwrap();
     address.lock().desk = rebooted.desk(&folder);
-    assert!(!old.writes().await, "known issue: a replaced process brings back its old mark");
+    let takes_new = new.writes().await;
+    [old.writes().await, takes_new]
 }
 
 #[tokio::test]
@@ -564,4 +571,11 @@ async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_
     advance(&machine.run(&home), 2).await;
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an old image refuses the only process")]
+async fn known_issue_the_only_process_refills_a_witness_that_boots_an_older_image() {
+    let [_, is_taken] = refills_after_an_older_image().await;
+    assert!(is_taken, "known issue: an old image refuses the only process");
 }

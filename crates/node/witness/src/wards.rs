@@ -14,6 +14,7 @@ use stepwise_state::{Disk, OsDisk};
 use stepwise_types::{Hash, PublicKey, encode};
 
 /// The validators whose witness a node is.
+#[derive(Clone)]
 pub struct Wards {
     home: PathBuf,
     folder: PathBuf,
@@ -28,6 +29,11 @@ impl Wards {
     /// Has the node serve this validator, at once if it runs.
     pub fn admit(&self, identity: PublicKey) -> io::Result<()> {
         self.write(&identity.to_string(), &[])
+    }
+
+    /// Whether it has been given any validator, or has served one.
+    pub fn has_any(&self) -> bool {
+        self.folder.exists()
     }
 
     /// The validators whose marks it has stored on a chain.

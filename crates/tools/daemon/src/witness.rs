@@ -34,6 +34,7 @@ pub fn run_witness(home: &WitnessHome, stop_with_stdin: bool) -> anyhow::Result<
     let desk = Desk::new(&home.dir, memory, None, |_, _| false);
     let (api, rate) =
         (home.config.api, home.config.requests_per_second.unwrap_or(Config::REQUESTS_PER_SECOND));
+    let wards = Wards::of(&home.dir);
     runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = TcpListener::bind(api).await.with_context(|| format!("cannot listen on {api}"))?;
         let stopped = stop_requested(stop_with_stdin)?;
@@ -41,7 +42,7 @@ pub fn run_witness(home: &WitnessHome, stop_with_stdin: bool) -> anyhow::Result<
         let _ = sd_notify::notify(&[NotifyState::Ready]);
         tokio::select! {
             () = stopped => Ok(()),
-            ended = stepwise_server::serve_witness(Arc::new(move |body| desk.answer(body)), listener, rate) => Ok(ended?),
+            ended = stepwise_server::serve_witness(Arc::new(move |body| desk.answer(body)), move || wards.has_any(), listener, rate) => Ok(ended?),
         }
     })
 }
