@@ -406,6 +406,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
 | [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
 | [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
+| [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request names no chain (open) |
 
 ### Clocks
 
@@ -511,6 +512,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k101-member-blocks-rollback.md](bugs/governance/k101-member-blocks-rollback.md) | One member could make a rollback lapse (K101) |
 | [dashboard-deadline-timeline-counter.md](bugs/governance/dashboard-deadline-timeline-counter.md) | The dashboard misled about a deadline, a cancelled repair and a fold |
 | [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K89, K90, K91, K95, K96, K102) |
+| [rollback-from-protocol-4-lapses.md](bugs/governance/rollback-from-protocol-4-lapses.md) | A member can still block the rollback to a module that protocol 4 replaced (open) |
 
 ### Import
 
@@ -828,3 +830,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
 | [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
 | [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
+| [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refuses an archive that has no blocks yet (open) |

@@ -230,3 +230,18 @@ def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
     env = BARE | {"AWS_ENDPOINT_URL": nowhere, "AWS_METADATA_ENDPOINT": nowhere, "AWS_ALLOW_HTTP": "true"}
     refused = attempt("archive", "check", "s3://ledger", "--chain-id", "00" * 32, env=env)
     assert (refused.returncode, "Set AWS_ACCESS_KEY_ID" in refused.stderr) == (1, True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check begins with the last file of blocks")
+def test_known_issue_an_archive_without_blocks_fails_no_restore(devnet, tmp_path):
+    follower(devnet, tmp_path / "follower")
+    (blocks := tmp_path / "blocks").mkdir()
+    with running(
+        [PROGRAM, "node", "--home=follower", "--history-archive=blocks"], tmp_path / "log", cwd=tmp_path
+    ):
+        eventually("its mark", lambda: any(blocks.iterdir()))
+    for file in blocks.glob("*.blocks"):
+        file.unlink()
+    follower(devnet, tmp_path / "second")
+    ended = attempt("snapshot", "restore", "genesis", "--home=second", "--archive=blocks", cwd=tmp_path)
+    assert "holds no blocks" not in ended.stderr

@@ -282,6 +282,19 @@ fn a_member_cannot_keep_an_earlier_module_from_coming_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: rollback-from-protocol-4-lapses")]
+fn known_issue_a_member_cannot_keep_out_a_module_that_protocol_4_replaced() {
+    let mut chain = Chain::on_protocol(4, &accounts(3, 0));
+    for module in ["marrow-v2", "marrow-v2.1"] {
+        chain.prepare(module);
+        chain.block(u32::MAX, &[]);
+    }
+    let mut trial = begin(&mut chain, "marrow-v2");
+    shadow(&mut trial, &mut chain, &[json!({"batch": {"transfers": [transfer("a1", "a2", 1)["transfer"]]}})]);
+    assert_eq!(trial.log().objection(), None, "known issue: rollback-from-protocol-4-lapses");
+}
+
+#[test]
 fn a_module_that_has_only_lapsed_is_no_rollback() {
     let mut chain = Chain::on_v2(&accounts(3, 0));
     for _ in 0..2 {

@@ -123,6 +123,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a restart confirms a clock")]
+    fn known_issue_a_restart_confirms_no_clock() {
+        let steady = Steady { standing: Standing::Unconfirmed, ..Steady::start(None, at_boot(NOW)) };
+        let restarted = Steady::start(steady.settled_offset_ms(), at_boot(NOW));
+        assert_ne!(restarted.standing, Standing::Confirmed, "known issue: a restart confirms a clock");
+    }
+
+    #[test]
     fn it_jumps_only_when_it_is_new_or_both_its_wall_clock_and_a_quorum_contradict_it() {
         let wrong = NOW + HOUR;
         for (remembered, wall, expected) in [
