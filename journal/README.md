@@ -420,6 +420,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
 | [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
 | [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
+| [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
+| [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirms a wrong clock (open) |
 
 ### Corrections
 

@@ -151,3 +151,10 @@ fn up_to_f_wrong_clocks_make_no_old_block_seem_new() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: one-shutdown-clock-holds-stamps-back")]
+fn known_issue_one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage() {
+    let stamps = Network::boot(&[-DAY, 0, 0, 0], DAY as u64).round(3);
+    assert!(stamps.into_iter().any(is_right), "known issue: one-shutdown-clock-holds-stamps-back");
+}
