@@ -10,5 +10,5 @@ mod host;
 pub mod runtime;
 pub mod sim;
 
-pub use clock_memory::ClockMemory;
+pub use clock_memory::{ClockMemory, ClockSetting};
 pub use host::{Host, HostConfig, Task, Traffic};

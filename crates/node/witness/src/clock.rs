@@ -3,7 +3,7 @@
 use crate::Memory;
 use std::{io, time::SystemTime};
 use stepwise_home::Home;
-use stepwise_host::{ClockMemory, runtime::since_boot};
+use stepwise_host::{ClockMemory, ClockSetting, runtime::since_boot};
 
 /// The files of one validator's clock.
 pub struct ClockFiles {
@@ -27,6 +27,10 @@ impl ClockFiles {
         self.memory.with(|folder| folder.write(&self.acceptance, &offset_ms.to_le_bytes()))
     }
 
+    fn offset_file(&self, is_confirmed: bool) -> String {
+        if is_confirmed { self.offset.clone() } else { format!("{}.unconfirmed", self.offset) }
+    }
+
     fn offset_in(&self, file: &str) -> Option<i64> {
         let bytes = self.memory.with(|folder| folder.read(file)).ok()??;
         bytes.try_into().ok().map(i64::from_le_bytes)
@@ -35,12 +39,15 @@ impl ClockFiles {
 
 /// A validator whose memory is unusable says so and does not vote. So here an error only means that nothing is kept.
 impl ClockMemory for ClockFiles {
-    fn offset_ms(&self) -> Option<i64> {
-        self.offset_in(&self.offset)
+    fn setting(&self) -> Option<ClockSetting> {
+        [true, false].into_iter().find_map(|is_confirmed| {
+            Some(ClockSetting { offset_ms: self.offset_in(&self.offset_file(is_confirmed))?, is_confirmed })
+        })
     }
 
-    fn keep_offset_ms(&self, offset_ms: i64) {
-        let _ = self.memory.with(|folder| folder.write(&self.offset, &offset_ms.to_le_bytes()));
+    fn keep(&self, setting: ClockSetting) {
+        let file = self.offset_file(setting.is_confirmed);
+        let _ = self.memory.with(|folder| folder.write(&file, &setting.offset_ms.to_le_bytes()));
     }
 
     fn take_acceptance(&self) -> Option<i64> {

@@ -3,10 +3,13 @@
 //! Validators show each other their steady clocks. A stamp moves by more than the block time only where a quorum's
 //! clocks agree, and otherwise the chain goes on by monotonic clocks. `docs/internals/consensus.md` has the rules.
 
+mod leaps;
 mod rules;
 mod steady;
 #[cfg(test)]
 mod tests;
+
+pub use leaps::Leaps;
 
 use crate::{env::Env, life::Life, voting::Voting};
 use parking_lot::Mutex;
@@ -14,7 +17,7 @@ use rules::{Clocks, Reading, Trouble};
 use std::{collections::BTreeMap, convert::Infallible, mem::discriminant, sync::Arc, time::Duration};
 use steady::{Dials, Steady};
 use stepwise_consensus::{Committee, Link};
-use stepwise_host::ClockMemory;
+use stepwise_host::{ClockMemory, ClockSetting};
 use stepwise_lifecycle::Anchor;
 use stepwise_producer::pace::Update;
 use stepwise_types::{Header, PublicKey, faults, lag::stale_after};
@@ -30,6 +33,7 @@ pub struct Clock {
     env: Arc<Env>,
     life: Arc<Life>,
     voting: Arc<Voting>,
+    pub leaps: Arc<Leaps>,
     clocks: Mutex<Clocks>,
     /// Only a validator has one.
     steady: Mutex<Option<Steady>>,
@@ -40,12 +44,13 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>) -> Self {
+    pub fn new(env: Arc<Env>, life: Arc<Life>, voting: Arc<Voting>, leaps: Arc<Leaps>) -> Self {
         Self {
             clocks: Mutex::new(Clocks::new(env.genesis.validators.len(), env.block_time())),
             env,
             life,
             voting,
+            leaps,
             steady: Mutex::default(),
             wait: Mutex::default(),
             committee: Mutex::default(),
@@ -71,7 +76,9 @@ impl Clock {
             let (chain, age) = (latest.at(self.env.host.elapsed()), stale_after(self.env.block_time()));
             return Trouble::of_follower(self.dials().wall, chain, age);
         }
-        wait.map(|(trouble, _)| trouble).or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
+        wait.map(|(trouble, _)| trouble)
+            .or_else(|| self.read(latest?.time_ms).trouble(self.dials().wall))
+            .or_else(|| (!self.leaps.trusts(latest?.time_ms)).then_some(Trouble::Leap))
     }
 
     fn dials(&self) -> Dials {
@@ -84,8 +91,8 @@ impl Clock {
         self.steady.lock().as_ref().map_or(dials.wall, |steady| steady.read(dials))
     }
 
-    /// Brings the steady clock up to date, and gives the offset that the machine should remember.
-    fn adjust(&self, accepted_offset_ms: Option<i64>, is_new_block: bool) -> Option<i64> {
+    /// Brings the steady clock up to date, and gives what the machine should remember.
+    fn adjust(&self, accepted_offset_ms: Option<i64>, is_new_block: bool) -> Option<ClockSetting> {
         let reading = self.read(self.final_ms());
         let (dials, slack_ms) = (self.dials(), self.clocks.lock().slack_ms());
         let mut steady = self.steady.lock();
@@ -95,7 +102,11 @@ impl Clock {
             Some(offset_ms) => steady.accept(offset_ms),
             None => steady.adjust(dials, &reading, is_new_block, slack_ms),
         }
-        steady.settled_offset_ms()
+        if accepted_offset_ms.is_some() {
+            self.leaps.accept(steady.read(dials));
+        }
+        self.leaps.tick(steady.read(dials), steady.is_confirmed(), reading.now());
+        steady.setting()
     }
 
     fn final_ms(&self) -> u64 {
@@ -179,18 +190,21 @@ impl Clock {
     /// Runs the steady clock, and shows it to each peer: when that connects, when the clock jumps, and once a period.
     /// It also logs each new kind of trouble.
     pub async fn show(&self, link: &Link, memory: &dyn ClockMemory) -> Infallible {
-        let mut kept = memory.offset_ms();
+        let mut kept = memory.setting();
         *self.steady.lock() = Some(Steady::start(kept, self.dials()));
+        if kept.is_some_and(|setting| setting.is_confirmed) {
+            self.leaps.recall(self.now_ms());
+        }
         let (mut shown, mut logged) = (BTreeMap::<PublicKey, Anchor>::new(), None);
         // A node serves once it has all that was final at its start, so any later block is new.
         let mut first_served = None;
         loop {
             first_served = first_served.or_else(|| Some(self.life.serving().ok()?.height()));
             let is_new_block = first_served.is_some_and(|height| height < self.life.height());
-            if let Some(offset_ms) = self.adjust(memory.take_acceptance(), is_new_block)
-                && kept.replace(offset_ms) != Some(offset_ms)
+            if let Some(setting) = self.adjust(memory.take_acceptance(), is_new_block)
+                && kept.replace(setting) != Some(setting)
             {
-                memory.keep_offset_ms(offset_ms);
+                memory.keep(setting);
             }
             let (own, peers) = (self.seen_now(self.now_ms()), link.peers());
             let period = self.clocks.lock().period();

@@ -218,6 +218,10 @@ pub enum Trouble {
     Waits { height: u64, gap: Duration, side: &'static str },
     #[error("this machine's clock and the blocks' stamps are {} apart", humantime::format_duration(*.0))]
     Apart(Duration),
+    #[error(
+        "the stamps have leapt ahead, so this validator starts no scheduled calls until `node accept-clock` confirms the time"
+    )]
+    Leap,
 }
 
 impl Trouble {

@@ -4,6 +4,7 @@
 //! are set, timestamps gain or lose at most 43 s a day.
 
 use super::rules::Reading;
+use stepwise_host::ClockSetting;
 
 /// The steady clock moves a millisecond towards the wall clock in so many, which is 0.05%.
 const SLEW_MS: u64 = 2000;
@@ -35,16 +36,24 @@ enum Standing {
 }
 
 impl Steady {
-    /// Goes on from the offset that the machine remembers, or else starts at the wall clock.
-    pub fn start(remembered: Option<i64>, dials: Dials) -> Self {
-        let offset_ms = remembered.unwrap_or(offset_for(dials.wall, dials));
-        let standing = if remembered.is_some() { Standing::Confirmed } else { Standing::Booted };
+    /// Goes on from what the machine remembers, or else starts at the wall clock.
+    pub fn start(remembered: Option<ClockSetting>, dials: Dials) -> Self {
+        let (offset_ms, standing) = match remembered {
+            None => (offset_for(dials.wall, dials), Standing::Booted),
+            Some(ClockSetting { offset_ms, is_confirmed: false }) => (offset_ms, Standing::Unconfirmed),
+            Some(ClockSetting { offset_ms, is_confirmed: true }) => (offset_ms, Standing::Confirmed),
+        };
         Self { offset_ms, slewed_until: dials.since_boot, standing }
     }
 
-    /// The offset to remember, once there is one.
-    pub fn settled_offset_ms(&self) -> Option<i64> {
-        (self.standing != Standing::Booted).then_some(self.offset_ms)
+    /// What to remember, once a block has come.
+    pub fn setting(&self) -> Option<ClockSetting> {
+        let setting = ClockSetting { offset_ms: self.offset_ms, is_confirmed: self.is_confirmed() };
+        (self.standing != Standing::Booted).then_some(setting)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.standing == Standing::Confirmed
     }
 
     /// The time, in Unix milliseconds.
@@ -90,7 +99,7 @@ impl Steady {
         let (own, is_near) = (self.read(dials), |time: u64| time.abs_diff(agreed) <= slack_ms);
         let time = match (is_near(own), is_near(dials.wall)) {
             (false, true) => dials.wall,
-            (false, false) if self.standing != Standing::Confirmed => agreed,
+            (false, false) if !self.is_confirmed() => agreed,
             _ => own,
         };
         self.accept(offset_for(time, dials));
@@ -123,16 +132,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a restart confirms a clock")]
-    fn known_issue_a_restart_confirms_no_clock() {
-        let steady = Steady { standing: Standing::Unconfirmed, ..Steady::start(None, at_boot(NOW)) };
-        let restarted = Steady::start(steady.settled_offset_ms(), at_boot(NOW));
-        assert_ne!(restarted.standing, Standing::Confirmed, "known issue: a restart confirms a clock");
+    fn a_restart_confirms_no_clock() {
+        for standing in [Standing::Booted, Standing::Unconfirmed, Standing::Confirmed] {
+            let steady = Steady { standing, ..Steady::start(None, at_boot(NOW)) };
+            assert_eq!(Steady::start(steady.setting(), at_boot(NOW)).standing, standing);
+        }
     }
 
     #[test]
     fn it_jumps_only_when_it_is_new_or_both_its_wall_clock_and_a_quorum_contradict_it() {
         let wrong = NOW + HOUR;
+        let confirmed = |time: u64| ClockSetting { offset_ms: time as i64, is_confirmed: true };
         for (remembered, wall, expected) in [
             (None, wrong, NOW),
             (None, NOW + 900, NOW + 900),
@@ -140,10 +150,10 @@ mod tests {
             (Some(wrong), NOW + 900, NOW + 900),
             (Some(wrong), wrong, wrong),
         ] {
-            let mut steady = Steady::start(remembered.map(|it| it as i64), at_boot(wall));
-            assert_eq!(steady.settled_offset_ms().is_some(), remembered.is_some());
+            let mut steady = Steady::start(remembered.map(confirmed), at_boot(wall));
+            assert_eq!(steady.setting().is_some(), remembered.is_some());
             steady.compare(at_boot(wall), NOW, 1000);
-            assert_eq!(steady.settled_offset_ms(), Some(expected as i64), "{remembered:?} {wall}");
+            assert_eq!(steady.setting(), Some(confirmed(expected)), "{remembered:?} {wall}");
         }
     }
 }

@@ -65,7 +65,7 @@ impl Network {
 
     fn restart_processes(&mut self) {
         for index in 0..self.steady.len() {
-            self.steady[index] = Steady::start(self.steady[index].settled_offset_ms(), self.dials(index));
+            self.steady[index] = Steady::start(self.steady[index].setting(), self.dials(index));
         }
     }
 

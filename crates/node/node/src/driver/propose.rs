@@ -97,7 +97,9 @@ impl Leader {
             transactions.len() as u128 * time.as_micros() / (2 * self.env.block_time().as_micros());
         let (sender, batches) = mpsc::channel();
         let late = Some(Late { expected: expected as u32, batches });
-        let offer = Offer { parent: parent.header().hash(), time_ms, governance, transactions, late };
+        let runs_due = self.clock.leaps.trusts(time_ms);
+        let offer =
+            Offer { parent: parent.header().hash(), time_ms, runs_due, governance, transactions, late };
         tokio::select! {
             biased;
             answer = self.jobs.ask(Request::Build(offer)) => match answer {

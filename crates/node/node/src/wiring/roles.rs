@@ -86,6 +86,7 @@ async fn run_validator(parts: &Parts, validator: &Validator) -> Halt {
     let seek = parts.roster.follow(&contacts, keys, links);
     together!(
         parts.runner.live(Ok(peers.clone()), seek, work),
+        parts.clock.leaps.keep(),
         parts.roster.keep_moves(network),
         parts.seating.hang_up_once_abandoned(network),
         parts.keeper.keep(None),

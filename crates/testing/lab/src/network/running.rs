@@ -3,7 +3,11 @@
 use super::{Devnet, ports};
 use anyhow::{Context, Result, ensure};
 use futures::{FutureExt, future::join_all};
-use std::{future::pending, path::Path, time::Duration};
+use std::{
+    future::pending,
+    path::Path,
+    time::{Duration, SystemTime},
+};
 use stepwise_admin::{
     marks::{self, LastWitness},
     processes::{Lifetime, Processes, running, stop},
@@ -11,7 +15,7 @@ use stepwise_admin::{
 use stepwise_client::Client;
 use stepwise_home::{Home, running_pid};
 use stepwise_types::faults;
-use stepwise_witness::{Memory, Wards};
+use stepwise_witness::{ClockFiles, Memory, Wards};
 
 impl Devnet {
     /// Runs `program node` for each validator that is not running, and returns when all are ready.
@@ -41,6 +45,8 @@ impl Devnet {
     /// Starts the devnet for good. With `vouch`, it says for each home that has lost its mark that it is the latest.
     pub async fn bring_up(&mut self, program: &Path, vouch: bool) -> Result<()> {
         let unmarked = self.homes_to_vouch_for(program, vouch).await?;
+        // After a long outage, scheduled calls would wait for this.
+        unmarked.iter().try_for_each(|home| ClockFiles::of(home)?.accept(SystemTime::now()))?;
         let words = join_all(unmarked.iter().map(vouch_until_marked)).then(|_| pending());
         tokio::select! {
             biased;

@@ -1,6 +1,7 @@
 //! Wall clocks that are wrong, on few machines or on all, for a moment or for long.
 
 use futures::future::BoxFuture;
+use serde_json::json;
 use std::{
     sync::{
         Arc,
@@ -9,8 +10,12 @@ use std::{
     time::Duration,
 };
 use stepwise_consensus::{Ancestors, App};
+use stepwise_fixtures::ledger::code;
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on};
-use stepwise_types::{Block, Hash, Protocol, Seal};
+use stepwise_types::{
+    Block, Hash, Protocol, Seal,
+    governance::{Action, Message, Upgrade},
+};
 
 const ALL: &[usize] = &[0, 1, 2, 3];
 const HOUR: i64 = 3_600_000;
@@ -336,7 +341,123 @@ fn a_stopped_validator_takes_the_time_that_was_accepted_and_not_its_later_clock(
     });
 }
 
-/// Scheduled calls go by the stamp, and nothing holds them back after a jump.
+/// Upgrades to rules with scheduled calls, and places a hold that one of them releases in half an hour.
+async fn place_expiring_hold(cluster: &mut Cluster) {
+    for layout in 2..=4 {
+        let code = code(&format!("marrow-v{layout}"));
+        let upgrade =
+            Upgrade { skip_trial: true, ..Upgrade::new(Hash::of(&code), height(cluster) + 9, layout) };
+        cluster.decide(Action::Upgrade(upgrade)).await;
+        cluster.node(0).govern(Message::Upload(code)).await.unwrap();
+        let is_done = || {
+            let state = cluster.node(0).serving().unwrap();
+            state.system().layout == layout && state.system().open_migration().is_none()
+        };
+        cluster.until("the migration's end", is_done).await;
+    }
+    let expires_ms = cluster.host().now_ms() + HOUR as u64 / 2;
+    let hold = json!({"place_hold": {"account": "a0", "hold": 1, "amount": 1, "expires_ms": expires_ms}});
+    let hold = cluster.sign(height(cluster) + 10, hold);
+    cluster.node(0).submit(vec![hold]).await.remove(0).unwrap();
+    cluster.until("the hold", || has_expiring_hold(cluster)).await;
+}
+
+fn has_expiring_hold(cluster: &Cluster) -> bool {
+    !cluster.node(0).serving().unwrap().due_by(u64::MAX).unwrap().is_empty()
+}
+
+#[test]
+fn no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart() {
+    for wrong in [&[1, 2, 3], ALL] {
+        simulate(36, async |cluster| {
+            place_expiring_hold(cluster).await;
+            for _ in 0..2 {
+                reboot(cluster, wrong, DECADE).await;
+                restart_after(cluster, Duration::ZERO).await;
+                assert!(error_ms(cluster) > DECADE - HOUR && has_expiring_hold(cluster));
+            }
+            assert!(cluster.node(1).clock_trouble().unwrap().contains("no scheduled calls"));
+            cluster.accept_clocks(ALL, 0);
+            cluster.reach(height(cluster) + 8, ALL).await;
+            assert!(has_expiring_hold(cluster));
+            assert_eq!(cluster.node(1).clock_trouble(), None);
+        });
+    }
+}
+
+/// Stops every validator's process for so long.
+async fn restart_after(cluster: &mut Cluster, outage: Duration) {
+    let last = height(cluster);
+    for &index in ALL {
+        cluster.kill(index).await;
+    }
+    cluster.pass(outage).await;
+    cluster.start_all(ALL).await;
+    cluster.reach(last + 8, ALL).await;
+}
+
+#[test]
+fn scheduled_calls_follow_a_long_outage_at_once_if_clocks_ran_through_it() {
+    simulate(37, async |cluster| {
+        place_expiring_hold(cluster).await;
+        restart_after(cluster, Duration::from_millis(HOUR as u64)).await;
+        assert!(!has_expiring_hold(cluster));
+        assert_eq!(cluster.node(1).clock_trouble(), None);
+    });
+}
+
+#[test]
+fn scheduled_calls_follow_a_long_power_cut_once_an_operator_accepts_the_time() {
+    simulate(38, async |cluster| {
+        place_expiring_hold(cluster).await;
+        let last = lose_all_clocks(cluster).await;
+        cluster.pass(Duration::from_millis(HOUR as u64)).await;
+        cluster.start_all(ALL).await;
+        cluster.reach(last + 8, ALL).await;
+        assert!(has_expiring_hold(cluster));
+        cluster.accept_clocks(&[1], 0);
+        cluster.until("the hold's release", || !has_expiring_hold(cluster)).await;
+        restart_after(cluster, Duration::ZERO).await;
+        assert_eq!(cluster.node(1).clock_trouble(), None);
+    });
+}
+
+#[test]
+fn the_blocks_that_a_rebooted_validator_skips_are_no_leap() {
+    simulate(39, async |cluster| {
+        cluster.keep_little_history().await;
+        let left = height(cluster);
+        cluster.kill(3).await;
+        cluster.sites[3].machine.clock_memory().forget();
+        cluster.pass(Duration::from_millis(HOUR as u64 / 3)).await;
+        cluster.start(3).await;
+        cluster.reach(height(cluster) + 8, ALL).await;
+        assert!(cluster.node(3).history().unwrap().header(left + 20).unwrap().is_none(), "it skipped none");
+        assert_eq!(cluster.node(3).clock_trouble(), None);
+    });
+}
+
+#[test]
+fn two_slow_clocks_take_their_correction_after_their_processes_have_restarted() {
+    simulate(40, async |cluster| {
+        let last = lose_all_clocks(cluster).await;
+        cluster.pass(100 * BLOCK_TIME).await;
+        set_clocks(cluster, &[1, 2], -100 * BLOCK_MS);
+        cluster.start_all(ALL).await;
+        cluster.reach(last + 8, ALL).await;
+        for index in [1, 2] {
+            cluster.kill(index).await;
+            cluster.start(index).await;
+            cluster.reach(height(cluster) + 4, ALL).await;
+        }
+        assert!(error_ms(cluster) < -90 * BLOCK_MS, "the slow clocks held no stamp back");
+        set_clocks(cluster, ALL, 0);
+        cluster.reach(height(cluster) + 8, ALL).await;
+        assert!(error_ms(cluster).abs() < 4 * BLOCK_MS, "{}", error_ms(cluster));
+    });
+}
+
+/// Scheduled calls wait after a leap, but members' calls read the wrong stamp.
 #[test]
 #[should_panic(expected = "known issue: quorum-boots-with-wrong-clocks")]
 fn known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off() {
