@@ -7,6 +7,7 @@
 use super::Version;
 use std::{
     collections::BTreeMap,
+    ops::Range,
     time::{Duration, SystemTime},
 };
 use stepwise_types::{Height, limits::EXPIRY_WINDOW};
@@ -22,13 +23,15 @@ const YIELD_IDLE: Duration = Duration::from_secs(5);
 /// Enough for 900 GB at 200 Mbit/s. A download that takes longer goes on from a newer state.
 const MAX_AGE: Duration = Duration::from_secs(12 * 3600);
 
-/// The most blocks that a lease keeps from being pruned. The receipts of so many stay anyway.
-const MAX_WANTED_BLOCKS: u64 = EXPIRY_WINDOW;
+/// A lease keeps later blocks from being pruned until so many have passed without a request.
+const MAX_QUIET_BLOCKS: u64 = EXPIRY_WINDOW;
 
 struct Lease {
     version: Version,
     granted: SystemTime,
     used: SystemTime,
+    /// The node's height when a peer last fetched some of the state, or an old block after it.
+    fetched_at: Height,
 }
 
 /// The disk's free space since there was last no lease.
@@ -73,7 +76,7 @@ impl Leases {
                 }
                 self.held.remove(&idlest);
             }
-            self.held.insert(height, Lease { version, granted: now, used: now });
+            self.held.insert(height, Lease { version, granted: now, used: now, fetched_at: height });
         }
         self.renew(height, now)
     }
@@ -95,10 +98,16 @@ impl Leases {
         self.held.keys().next_back().copied()
     }
 
+    /// Notes that a peer of the leases at `heights` is still catching up, while the node is at `last`.
+    pub fn note_fetch(&mut self, heights: Range<Height>, last: Height, now: SystemTime) {
+        self.held.range_mut(heights).for_each(|(_, lease)| (lease.used, lease.fetched_at) = (now, last));
+    }
+
     /// The first block that a peer will need after its download. It would have to download again if that were pruned,
-    /// and so for ever. Only recent states count, so that a slow peer cannot make the history grow.
+    /// and so for ever.
     pub fn first_wanted(&self, last: Height) -> Option<Height> {
-        self.held.range(last.saturating_sub(MAX_WANTED_BLOCKS)..).next().map(|(height, _)| height + 1)
+        let active = self.held.iter().find(|(_, lease)| last <= lease.fetched_at + MAX_QUIET_BLOCKS);
+        active.map(|(height, _)| height + 1)
     }
 
     /// Ends the leases that are too old, idle or costly.

@@ -38,9 +38,11 @@ impl History {
         let Retention { max_bytes, min_blocks } = self.0.retention;
         let free = self.0.disk.free_bytes()?;
         let budget = max_bytes.min(free.saturating_add(self.disk_bytes()) / 4);
-        // An index that is stuck must not fill the disk.
-        let wanted =
-            if self.disk_bytes() < free { wanted.min(self.0.unindexed.load(Relaxed)) } else { wanted };
+        // Neither a slow peer nor an index that is stuck may fill the disk.
+        let wanted = match self.disk_bytes() < free {
+            true => wanted.min(self.0.unindexed.load(Relaxed)),
+            false => wanted.max((last + 1).saturating_sub(EXPIRY_WINDOW)),
+        };
         let replayed = last.saturating_sub(durable);
         let (min_blocks, window) =
             (min_blocks.max(replayed), min_blocks.max(RECENT_BLOCKS).max(replayed + EXPIRY_WINDOW));

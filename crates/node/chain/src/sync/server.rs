@@ -8,7 +8,7 @@ use crate::{Data, Error, Handover, History, Result, history::window_of};
 use std::time::SystemTime;
 use stepwise_state::{ChunkId, Marks};
 use stepwise_trust::Term;
-use stepwise_types::{Header, Height, Seal, encode};
+use stepwise_types::{Header, Height, Seal, encode, limits::EXPIRY_WINDOW};
 
 /// Answers [`Request`]s.
 #[derive(Clone)]
@@ -29,7 +29,7 @@ impl Server {
                 tracing::warn!(reason, "a peer was not given an archived block");
                 Ok(Response::Unavailable)
             }
-            answer => answer,
+            answer => answer.inspect(|response| self.note_catching_up(request, response, now)),
         }
     }
 
@@ -79,6 +79,22 @@ impl Server {
             Request::Chunk(height, ref id) => self.chunk(height, id, &Marks::default(), now),
             Request::Changes(height, ref id, ref marks) => self.chunk(height, id, marks, now),
         }
+    }
+
+    /// Keeps the blocks after a leased state while a peer is given that state, and then until that peer is near the tip.
+    fn note_catching_up(&self, request: &Request, response: &Response, now: SystemTime) {
+        let last = || self.data.history().last().unwrap_or(0);
+        let leased = match (request, response) {
+            (&Request::Chunk(height, _) | &Request::Changes(height, ..), Response::Chunk(_)) => {
+                height..height + 1
+            }
+            (&Request::Piece { height, .. }, Response::Piece(_)) if height + EXPIRY_WINDOW <= last() => {
+                0..height
+            }
+            _ => return,
+        };
+        let last = last();
+        self.data.leases().note_fetch(leased, last, now);
     }
 
     /// Answers for a node that has blocks and no usable state. It may be their only holder. What it lacks says
