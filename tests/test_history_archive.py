@@ -232,8 +232,7 @@ def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
     assert (refused.returncode, "Set AWS_ACCESS_KEY_ID" in refused.stderr) == (1, True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check begins with the last file of blocks")
-def test_known_issue_an_archive_without_blocks_fails_no_restore(devnet, tmp_path):
+def test_an_archive_without_blocks_fails_no_restore(devnet, tmp_path):
     follower(devnet, tmp_path / "follower")
     (blocks := tmp_path / "blocks").mkdir()
     with running(
@@ -243,5 +242,8 @@ def test_known_issue_an_archive_without_blocks_fails_no_restore(devnet, tmp_path
     for file in blocks.glob("*.blocks"):
         file.unlink()
     follower(devnet, tmp_path / "second")
-    ended = attempt("snapshot", "restore", "genesis", "--home=second", "--archive=blocks", cwd=tmp_path)
-    assert "holds no blocks" not in ended.stderr
+    restore = ["snapshot", "restore", "genesis", "--home=second", "--archive=blocks"]
+    assert "holds no blocks" not in attempt(*restore, cwd=tmp_path).stderr
+    for file in blocks.iterdir():
+        file.unlink()
+    assert "holds no blocks" in attempt(*restore, cwd=tmp_path).stderr

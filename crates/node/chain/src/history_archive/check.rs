@@ -101,6 +101,9 @@ impl HistoryArchive {
         progress: &dyn Fn(usize, usize),
     ) -> Result<Option<CheckedArchive>> {
         self.note(self.list("")?);
+        if self.around(Height::MAX)?[0].is_none() && self.is_begun_for(chain_id)? {
+            return Ok(None);
+        }
         let (last, height) = (self.last_file()?, header.height);
         if last.span.last <= height {
             return self.epochs(&last, chain_id).map(|_| None);

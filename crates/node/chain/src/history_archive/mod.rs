@@ -76,9 +76,13 @@ impl HistoryArchive {
         &*self.0.objects
     }
 
+    fn names(&self, after: &str) -> Result<Vec<String>> {
+        self.objects().list(after).map_err(|error| file::unreachable(self.objects(), &error))
+    }
+
     /// The files whose names sort after `after`, in order.
     fn list(&self, after: &str) -> Result<Vec<Span>> {
-        let names = self.objects().list(after).map_err(|error| file::unreachable(self.objects(), &error))?;
+        let names = self.names(after)?;
         let mut spans = Vec::from_iter(names.iter().filter_map(|name| Span::parse(name)));
         spans.sort_unstable();
         let reached = self.0.reached.load(Relaxed);
@@ -161,6 +165,13 @@ impl HistoryArchive {
     fn last_file(&self) -> Result<Arc<File>> {
         let empty = || Error::Damaged(format!("the archive {self:?} holds no blocks"));
         self.open(self.around(Height::MAX)?[0].ok_or_else(empty)?)
+    }
+
+    /// Whether a follower of this chain has left its chain file, as it does before it has any blocks to write.
+    fn is_begun_for(&self, chain_id: Hash) -> Result<bool> {
+        let names = self.names("")?;
+        let mut hashes = names.iter().filter_map(|name| name.strip_prefix(CHAIN_FILE)?.parse().ok());
+        hashes.next().map_or(Ok(false), |hash| Ok(self.chain(hash)?.1.chain_id() == chain_id))
     }
 
     /// The error for a height that no file holds.
