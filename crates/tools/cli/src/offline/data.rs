@@ -1,6 +1,6 @@
 //! `genesis generate`, `genesis import` and `export`.
 
-use crate::output::Output;
+use crate::output::{Output, text};
 use std::{io, os::fd::AsFd, path::PathBuf};
 use stepwise_offline::{Format, ImportOptions, Recipe};
 
@@ -52,5 +52,12 @@ pub fn genesis(command: Genesis, output: Output) -> anyhow::Result<()> {
 pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) -> anyhow::Result<()> {
     let format = format.unwrap_or(if output.json { Format::JsonArray } else { Format::JsonLines });
     let unbuffered = io::stdout().as_fd().try_clone_to_owned()?.into();
-    Ok(stepwise_offline::export_snapshot(&snapshot, format, uncorrected, unbuffered)?)
+    let lacked = stepwise_offline::export_snapshot(&snapshot, format, uncorrected, unbuffered)?;
+    if !lacked.is_empty() {
+        eprintln!(
+            "A chain that is founded on these rows starts without {}.",
+            text::plain(&lacked.join("; "))
+        );
+    }
+    Ok(())
 }

@@ -45,15 +45,17 @@ pub enum Format {
 }
 
 /// Exports a snapshot to a file, a pipe or a terminal. It is no error if the reader stops early, as `head` does.
+/// It names each decision of the operators that the rows lack.
 pub fn export_snapshot(
     snapshot: &Path,
     format: Format,
     uncorrected: Uncorrected,
     file: File,
-) -> Result<(), Error> {
+) -> Result<Vec<String>, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
-    write_privately(file, |out| export(snapshot.state(), format, out).map(drop))
+    write_privately(file, |out| export(snapshot.state(), format, out).map(drop))?;
+    Ok(crate::genesis::dropped::names(snapshot.state()))
 }
 
 /// Has `write` fill a file that only its owner may read, and that does not look whole until it is flushed.

@@ -26,8 +26,7 @@ pub enum Dropped {
 
 /// This names every field of the system state, so that a new one does not compile until it is carried or refused.
 ///
-/// An export is the ledger alone, and its import a chain whose operators have decided nothing yet. Only the fields
-/// that say so concern them.
+/// An export is for reading too, so it names what it lacks and is not refused.
 fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     let system @ System {
         // Carried, with the code.
@@ -89,6 +88,11 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         found.push((Dropped::WayBack, format!("the way back to {}", way.old_code)));
     }
     found
+}
+
+/// Names each thing that a chain lacks if it is founded on an export of `state`.
+pub(crate) fn names(state: &State) -> Vec<String> {
+    found_in(state, None).into_iter().map(|(_, name)| name).collect()
 }
 
 /// Names each thing that a successor of `state` lacks, which may start with other code `enacted`. It refuses unless

@@ -144,8 +144,11 @@ async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it(
         assert!(refusal.contains("--drop holds,pause,changes,motions,weight") && !out.exists(), "{refusal}");
     }
     let report = found(all.into()).unwrap().to_string();
+    let rows = tempfile::tempfile().unwrap();
+    let lacked = crate::export_snapshot(&path, Format::JsonLines, Default::default(), rows).unwrap().concat();
     for named in ["hold on \"transfer\"", "pause", &code_hash.to_string(), "open motion", "block weight"] {
         assert!(report.contains(named), "{report}");
+        assert!(lacked.contains(named), "{lacked}");
     }
 }
 
