@@ -178,6 +178,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 | [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
 | [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
+| [changed-tests-clocks-and-history.md](decisions/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
 
 ## Bugs
 
@@ -421,7 +422,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
 | [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
 | [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
-| [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirms a wrong clock (open) |
+| [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
+| [k32-quorum-boots-with-wrong-clocks.md](bugs/clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32; open in part) |
 
 ### Corrections
 
@@ -832,4 +834,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
 | [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
 | [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
-| [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refuses an archive that has no blocks yet (open) |
+| [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |

@@ -20,3 +20,4 @@ The spreadsheet guards of a JSON file only get a warning, since `export` must be
 A tool also wrote 99 variants of a CSV and a JSON sample, as people and spreadsheets save them. None was misread: 50 gave the same rows, 23 kept text that was changed on purpose, and 26 were refused with a cause.
 
 **Limit.** A file that was joined from an escaping and a plain source disproves itself, and is taken as it stands.
+No import can tell (K68): one plain source with those same values writes the same bytes, and `text_that_only_looks_escaped_is_kept_if_the_file_shows_that` demands that its text is kept.

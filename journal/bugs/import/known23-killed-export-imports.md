@@ -15,3 +15,5 @@ A finished export has the same bytes as before, and import is unchanged.
 **Tests.** `an_export_that_stops_after_any_write_is_refused` and `a_file_of_whole_rows_imports_only_once_it_is_finished`.
 
 **Cost and limits.** One system call for each 4 KB. A file opened with `>>` cannot be padded, so a cut inside a piece may by chance end a row there. A filter such as `head` makes whole rows of its own. `--expect-total` catches both.
+
+**No import can tell (K67).** An export of accounts `a` and `b` that is cut after the first row is, byte for byte, the whole export of a ledger with only `a`. Any rule refuses both or neither. Demanding `--expect-total` for every file would refuse the documented command for all who have no second source for the sum.

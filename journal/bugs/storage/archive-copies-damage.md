@@ -33,3 +33,13 @@ Peers keep a state for two blocks, so a follower that reached H later found none
 **Limit.** The lease still ends after two minutes without a request, when the peer restarts, or when its disk runs short.
 
 **Test.** `a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive`.
+
+## Still lost if every upstream node restarts too (K62, open)
+
+Then the damaged copy is the only one of that state. No payment is lost, and an audit can start from an earlier snapshot. Three designs were worked out, and none was built.
+
+| Option | Why not |
+|---|---|
+| The peer copies the reserved state | A validator would need room for a second ledger, in a migration |
+| The store keeps a second commit through restarts | It needs a new store format, and still fails if the peer is off at H-1 or short of disk |
+| The follower checks its state once the upgrade is pending | Its repair is a state sync, which can skip H. That loses the archive after one fault, where it now takes two |

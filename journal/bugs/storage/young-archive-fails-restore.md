@@ -1,7 +1,9 @@
-# A restore refuses an archive that has no blocks yet (open)
+# A restore refused an archive that had no blocks yet
 
-**Found by** a model that tested the archive's fixes. In an archive's first 100 blocks, `snapshot restore --archive` exits with 3. Nothing is lost, and it works without that option.
+**Found by** a model that tested the archive's fixes. In an archive's first 100 blocks, `snapshot restore --archive` exited with 3.
 
-**Cause.** `check_after` begins with the last file of blocks. No fix was tried.
+**Cause.** `check_after` began with the last file of blocks.
 
-**Test.** `test_known_issue_an_archive_without_blocks_fails_no_restore`.
+**Fix.** An archive that holds only this chain's first file has no later block. An empty folder is still refused, since it may be a wrong path or a missing disk.
+
+**Test.** `test_an_archive_without_blocks_fails_no_restore`.
