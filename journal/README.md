@@ -835,3 +835,4 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
 | [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
 | [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |
+| [emptied-bucket-passes-check.md](bugs/storage/emptied-bucket-passes-check.md) | An archive that had lost every file of blocks began again in silence |

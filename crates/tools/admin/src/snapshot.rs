@@ -115,7 +115,7 @@ pub(crate) fn unusable_data(error: Error) -> anyhow::Error {
 /// The home's storage, with the archive that its node last ran with. A flag or a variable may have named that.
 pub(crate) fn storage_as_last_run(home: &Home) -> Result<Storage> {
     let mut storage = home.storage()?;
-    if let Some((location, _)) = storage.disks.noted_archive().with_context(archive_first)? {
+    if let Some(location) = storage.disks.noted_archive().with_context(archive_first)? {
         let objects = stepwise_objects::open(&location, home.dir()).with_context(archive_first)?;
         storage.options.history_archive = Some(HistoryArchive::new(objects));
     }

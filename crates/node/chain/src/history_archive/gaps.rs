@@ -13,7 +13,7 @@ impl Data {
         let ends = [archive.around(0)?[1], archive.around(Height::MAX)?[0]];
         // One damaged file must not keep every gap open.
         let first = |span: Span| archive.open(span).map_or(span.first, |it| it.index.archive_first.max(1));
-        let mut next = ends.into_iter().flatten().map(first).min().unwrap_or(end);
+        let mut next = ends.into_iter().flatten().map(first).fold(archive.0.began.load(Relaxed), Height::min);
         let mut gaps = Vec::new();
         for (&first, &last) in archive.0.spans.lock().iter().flatten() {
             gaps.extend(Some(next..first.min(end)).filter(|gap| !gap.is_empty()));

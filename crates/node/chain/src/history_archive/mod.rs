@@ -49,6 +49,8 @@ struct Shared {
     latest: Mutex<Option<(Hash, Vec<u8>)>>,
     /// The highest block that its node has ever seen in it. It is 0 only until the node has seen any file there.
     reached: AtomicU64,
+    /// The first block that its node knows it to have held, or the greatest height.
+    began: AtomicU64,
     gap_blocks: AtomicU64,
     /// Held while its node adds a file, or acts on a listing.
     writing: Mutex<()>,
@@ -69,7 +71,8 @@ impl HistoryArchive {
     /// The archive in `objects`. Nothing is read yet.
     pub fn new(objects: Arc<dyn Objects>) -> Self {
         let (spans, opened, latest, reached, gap_blocks, writing) = Default::default();
-        Self(Arc::new(Shared { objects, spans, opened, latest, reached, gap_blocks, writing }))
+        let began = Height::MAX.into();
+        Self(Arc::new(Shared { objects, spans, opened, latest, reached, began, gap_blocks, writing }))
     }
 
     fn objects(&self) -> &dyn Objects {

@@ -66,7 +66,8 @@ impl Data {
             missing = end.min(span.last + 1);
         }
         if missing > next {
-            archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), epochs)?;
+            let file = archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), epochs)?;
+            file.iter().for_each(|file| self.note_archive_began(file.index.archive_first.max(1)));
         } else {
             let run = Run::gather(&history, self.genesis().chain_id(), next..end)?;
             let lacked = next + run.entries.len() as u64;
@@ -218,7 +219,8 @@ impl HistoryArchive {
             return Err(Error::Retry(format!("the archive {self:?} has just lost files")));
         }
         let [below, above] = self.around(first)?;
-        let mut archive_first = self.around(0)?[1].map_or(first, |lowest| lowest.first.min(first));
+        let began = self.0.began.load(Relaxed).min(first);
+        let mut archive_first = self.around(0)?[1].map_or(began, |lowest| lowest.first.min(began));
         if let Some(other) = below.or(above).map(|span| self.open(span)).transpose()? {
             let refuse = |reason| Err(file::refuse(self.objects(), &other.span.name(), reason));
             if other.index.chain_id != chain_id {
@@ -249,6 +251,7 @@ impl HistoryArchive {
         self.chain(index.chain_file)?;
         self.note([span]);
         self.vouched(span.last, Some(&last.header), &epochs)?;
+        data.note_archive_began(archive_first.max(1));
         tracing::info!(first, last = span.last, "archived blocks");
         Ok(Some(span))
     }

@@ -374,6 +374,24 @@ fn the_loss_of_the_oldest_file_outlasts_restarts_and_later_files() {
 }
 
 #[test]
+fn the_loss_of_every_file_of_blocks_is_a_gap_too() {
+    for restarts in [false, true] {
+        let (machine, disk) = (Machine::at(0), MemDisk::new());
+        let mut data = follower(&machine, &disk);
+        advance(&data, 100).and_then(|()| archive_and_prune(&data, true)).unwrap();
+        disk.remove(FIRST_FILE).unwrap();
+        if restarts {
+            drop(data);
+            data = follower(&machine, &disk);
+        }
+        advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+        assert_names(check(&disk), "lacks blocks 1 to");
+        fill_from(&data, &Machine::at(LAST).open().unwrap()).unwrap();
+        assert_eq!(check(&disk), Ok((1, LAST)));
+    }
+}
+
+#[test]
 fn a_restore_archives_a_history_that_was_set_aside() {
     let (machine, disk) = (Machine::at(100), MemDisk::new());
     machine.history.replace("installing", b"damaged").unwrap();
