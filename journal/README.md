@@ -836,3 +836,5 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
 | [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |
 | [emptied-bucket-passes-check.md](bugs/storage/emptied-bucket-passes-check.md) | An archive that had lost every file of blocks began again in silence |
+| [lost-chain-file-is-never-rewritten.md](bugs/storage/lost-chain-file-is-never-rewritten.md) | A lost chain file made a whole archive unrestorable |
+| [archive-restore-stops-before-roster-change.md](bugs/storage/archive-restore-stops-before-roster-change.md) | A restore failed on an archive that began just before a change of validators |

@@ -3,6 +3,7 @@
 //! A file is written once, and its name says which heights it holds. So there is no catalogue to keep in step, several
 //! followers can write to one archive, and a listing shows every gap. Files may overlap.
 
+mod chain_files;
 mod check;
 mod file;
 mod gaps;

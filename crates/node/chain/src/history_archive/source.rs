@@ -49,9 +49,14 @@ impl HistoryArchive {
                     |height| Ok(Some((file.entry(height).header.clone(), file.entry(height).seal.clone())));
                 Server::headers(read, from, file.span.last)?
             }
-            Request::Window(end) => Response::Headers(
-                window_of(end).map(|height| self.any_header(height)).collect::<Result<_>>()?,
-            ),
+            Request::Window(end) => {
+                let lowest = self.around(0)?[1].map_or(0, |span| span.first.min(end));
+                let read = window_of(end).map(|height| (height, self.any_header(height)));
+                // It gives what it has of a window that begins before its first block.
+                let held =
+                    read.skip_while(|(height, it)| *height < lowest && matches!(it, Err(Error::Damaged(_))));
+                Response::Headers(held.map(|(_, header)| header).collect::<Result<_>>()?)
+            }
             Request::Piece { part, height, index } => {
                 Server::piece_of(unpack(&self.block(&*file_at(height)?, height)?, part), index)
             }

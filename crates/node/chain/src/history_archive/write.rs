@@ -1,15 +1,15 @@
 //! Copying a node's blocks into its archive. The history prunes none that this has not passed.
 
 use super::{
-    HistoryArchive, Objects, chain_file_name,
+    HistoryArchive, Objects,
     file::{self, Entry, File, Index, Span},
 };
 use crate::{
-    Data, Epochs, Error, Handover, History, Result, Sealed, Snapshot,
+    Data, Epochs, Error, History, Result, Snapshot,
     history::{pack, window_of},
 };
 use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
-use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipts, Seal, encode};
+use stepwise_types::{Block, Hash, Header, Height, Receipts, Seal};
 
 /// A file ends with the first seal at or after a multiple of this. So two followers write the same files.
 const FILE_BLOCKS: Height = 100;
@@ -106,7 +106,7 @@ impl Data {
     }
 
     /// Forgets what is known of the archive, and lists all of it. A file that a recovery cut in two must be moved away,
-    /// so its final blocks get a file of their own.
+    /// so its final blocks get a file of their own. A lost chain file is written again.
     pub fn survey_archive(&self) -> Result<()> {
         let Some(archive) = self.history_archive() else { return Ok(()) };
         let _writing = archive.0.writing.lock();
@@ -114,6 +114,9 @@ impl Data {
         let epochs = self.epochs();
         for run in archive.kept_parts(&epochs)? {
             archive.add(self, run, &epochs)?;
+        }
+        if let Err(error) = archive.mend_chains(&epochs, self.genesis()) {
+            tracing::error!("the archive of the history cannot be made whole: {error}");
         }
         Ok(())
     }
@@ -209,8 +212,7 @@ impl HistoryArchive {
         let (history, chain_id) = (data.history(), data.genesis().chain_id());
         let Run { mut before, mut entries, packed, .. } = run;
         while entries.pop_if(|entry| entry.seal.is_none()).is_some() {}
-        let Some(Entry { header, seal: Some(seal), .. }) = entries.last() else { return Ok(None) };
-        let last = Sealed { header: header.clone(), seal: seal.clone() };
+        let Some(last) = entries.last() else { return Ok(None) };
         let (first, parent) = (entries[0].header.height, entries[0].header.parent);
         let span = Span { first, last: last.header.height };
 
@@ -242,28 +244,21 @@ impl HistoryArchive {
                 before.insert(0, header);
             }
         }
-        let epochs = epochs.reached_at(span.last).without_proposals(Some(&last));
-        let chain_file = self.add_chain(&Vec::from_iter(epochs.handovers()), data.genesis())?;
+        let (chain_file, epochs) = self.add_chain_for(last, epochs, data.genesis())?;
+        let header = last.header.clone();
         let index = Index { chain_id, chain_file, archive_first, before, entries };
         self.create(&span.name(), index.file(&packed[..index.entries.len()].concat()))?;
 
         // Another writer may have been first.
         self.chain(index.chain_file)?;
         self.note([span]);
-        self.vouched(span.last, Some(&last.header), &epochs)?;
+        self.vouched(span.last, Some(&header), &epochs)?;
         data.note_archive_began(archive_first.max(1));
         tracing::info!(first, last = span.last, "archived blocks");
         Ok(Some(span))
     }
 
-    /// Writes a chain file, and gives its hash.
-    fn add_chain(&self, handovers: &[&Handover], genesis: &Genesis) -> Result<Hash> {
-        let chain = encode(&(handovers, genesis));
-        let hash = Hash::of(&chain);
-        self.create(&chain_file_name(hash), chain).map(|()| hash)
-    }
-
-    fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+    pub(super) fn create(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
         match self.objects().create(name, bytes) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                 Err(file::unreachable(self.objects(), &error))

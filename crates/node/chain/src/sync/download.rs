@@ -246,15 +246,25 @@ impl Peers {
 
     /// The window that ends in the header with this height and hash.
     pub(super) async fn window_headers(&self, height: Height, hash: Hash) -> Result<Vec<Header>> {
+        self.window_from(0, height, hash).await
+    }
+
+    /// The same, though it may lack the headers below `from`.
+    pub(super) async fn window_from(&self, from: Height, height: Height, hash: Hash) -> Result<Vec<Header>> {
+        let lengths = &(window_of(height).filter(|it| *it >= from).count()..=window_of(height).count());
         let attempt = |peer| async move {
             let headers: Vec<_> = match self.ask(peer, Request::Window(height)).await? {
                 Response::Headers(headers) => headers.into_iter().map(|(header, _)| header).collect(),
                 other => return Err(Miss::of(other, height)),
             };
-            let is_window = headers.len() == window_of(height).count()
+            let is_window = headers.len() <= *lengths.end()
                 && headers.last().map(Header::hash) == Some(hash)
                 && headers.windows(2).all(|pair| pair[1].parent == pair[0].hash());
-            is_window.then_some(headers).ok_or(Miss::False("its headers do not lead to the sealed one"))
+            match is_window {
+                false => Err(Miss::False("its headers do not lead to the sealed one")),
+                true if lengths.contains(&headers.len()) => Ok(headers),
+                true => Err(Miss::of(Response::Pruned, height)),
+            }
         };
         self.require(self.everyone(), |peer| attempt(peer).boxed()).await
     }

@@ -48,7 +48,7 @@ impl Peers {
                 let top = oldest.max(from + EXPIRY_WINDOW - 1).min(end);
                 (top, hashes[(end - top) as usize])
             };
-            let window = self.window_headers(top, hash).await.map_err(|error| match error {
+            let window = self.window_from(from, top, hash).await.map_err(|error| match error {
                 Error::Pruned(_) => Error::Pruned(from),
                 error => error,
             })?;

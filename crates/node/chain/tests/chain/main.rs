@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod archive;
+mod archived_epochs;
 mod blocks;
 mod data;
 mod download;

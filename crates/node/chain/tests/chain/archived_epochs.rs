@@ -1,0 +1,51 @@
+//! The archive of the history, across changes of validators.
+
+use stepwise_chain::{Data, Options};
+use stepwise_fixtures::{
+    chain::{Machine, RUNTIMES, simulate},
+    epochs::{GENESIS, approach_a_change, blocks, founded, height, peers},
+    objects::MemObjects,
+};
+use stepwise_state::{Disk, MemDisk};
+
+/// An archive of three epochs with several files each, and a node at the end of its first file.
+fn archived() -> (Data, MemDisk, Machine) {
+    let (machine, disk, early) = (founded(), MemDisk::new(), founded());
+    blocks(&early.run().unwrap(), 2);
+    let options = Options { history_archive: Some(MemObjects::archive(&disk)), ..Options::default() };
+    let data = Data::open(machine.disks(), &GENESIS, RUNTIMES.clone(), options).unwrap();
+    for file in 1..=9 {
+        if [4, 7].contains(&file) {
+            approach_a_change(&data);
+        }
+        blocks(&data, 2);
+        assert_eq!(data.archive_history(true), Ok(true));
+    }
+    (data, disk, early)
+}
+
+#[test]
+fn every_lost_chain_file_is_written_again() {
+    let (data, disk, _) = archived();
+    let check = || MemObjects::archive(&disk).check(GENESIS.chain_id(), (None, None), &|_, _| {});
+    let chains = Vec::from_iter(disk.list().unwrap().into_iter().filter(|name| name.starts_with("chain-")));
+    assert_eq!(chains.len(), 3);
+    for name in chains {
+        disk.remove(&name).unwrap();
+        assert!(check().is_err());
+        data.survey_archive().unwrap();
+        assert_eq!(check().unwrap().last_height, height(&data));
+    }
+}
+
+#[test]
+fn a_replay_through_a_change_of_validators_needs_no_block_before_its_start() {
+    let (data, disk, early) = archived();
+    disk.remove(&format!("{:020}-{:020}.blocks", 1, 2)).unwrap();
+    let restored = early.run().unwrap();
+    simulate(0, async |host| {
+        let archive = MemObjects::archive(&disk).source(host.clone());
+        peers(host, [archive]).replay(&restored, &|_| {}).await.unwrap();
+    });
+    assert_eq!(restored.state().unwrap().header(), data.state().unwrap().header());
+}
