@@ -73,6 +73,8 @@ struct Parties<'a> {
     fields: PartyFields,
     /// The accounts that it posted to, and that none of those fields names.
     undeclared: BTreeSet<&'a str>,
+    /// Whether the call names only others, and posts to an own account on the side, as for a fee.
+    is_bystander: bool,
 }
 
 impl<'a> Parties<'a> {
@@ -85,14 +87,19 @@ impl<'a> Parties<'a> {
     ) -> Result<Self, A::Error> {
         let posted = BTreeSet::from_iter(others.iter().map(String::as_str).chain(own.iter().copied()));
         let (mut aliases, mut undeclared) = (BTreeMap::new(), posted.clone());
+        let mut named = BTreeSet::new();
         for name in fields.names_in(call) {
             if !posted.contains(name) {
                 let id = accounts.behind(name)?.into_iter().find(|id| posted.contains(id.as_str()));
                 aliases.extend(id.map(|id| (name.to_owned(), id)));
             }
-            undeclared.remove(aliases.get(name).map_or(name, String::as_str));
+            let id = aliases.get(name).map_or(name, String::as_str);
+            undeclared.remove(id);
+            named.insert(id.to_owned());
         }
-        Ok(Self { own, aliases, fields, undeclared })
+        let is_party = |id: &&str| named.contains(*id) || mentions(call, id);
+        let is_bystander = !named.is_empty() && !own.iter().any(is_party);
+        Ok(Self { own, aliases, fields, undeclared, is_bystander })
     }
 
     /// Whether an object names an own account and at most one other, which is the counterparty. An undeclared account
@@ -125,12 +132,21 @@ impl<'a> Parties<'a> {
                         path.pop();
                         is_left
                     }
-                    _ => is_whole || key == REFERENCE && !is_listed,
+                    _ => is_whole || key == REFERENCE && !is_listed && !self.is_bystander,
                 });
                 !fields.is_empty()
             }
             _ => false,
         }
+    }
+}
+
+/// Whether an id stands anywhere in a value, but for its references.
+fn mentions(value: &Value, id: &str) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(|item| mentions(item, id)),
+        Value::Object(fields) => fields.iter().any(|(key, field)| key != REFERENCE && mentions(field, id)),
+        plain => plain == id,
     }
 }
 
@@ -269,6 +285,17 @@ mod tests {
                 assert_eq!((seen.call, seen.references), (json!([own]).to_string(), vec!["mine".into()]));
             }
         }
+    }
+
+    #[test]
+    fn an_account_that_a_call_posts_to_on_the_side_gets_no_reference() {
+        let leg = json!({"from": "payer", "to": "third", "reference": "theirs"});
+        for call in [json!({"transfer": leg}), json!({"batch": {"reference": "all", "transfers": [leg]}})] {
+            let seen = seen_by(PublicKey([7; 32]), &call);
+            assert_eq!((&*seen.call, seen.references.len(), seen.postings.unwrap().len()), ("{}", 0, 1));
+        }
+        let payroll = json!({"payroll": {"from": "payer", "payees": ["mine", "third"], "reference": "May"}});
+        assert_eq!(seen_by(PublicKey([7; 32]), &payroll).references, ["May"]);
     }
 
     #[test]
