@@ -409,6 +409,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
 | [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request names no chain (open) |
 | [bystander-reads-references.md](bugs/clients/bystander-reads-references.md) | The owner of a fee account read other members' references |
+| [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
 
 ### Clocks
 

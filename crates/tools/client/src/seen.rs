@@ -3,7 +3,9 @@
 use crate::{Error, files::read_text};
 use std::{
     collections::BTreeMap,
+    fs::File,
     io::{self, Write},
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
 };
@@ -70,8 +72,9 @@ impl Seen {
 
     fn advance(&self, chain_id: Hash, shown: &Checkpoint, given: Checkpoint) -> io::Result<()> {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
+        // Another command may share the file.
+        let _turn = self.file.as_deref().map(lock).transpose()?;
         if let Some(file) = &self.file {
-            // Another command may share the file.
             *latest = read(file)?.or(latest.take());
         }
         if latest
@@ -87,6 +90,17 @@ impl Seen {
             *latest = Some((chain_id, given));
         }
         Ok(())
+    }
+}
+
+/// Locks the file that is at `path` now. Whoever had the lock before may have replaced the one that was.
+fn lock(path: &Path) -> io::Result<File> {
+    loop {
+        let file = File::options().append(true).create(true).mode(0o600).open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
+        }
     }
 }
 
@@ -109,6 +123,20 @@ fn read(file: &Path) -> io::Result<Option<(Hash, Checkpoint)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn commands_that_share_a_file_never_set_it_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = &folder.path().join("seen");
+        let command = |first: u64| {
+            for height in (first..200).step_by(4) {
+                let given = format!("{height}-{}", Hash::default()).parse().unwrap();
+                Seen::in_file(file).unwrap().advance(Hash::default(), &Checkpoint::default(), given).unwrap();
+                assert!(Seen::in_file(file).unwrap().checkpoint().height >= height);
+            }
+        };
+        std::thread::scope(|scope| (1..=4).for_each(|first| drop(scope.spawn(move || command(first)))));
+    }
 
     /// Block 7 with every other field zero, and the seal `abcd`.
     #[test]
