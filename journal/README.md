@@ -410,6 +410,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request names no chain (open) |
 | [bystander-reads-references.md](bugs/clients/bystander-reads-references.md) | The owner of a fee account read other members' references |
 | [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
+| [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
 
 ### Clocks
 

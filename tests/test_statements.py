@@ -314,6 +314,10 @@ def test_a_mirror_refuses_balances_that_have_lost_a_whole_line(net):
         assert "lost or gained lines" in refusal_of(net, rest)
 
 
+def test_a_mirror_tells_a_member_without_accounts_to_open_one(net):
+    assert "open one first" in refusal_of(net, [])
+
+
 def test_a_mirror_refuses_the_balances_of_another_genesis(net):
     net.run("genesis", "generate", "--profile=standin", "--accounts=30", "--seed=99", "--out=rehearsal")
     saved(net, "rehearsal")

@@ -182,6 +182,10 @@ def saved_balances(options: argparse.Namespace, file: BinaryIO) -> Iterator[Bala
             ) from None
         require_owner(options.owner, row.get("owner"), file.name)
         yield balances
+    if number == 0:
+        raise database.Unfit(
+            f"{file.name} is empty; a mirror starts from at least one account, so open one first"
+        )
     if end.get("accounts") != number:
         raise database.Unfit(
             f"{file.name} has lost or gained lines, or is from 0.7.0; make it again with `stepwise snapshot balances`"
