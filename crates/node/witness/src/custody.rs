@@ -1,7 +1,7 @@
 //! A validator's witness, as its home's settings name it.
 
 use crate::{
-    Memory, first,
+    Line, Memory, Parts, first, line, machine,
     remote::Remote,
     slot::{Owner, Slot, Swap, bounds_votes, is_unused, tombstone},
     trail::{Holder, Trail, UNRELEASED, bar_unwitnessed_votes},
@@ -10,21 +10,17 @@ use crate::{
     word::{Saying, Words},
 };
 use futures::future::BoxFuture;
-use std::{
-    path::PathBuf,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-};
-use stepwise_client::Client;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use stepwise_home::Home;
 use stepwise_signer::{Mark, Witness, WitnessError};
+use stepwise_state::OsDisk;
 use stepwise_types::{Hash, SecretKey, Signature};
 use tokio::sync::Mutex;
 
 /// Keeps a validator's mark in this machine's memory, or at the node that `witness` names in its settings.
 pub struct Custody {
-    home: PathBuf,
+    parts: Parts,
     owner: Owner,
-    identity: SecretKey,
     local: Slot,
     words: parking_lot::Mutex<Words>,
     /// Whether this is the validator's own process, and no command.
@@ -57,39 +53,54 @@ impl Custody {
 
     /// The same on a machine with this memory.
     pub fn open_in(home: &Home, memory: Memory) -> Result<Self, WitnessError> {
-        let identity = home.keys().ok_or_else(|| unusable("only a validator has a mark"))?.identity.clone();
-        let owner = Owner { chain_id: home.genesis().chain_id(), identity: identity.public() };
-        let (config, trail) = (home.config(), Trail::read(home.dir())?);
-        let connect = |url| Remote::new(url, config.witness_key, owner, identity.clone());
-        let mut remote = config.witness.as_deref().map(connect).transpose()?;
+        Self::new(Parts {
+            home: home.dir().to_owned(),
+            disk: Box::new(OsDisk::new(home.dir())),
+            chain_id: home.genesis().chain_id(),
+            identity: home.keys().ok_or_else(|| unusable("only a validator has a mark"))?.identity.clone(),
+            witness: home.config().witness.clone(),
+            witness_key: home.config().witness_key,
+            machine: machine::fingerprint("/".as_ref(), memory.user()),
+            memory,
+            dial: Box::new(line::over_http),
+        })
+    }
+
+    /// The same from its parts, which a simulation makes up.
+    pub fn new(parts: Parts) -> Result<Self, WitnessError> {
+        let (owner, trail) = (parts.owner(), Trail::read(&parts.home, &*parts.disk)?);
+        let mut remote =
+            parts.witness.as_deref().map(|url| parts.connect(url, parts.witness_key)).transpose()?;
         if let (Some(remote), Some(Trail { holder: Holder::Node { key, .. }, .. })) = (&mut remote, &trail) {
             // 0.7.0 needed no `witness_key`.
             remote.key.get_or_insert(*key);
         }
         let previous = match &trail {
-            Some(Trail { holder: Holder::Node { url, key }, .. }) => {
-                Remote::new(url, Some(*key), owner, identity.clone()).ok()
-            }
+            Some(Trail { holder: Holder::Node { url, key }, .. }) => parts.connect(url, Some(*key)).ok(),
             _ => None,
         };
         let previous = previous.filter(|it| remote.as_ref().is_none_or(|remote| remote.key != it.key));
         Ok(Self {
-            home: home.dir().to_owned(),
             owner,
-            identity,
             words: Default::default(),
             is_node: false,
-            local: Slot::own(memory, owner),
+            local: Slot::own(parts.memory.clone(), owner),
             is_remote: remote.is_some().into(),
             run: Hash(rand::random()),
             lacks_mark: AtomicBool::new(true),
             state: Mutex::new(State { remote, trail, is_settled: false, carried: None, previous }),
+            parts,
         })
     }
 
     /// This machine's memory.
     pub fn memory(&self) -> &Memory {
         &self.local.memory
+    }
+
+    /// Whether the settings name another node as the witness.
+    pub(crate) fn names_witness(&self) -> bool {
+        self.parts.witness.is_some()
     }
 
     /// Whether the witness holds a mark. Unlike a read, this moves none there.
@@ -102,7 +113,7 @@ impl Custody {
     }
 
     /// Gives an operator's word to the run of the validator that answers `client`. It fails unless that takes it.
-    pub async fn tell(&self, saying: Saying, client: &Client) -> Result<(), WitnessError> {
+    pub async fn tell(&self, saying: Saying, client: &dyn Line) -> Result<(), WitnessError> {
         let run = match wire::exchange(client, Ask::Greet).await? {
             wire::Reply { answer: Answer::Validator { chain_id, run, .. }, signer: identity, .. }
                 if self.owner == (Owner { chain_id, identity }) =>
@@ -112,7 +123,7 @@ impl Custody {
             _ => return Err(unusable(format_args!("{} is another node than this home's", client.url()))),
         };
         let nonce = Hash(rand::random());
-        let signature = Claim::Word { saying, run, nonce }.sign(&self.identity);
+        let signature = Claim::Word { saying, run, nonce }.sign(&self.parts.identity);
         wire::exchange(client, Ask::Tell { saying, nonce, signature }).await.map(drop)
     }
 
@@ -155,10 +166,8 @@ impl Custody {
         let trail = state.trail.clone().ok_or_else(|| unusable("this home has never had a mark"))?;
         let is_own = |mark: &Mark| bounds_votes(Some(mark)) && mark.number >= trail.number;
         let erased = match &trail.holder {
-            Holder::Node { url, key } => {
-                Remote::new(url, Some(*key), self.owner, self.identity.clone())?.take_if(is_own).await?
-            }
-            holder if *holder == Holder::this_machine(self.memory().user()) => self.local.take_if(is_own)?,
+            Holder::Node { url, key } => self.parts.connect(url, Some(*key))?.take_if(is_own).await?,
+            Holder::Machine(machine) if *machine == self.parts.machine => self.local.take_if(is_own)?,
             _ => {
                 return Err(unusable(
                     "this home last voted on another machine, or as another user: release it there",
@@ -166,7 +175,7 @@ impl Custody {
             }
         };
         erased.ok_or_else(|| self.nothing_to_release(&trail))?;
-        Ok(state.trail.insert(trail.release(&self.home)?).receipt())
+        Ok(state.trail.insert(trail.release(&self.parts)?).receipt())
     }
 
     fn nothing_to_release(&self, trail: &Trail) -> WitnessError {
@@ -198,7 +207,7 @@ impl Custody {
     /// Names this run.
     pub(crate) fn greeting(&self) -> (Answer, SecretKey) {
         let (chain_id, lacks_mark) = (self.owner.chain_id, self.lacks_mark.load(SeqCst));
-        (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.identity.clone())
+        (Answer::Validator { chain_id, run: self.run, lacks_mark }, self.parts.identity.clone())
     }
 
     /// Takes a word that the validator's key has signed for this run, once.
@@ -234,7 +243,7 @@ impl Custody {
             url: it.client.secret_url().to_owned(),
             key: it.key.unwrap_or_default(),
         };
-        state.remote.as_ref().map_or_else(|| Holder::this_machine(self.memory().user()), node)
+        state.remote.as_ref().map_or(Holder::Machine(self.parts.machine), node)
     }
 
     /// Reads the mark. A witness that has none is first given any that this machine has, or an unused one from the last witness.
@@ -291,9 +300,9 @@ impl Custody {
         let holder = self.holder(state);
         if state.trail.as_ref().is_none_or(|trail| trail.is_released || trail.holder != holder) {
             let number = state.trail.as_ref().map_or(0, |trail| trail.number);
-            state.trail = Some(Trail::begin(holder, number).write(&self.home)?);
+            state.trail = Some(Trail::begin(holder, number).write(&self.parts)?);
         }
-        bar_unwitnessed_votes(&self.home)?;
+        bar_unwitnessed_votes(&self.parts.home)?;
         state.is_settled = true;
         Ok(())
     }
@@ -344,7 +353,7 @@ impl Witness for Custody {
             if let Some(number) = number(new)
                 && state.trail.as_ref().is_some_and(|trail| trail.number != number)
             {
-                state.trail = Some(Trail::begin(self.holder(state), number).write(&self.home)?);
+                state.trail = Some(Trail::begin(self.holder(state), number).write(&self.parts)?);
             }
             if number(new) > number(expected) {
                 self.words.lock().use_up(Saying::Released);

@@ -153,7 +153,7 @@ impl Desk {
 
     fn open(&self) -> Result<Keeper, Problem> {
         let key = stepwise_home::witness_key(&self.home).map_err(failure)?;
-        let (prefix, first_challenge) = (format!("by-{}-", key.public()), Hash(rand::random()));
+        let (prefix, first_challenge) = (Slot::prefix(key.public()), Hash(rand::random()));
         let names = self.memory.names().map_err(failure)?.into_iter();
         let load = |name: String| self.slot(&name).read().map(|mark| (name, (mark, first_challenge)));
         let marks = names.filter(|name| name.starts_with(&prefix) && !name.contains('.')).map(load);

@@ -6,11 +6,14 @@
 //! A validator reaches its witness through its [`Custody`]. Every node answers others at its [`Desk`].
 
 mod clock;
+pub mod commands;
 mod custody;
 mod desk;
 mod first;
+mod line;
 mod machine;
 mod memory;
+mod parts;
 mod remote;
 mod slot;
 mod trail;
@@ -22,7 +25,10 @@ pub use clock::ClockFiles;
 pub use custody::Custody;
 pub use desk::Desk;
 pub use first::{Delivery, deliver_first_mark, note_new_key, pass_first_mark};
+pub use line::{Dial, Line};
 pub use memory::{MEMORY_VARIABLE, Memory};
+pub use parts::Parts;
+pub use slot::{Owner, Slot};
 pub use wards::Wards;
 pub use word::Saying;
 

@@ -1,23 +1,19 @@
 //! A validator's end of the talk with a remote witness.
 
 use crate::{
+    Line,
     slot::{Owner, Swap, tombstone},
     unusable,
     wire::{self, Answer, Ask, Claim, Keep, Outcome},
 };
-use std::time::Duration;
-use stepwise_client::Client;
 use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey};
-
-/// Enough to connect across the world, with TLS.
-const TIMEOUT: Duration = Duration::from_secs(2);
 
 const KEYLESS: &str = "config.toml names a witness but no `witness_key`. Set it to the key that `stepwise node witness \
     --home DIR` prints on the witness's machine, and restart this node";
 
 pub struct Remote {
-    pub client: Client,
+    pub client: Box<dyn Line>,
     /// The witness's key. Without it, nothing is asked.
     pub key: Option<PublicKey>,
     /// Whether it last said that it is a validator of the same chain.
@@ -28,20 +24,14 @@ pub struct Remote {
 }
 
 impl Remote {
-    pub fn new(
-        url: &str,
-        key: Option<PublicKey>,
-        owner: Owner,
-        identity: SecretKey,
-    ) -> Result<Self, WitnessError> {
-        let client = Client::new(url).map_err(unusable)?.with_timeout(TIMEOUT);
-        Ok(Self { client, key, is_peer: false, owner, identity, challenge: Hash::default() })
+    pub fn new(client: Box<dyn Line>, key: Option<PublicKey>, owner: Owner, identity: SecretKey) -> Self {
+        Self { client, key, is_peer: false, owner, identity, challenge: Hash::default() }
     }
 
     pub async fn read(&mut self) -> Result<Option<Mark>, WitnessError> {
         match self.ask(None).await? {
             Outcome::Holds(mark) => Ok(mark),
-            _ => Err(wire::improper(&self.client)),
+            _ => Err(wire::improper(&*self.client)),
         }
     }
 
@@ -53,7 +43,7 @@ impl Remote {
                 Outcome::Conflict => return Err(WitnessError::Conflict),
                 Outcome::Replaced => return Err(WitnessError::Replaced),
                 Outcome::Outdated => {}
-                Outcome::Holds(_) => return Err(wire::improper(&self.client)),
+                Outcome::Holds(_) => return Err(wire::improper(&*self.client)),
             }
         }
         Err(unusable(format_args!("another process is writing this key's mark at {}", self.client.url())))
@@ -77,9 +67,9 @@ impl Remote {
         let key = self.key.ok_or_else(|| unusable(KEYLESS))?;
         let keep = Keep { owner: self.owner, challenge: self.challenge, swap };
         let signature = Claim::Keep(&keep).sign(&self.identity);
-        let reply = wire::exchange(&self.client, Ask::Keep(keep, signature)).await?;
+        let reply = wire::exchange(&*self.client, Ask::Keep(keep, signature)).await?;
         let Answer::Kept { outcome, challenge, is_peer } = reply.answer else {
-            return Err(wire::improper(&self.client));
+            return Err(wire::improper(&*self.client));
         };
         if key != reply.signer {
             return Err(unusable(format_args!(

@@ -15,7 +15,9 @@ use stepwise_types::{Hash, PublicKey, encode};
 /// Whose mark it is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Owner {
+    /// The chain.
     pub chain_id: Hash,
+    /// The validator.
     pub identity: PublicKey,
 }
 
@@ -79,14 +81,14 @@ pub fn tombstone() -> Mark {
 
 /// The file for one mark.
 pub struct Slot {
-    pub memory: Memory,
+    pub(crate) memory: Memory,
     name: String,
     /// The file in which each process that takes over names itself. It stays readable if the folder is cleared.
     register: Mutex<Option<File>>,
 }
 
 impl Slot {
-    pub fn new(memory: Memory, name: String) -> Self {
+    pub(crate) fn new(memory: Memory, name: String) -> Self {
         Self { memory, name, register: Mutex::default() }
     }
 
@@ -95,11 +97,22 @@ impl Slot {
         Self::new(memory, format!("mark-{owner}"))
     }
 
+    /// Where the witness with this key leaves a mark for its next process.
+    pub fn kept_by(memory: Memory, witness: PublicKey, owner: Owner) -> Self {
+        Self::new(memory, format!("{}{owner}", Self::prefix(witness)))
+    }
+
+    /// What the names of that witness's files start with.
+    pub(crate) fn prefix(witness: PublicKey) -> String {
+        format!("by-{witness}-")
+    }
+
+    /// What it holds.
     pub fn read(&self) -> Result<Option<Mark>, WitnessError> {
         self.memory.with(|folder| self.read_in(folder)).map_err(unusable)
     }
 
-    pub fn swap(&self, swap: &Swap) -> Result<(), WitnessError> {
+    pub(crate) fn swap(&self, swap: &Swap) -> Result<(), WitnessError> {
         let make = |folder: &Folder| {
             let held = self.read_in(folder)?;
             let verdict = swap.check(&held, || self.last_writer());
@@ -126,11 +139,11 @@ impl Slot {
     }
 
     /// Erases the mark, and gives it. Of several callers, only one gets it.
-    pub fn take(&self) -> Result<Option<Mark>, WitnessError> {
+    pub(crate) fn take(&self) -> Result<Option<Mark>, WitnessError> {
         self.take_if(|mark| bounds_votes(Some(mark)))
     }
 
-    pub fn take_if(&self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
+    pub(crate) fn take_if(&self, is_wanted: impl Fn(&Mark) -> bool) -> Result<Option<Mark>, WitnessError> {
         let take = |folder: &Folder| {
             let wanted = self.read_in(folder)?.filter(is_wanted);
             wanted.map(|mark| self.put_in(folder, Some(&tombstone())).map(|()| mark)).transpose()

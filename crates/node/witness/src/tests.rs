@@ -330,7 +330,7 @@ async fn a_witness_serves_only_its_chains_validators_those_it_was_given_and_thos
     let key = |seed| SecretKey::from_seed([seed; 32]);
     let store = async |chain_id, seed| {
         let owner = Owner { chain_id, identity: key(seed).public() };
-        let mut remote = Remote::new(client.url(), Some(key_of(&folder)), owner, key(seed)).unwrap();
+        let mut remote = Remote::new(Box::new(client.clone()), Some(key_of(&folder)), owner, key(seed));
         remote.swap(&Swap::new(None, Some(&mark(1)))).await.is_ok()
     };
     far.memory().check().unwrap();
@@ -434,7 +434,13 @@ fn marks_messages_and_files_keep_their_format() {
     ] {
         let trail = serde_json::json!({ "holder": holder, "stay": hash(2), "is_released": true });
         fs::write(home.path().join("witness.json"), trail.to_string()).unwrap();
-        assert_eq!(serde_json::to_value(trail::Trail::read(home.path()).unwrap()).unwrap(), trail);
+        assert_eq!(
+            serde_json::to_value(
+                trail::Trail::read(home.path(), &stepwise_state::OsDisk::new(home.path())).unwrap()
+            )
+            .unwrap(),
+            trail
+        );
     }
 }
 

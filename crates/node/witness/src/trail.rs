@@ -1,7 +1,7 @@
 //! `witness.json`: where a home's mark was last kept. It pins a remote witness's key, and lets `node vouch` notice
 //! that another machine may still hold the mark. It is no evidence of any vote.
 
-use crate::{machine, unusable};
+use crate::{Parts, unusable};
 use serde::{Deserialize, Serialize};
 use std::{fs, io::ErrorKind, path::Path};
 use stepwise_signer::WitnessError;
@@ -47,10 +47,6 @@ pub enum Holder {
 }
 
 impl Holder {
-    pub fn this_machine(user: u32) -> Self {
-        Self::Machine(machine::fingerprint("/".as_ref(), user))
-    }
-
     /// A node is the same under any URL.
     pub fn is(&self, other: &Self) -> bool {
         match (self, other) {
@@ -66,22 +62,22 @@ impl Trail {
     }
 
     /// A damaged file counts as a missing one, since a damaged disk must need no person.
-    pub fn read(home: &Path) -> Result<Option<Self>, WitnessError> {
-        match fs::read(home.join(FILE)) {
+    pub fn read(home: &Path, disk: &dyn Disk) -> Result<Option<Self>, WitnessError> {
+        match disk.read(FILE) {
             Ok(bytes) => Ok(serde_json::from_slice(&bytes).ok()),
             Err(error) if error.kind() == ErrorKind::PermissionDenied => Err(named(home, FILE, error)),
             Err(_) => Ok(None),
         }
     }
 
-    pub fn write(self, home: &Path) -> Result<Self, WitnessError> {
+    pub fn write(self, Parts { home, disk, .. }: &Parts) -> Result<Self, WitnessError> {
         let text = serde_json::to_vec_pretty(&self).map_err(unusable)?;
-        OsDisk::new(home).replace(FILE, &text).map(|()| self).map_err(|error| named(home, FILE, error))
+        disk.replace(FILE, &text).map(|()| self).map_err(|error| named(home, FILE, error))
     }
 
     /// Notes that the holder has let go of the mark, so that any release may run the home.
-    pub fn release(self, home: &Path) -> Result<Self, WitnessError> {
-        let released = Self { is_released: true, ..self }.write(home)?;
+    pub fn release(self, parts @ Parts { home, .. }: &Parts) -> Result<Self, WitnessError> {
+        let released = Self { is_released: true, ..self }.write(parts)?;
         if home.join(BAR).is_file() {
             fs::remove_file(home.join(BAR)).map_err(|error| named(home, BAR, error))?;
         }

@@ -4,12 +4,11 @@
 //! over a challenge that the witness accepts once, so no write can be replayed, or arrive after a later one.
 
 use crate::{
-    Saying,
+    Line, Saying,
     slot::{Owner, Swap},
     unusable,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use stepwise_client::Client;
 use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
 
@@ -108,15 +107,15 @@ impl Reply {
 }
 
 /// Gives a reply that its signer made for this very request. The caller judges who that is.
-pub async fn exchange(client: &Client, ask: Ask) -> Result<Reply, WitnessError> {
+pub async fn exchange(client: &dyn Line, ask: Ask) -> Result<Reply, WitnessError> {
     let request = encode(&Request { nonce: Hash(rand::random()), ask });
     let asked = Hash::of(&request);
     let is_signed =
         |it: &Reply| Claim::Reply { request: asked, answer: &it.answer }.is_signed(&it.signer, &it.signature);
-    let reply = borsh::from_slice(&client.witness(request).await.map_err(unusable)?).ok();
+    let reply = borsh::from_slice(&client.post(request).await?).ok();
     reply.filter(is_signed).ok_or_else(|| improper(client))
 }
 
-pub fn improper(client: &Client) -> WitnessError {
+pub fn improper(client: &dyn Line) -> WitnessError {
     unusable(format_args!("{} gave a reply that was not made for the request", client.url()))
 }

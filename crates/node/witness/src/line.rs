@@ -1,0 +1,45 @@
+//! The way to a node's [`Desk`](crate::Desk).
+
+use crate::unusable;
+use futures::future::BoxFuture;
+use std::time::Duration;
+use stepwise_client::Client;
+use stepwise_signer::WitnessError;
+
+/// Enough to connect across the world, with TLS.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Carries requests to one node: over HTTP, or in a simulation.
+pub trait Line: Send + Sync {
+    /// The node's address, for messages.
+    fn url(&self) -> &str;
+
+    /// The same with any password.
+    fn secret_url(&self) -> &str {
+        self.url()
+    }
+
+    /// Gives the body of the reply. A request that fails may still have arrived.
+    fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>>;
+}
+
+/// Makes the line to a URL.
+pub type Dial = Box<dyn Fn(&str) -> Result<Box<dyn Line>, WitnessError> + Send + Sync>;
+
+pub fn over_http(url: &str) -> Result<Box<dyn Line>, WitnessError> {
+    Ok(Box::new(Client::new(url).map_err(unusable)?.with_timeout(TIMEOUT)))
+}
+
+impl Line for Client {
+    fn url(&self) -> &str {
+        self.url()
+    }
+
+    fn secret_url(&self) -> &str {
+        self.secret_url()
+    }
+
+    fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
+        Box::pin(async { self.witness(body).await.map(Vec::from).map_err(unusable) })
+    }
+}
