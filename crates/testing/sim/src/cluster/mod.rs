@@ -3,6 +3,7 @@
 //! A scripted test calls [`simulate`] and drives the [`Cluster`] itself. A seeded run drives the same
 //! cluster from a plan.
 
+mod console;
 mod faults;
 mod founding;
 mod governance;
@@ -10,16 +11,20 @@ mod mark_writes;
 mod payments;
 mod process;
 mod recovery;
+mod shelf;
 mod site;
 mod upstream;
 mod waiting;
 mod witness;
 
+pub use console::Console;
 pub use founding::*;
 pub use mark_writes::MarkWrite;
 pub use payments::transfer;
 pub use process::Endpoint;
+pub use shelf::Shelf;
 pub use site::{Backup, Folders, Settings, Site};
+pub use stepwise_witness::commands::LastWitness;
 pub use witness::RemoteWitness;
 
 use parking_lot::Mutex;
@@ -51,6 +56,7 @@ pub struct Cluster {
     pub has_twins: bool,
     /// Every write to a witness, in order.
     pub mark_writes: Arc<Mutex<Vec<MarkWrite>>>,
+    memories: tempfile::TempDir,
     nonce: u128,
 }
 
@@ -69,6 +75,7 @@ impl Cluster {
             is_unready,
             lost,
             has_twins: false,
+            memories: shelf::root(),
             nonce: 0,
         }
     }
@@ -76,7 +83,7 @@ impl Cluster {
     /// Adds a follower of nodes 0 and 1.
     pub fn add(&mut self, folders: Folders) -> usize {
         let index = self.sites.len();
-        self.sites.push(Site::new(self.sim.machine(), keys_of(index), folders));
+        self.sites.push(self.new_site(self.sim.machine(), keys_of(index), folders));
         self.sites[index].settings.upstream = vec![0, 1];
         index
     }

@@ -10,11 +10,16 @@ use stepwise_consensus::{Links, Network, hooks};
 use stepwise_host::Host;
 use stepwise_node::{Node, Role, Storage, Validator};
 use stepwise_types::{Height, Protocol, Transaction, encode};
+use stepwise_witness::Desk;
 use tracing::Instrument;
 
 /// The way to whichever process runs on a machine.
 #[derive(Clone, Default)]
-pub struct Endpoint(Arc<Mutex<Option<Process>>>);
+pub struct Endpoint {
+    process: Arc<Mutex<Option<Process>>>,
+    /// Where a validator takes words.
+    desk: Arc<Mutex<Option<Arc<Desk>>>>,
+}
 
 #[derive(Clone)]
 struct Process {
@@ -26,12 +31,12 @@ struct Process {
 impl Endpoint {
     /// The node, unless the machine is off.
     pub fn node(&self) -> Option<Node> {
-        self.0.lock().as_ref().map(|process| process.node.clone())
+        self.process.lock().as_ref().map(|process| process.node.clone())
     }
 
     /// Whether the process has ended by itself, to be started again.
     pub fn has_ended(&self) -> bool {
-        self.0.lock().as_ref().is_some_and(|process| process.has_ended.load(Ordering::Relaxed))
+        self.process.lock().as_ref().is_some_and(|process| process.has_ended.load(Ordering::Relaxed))
     }
 
     /// Runs a request on the machine. Gives nothing if that is off, or goes off meanwhile.
@@ -40,14 +45,19 @@ impl Endpoint {
         F: Future<Output: Send> + Send + 'static,
     {
         // Only the machine's own tasks may hold the node, so that its locks end with it.
-        let Process { host, node, .. } = self.0.lock().clone()?;
+        let Process { host, node, .. } = self.process.lock().clone()?;
         let task = host.spawn("request", request(node));
         drop(host);
         task.await
     }
 
+    pub(super) fn desk(&self) -> Option<Arc<Desk>> {
+        self.desk.lock().clone()
+    }
+
     pub(crate) fn close(&self) {
-        self.0.lock().take();
+        self.desk.lock().take();
+        self.process.lock().take();
     }
 }
 
@@ -66,7 +76,7 @@ impl Cluster {
             }
         };
         let has_ended = Arc::<AtomicBool>::default();
-        *site.endpoint.0.lock() =
+        *site.endpoint.process.lock() =
             Some(Process { host: host.clone(), node: node.clone(), has_ended: has_ended.clone() });
         let run = async move {
             node.run(role).await;
@@ -85,6 +95,9 @@ impl Cluster {
     async fn validator(&self, host: &Host, node: &Node, index: usize) -> Role {
         let site = &self.sites[index];
         let (mut network, mut links) = self.connect(host, index).await;
+        if !site.settings.is_unattended {
+            host.spawn("operator", self.console(site).attend());
+        }
         if let Some((wrap, node)) = site.wrap.clone().zip(Some(node.clone())) {
             hooks::wrap_app(&mut network, move |app| wrap(node.clone(), app));
         }
@@ -125,6 +138,11 @@ impl Cluster {
         let started =
             Network::start_at(host, keys, &self.genesis, machine.address(), peers, address.as_deref());
         let (network, links) = started.await.expect("the keys and addresses are sound");
-        (network.with_witness(self.logged(site.identity(), site.reach_witness(host))), links)
+        let custody =
+            Arc::new(self.console(site).custody_on(host).expect("the settings are sound").of_node());
+        let desk =
+            Desk::new(&site.memory.folder, site.memory.memory.clone(), Some(custody.clone()), |_, _| false);
+        *site.endpoint.desk.lock() = Some(Arc::new(desk));
+        (network.with_witness(self.logged(site.identity(), custody)), links)
     }
 }

@@ -1,15 +1,16 @@
 //! One machine: its disks, its settings, and what stands between its node and the others.
 
-use super::{Endpoint, RemoteWitness};
+use super::{Cluster, Endpoint, RemoteWitness, Shelf};
 use crate::modules::runtimes;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use stepwise_chain::{Disks, Options};
 use stepwise_consensus::{App, Keys, Links, Network};
 use stepwise_host::sim::{DiskImage, Machine};
 use stepwise_node::{Node, Storage};
-use stepwise_signer::{Mark, MemoryWitness};
+use stepwise_signer::Mark;
 use stepwise_state::MemDisk;
-use stepwise_types::PublicKey;
+use stepwise_types::{Hash, PublicKey};
+use stepwise_witness::Owner;
 
 /// A node's simulated disks.
 #[derive(Clone, Default)]
@@ -86,6 +87,8 @@ pub struct Settings {
     pub seems_older: bool,
     /// Whether the inquiries that it makes as a newcomer are lost.
     pub hears_no_assurance: bool,
+    /// Whether nobody answers by themselves when it asks for `node release`.
+    pub is_unattended: bool,
 }
 
 /// One machine. Changes to it apply to the next process that starts.
@@ -97,7 +100,9 @@ pub struct Site {
     /// Its other disks.
     pub folders: Folders,
     /// Its memory, which outlasts a process and which a crash erases.
-    pub memory: MemoryWitness,
+    pub memory: Shelf,
+    /// What tells it from other machines. A clone has the same.
+    pub fingerprint: Hash,
     /// The machine that holds its mark in place of that memory.
     pub remote_witness: Option<RemoteWitness>,
     /// How many processes in a row a panic has ended.
@@ -118,15 +123,17 @@ type Wrap = Arc<dyn Fn(Node, Arc<dyn App>) -> Arc<dyn App> + Send + Sync>;
 type Tamper = Arc<dyn Fn(&mut Network, &mut Links) + Send + Sync>;
 pub(super) type Misinform = Arc<dyn Fn(Vec<u8>) -> Vec<u8> + Send + Sync>;
 
-impl Site {
+impl Cluster {
     /// An honest validator with a new key and a remote witness, which knows no peers.
-    pub fn new(machine: Machine, keys: Keys, folders: Folders) -> Self {
-        Self {
+    pub fn new_site(&self, machine: Machine, keys: Keys, folders: Folders) -> Site {
+        let owner = Owner { chain_id: self.genesis.chain_id(), identity: keys.identity.public() };
+        Site {
+            fingerprint: Hash::of(machine.address().to_string().as_bytes()),
             machine,
             keys,
             folders,
-            memory: MemoryWitness::default(),
-            remote_witness: Some(RemoteWitness::with_first_mark()),
+            memory: Shelf::own(self.memories.path(), owner),
+            remote_witness: Some(RemoteWitness::with_first_mark(Shelf::remote(self.memories.path(), owner))),
             failed_runs: 0,
             settings: Settings::default(),
             wrap: None,
@@ -135,7 +142,9 @@ impl Site {
             endpoint: Endpoint::default(),
         }
     }
+}
 
+impl Site {
     /// An image of its disks.
     pub fn backup(&self) -> Backup {
         Backup { folders: self.folders.copy(), image: self.machine.disk_image(), mark: self.witness().get() }

@@ -1,7 +1,7 @@
 //! Where a validator's mark is kept: in its machine's memory, or on another machine.
 
-use super::{Cluster, Site};
-use futures::{FutureExt, future::BoxFuture};
+use super::{Cluster, Shelf, Site, console::silence};
+use futures::future::BoxFuture;
 use std::{
     sync::{
         Arc,
@@ -10,25 +10,32 @@ use std::{
     time::Duration,
 };
 use stepwise_host::Host;
-use stepwise_signer::{Mark, MemoryWitness, Past, Witness, WitnessError};
+use stepwise_signer::{Mark, Past, WitnessError};
+use stepwise_witness::Line;
 
 /// The time to a remote witness, and the time back. A crash can fall on either side of a write.
 const DISTANCE: Duration = Duration::from_millis(1);
 
 /// A machine that holds one validator's mark. Its clones are the same machine.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct RemoteWitness {
     /// What it holds. A restart of that machine empties it.
-    pub memory: MemoryWitness,
-    /// The witness that the validator's home names as its last one, if that is another.
-    pub earlier: Option<MemoryWitness>,
+    pub memory: Shelf,
     is_down: Arc<AtomicBool>,
 }
 
 impl RemoteWitness {
+    pub(super) const URL: &str = "http://witness";
+
     /// The witness of a key that has just been made.
-    pub fn with_first_mark() -> Self {
-        Self { memory: MemoryWitness::with_first_mark(), ..Self::default() }
+    pub(super) fn with_first_mark(memory: Shelf) -> Self {
+        memory.set(Some(Mark::first()));
+        Self { memory, is_down: Arc::default() }
+    }
+
+    /// The way to it from a process on `host`.
+    pub(super) fn line(self, host: Host) -> Box<dyn Line> {
+        Box::new(Connection { host, remote: self })
     }
 
     /// Cuts it off or connects it again. A write under way may happen and get no answer.
@@ -39,21 +46,13 @@ impl RemoteWitness {
 
 impl Site {
     /// The memory that holds its mark, wherever that is.
-    pub fn witness(&self) -> &MemoryWitness {
+    pub fn witness(&self) -> &Shelf {
         self.remote_witness.as_ref().map_or(&self.memory, |remote| &remote.memory)
     }
 
     /// Whether that says anything of its votes.
     pub fn has_mark(&self) -> bool {
         self.witness().get().is_some_and(|mark| mark.past != Past::Unknown)
-    }
-
-    /// Its witness, as a process on `host` reaches it.
-    pub(super) fn reach_witness(&self, host: &Host) -> Arc<dyn Witness> {
-        match self.remote_witness.clone() {
-            Some(remote) => Arc::new(Connection { host: host.clone(), remote }),
-            None => Arc::new(self.memory.clone()),
-        }
     }
 }
 
@@ -72,11 +71,6 @@ impl Cluster {
     /// Empties a validator's witness, as a reboot of that machine does.
     pub fn lose_mark(&self, index: usize) {
         self.sites[index].witness().set(None);
-    }
-
-    /// Does what `node vouch` does, whether or not the validator is running.
-    pub async fn vouch(&self, index: usize) {
-        stepwise_signer::vouch(self.sites[index].witness()).await.expect("nothing runs between its calls");
     }
 
     /// Demands that these running validators, which lack marks, neither vote nor serve before a quorum of them has been
@@ -100,36 +94,23 @@ struct Connection {
 }
 
 impl Connection {
-    async fn call<T>(&self, call: BoxFuture<'_, Result<T, WitnessError>>) -> Result<T, WitnessError> {
-        self.travel().await?;
-        let answer = call.await;
-        self.travel().await?;
-        answer
-    }
-
     async fn travel(&self) -> Result<(), WitnessError> {
         self.host.sleep(DISTANCE).await;
-        match self.remote.is_down.load(Ordering::Relaxed) {
-            true => Err(WitnessError::Unreachable("it is down".to_owned())),
-            false => Ok(()),
-        }
+        if self.remote.is_down.load(Ordering::Relaxed) { Err(silence()) } else { Ok(()) }
     }
 }
 
-impl Witness for Connection {
-    fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>> {
-        self.call(self.remote.memory.read()).boxed()
+impl Line for Connection {
+    fn url(&self) -> &str {
+        RemoteWitness::URL
     }
 
-    fn swap<'a>(
-        &'a self,
-        expected: Option<&'a Mark>,
-        new: Option<&'a Mark>,
-    ) -> BoxFuture<'a, Result<(), WitnessError>> {
-        self.call(self.remote.memory.swap(expected, new)).boxed()
-    }
-
-    fn unreleased(&self) -> Option<String> {
-        self.remote.earlier.as_ref()?.get().map(|_| "release the earlier witness".to_owned())
+    fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
+        Box::pin(async move {
+            self.travel().await?;
+            let answer = self.remote.memory.answer(&body);
+            self.travel().await?;
+            answer
+        })
     }
 }

@@ -6,8 +6,9 @@ use crate::{
     cluster::Backup,
     run::{LeftHome, Run, TICK},
 };
+use rand::RngExt;
 use std::time::Duration;
-use stepwise_types::faults;
+use stepwise_types::{Hash, faults};
 
 impl Run {
     /// `site`, and any number of the other validators whose disks are frail.
@@ -117,6 +118,10 @@ impl Run {
         self.kill(site).await;
         let home = self.present_home(site);
         self.erase_memory(site);
+        // The other half are clones, which nothing tells from the machine that was left.
+        if self.world.one_in(2) {
+            self.cluster.sites[site].fingerprint = Hash(self.world.random().random());
+        }
         home
     }
 

@@ -7,6 +7,7 @@ mod scan;
 mod times;
 mod watch;
 mod watched;
+mod words;
 mod world;
 
 pub use founding::{GIANT, MARKED, MARKED_HOLD, account_id};
@@ -15,7 +16,7 @@ pub use world::World;
 
 use crate::{
     Character, Record, Scenario, Workload,
-    cluster::{Cluster, RemoteWitness, Site},
+    cluster::{Cluster, Site},
     faults::{self, Effects, liars},
 };
 use founding::Founding;
@@ -236,10 +237,11 @@ fn site(cluster: &Cluster, scenario: &Scenario, founding: &Founding, number: usi
         _ => (cluster.sim.machine(), founding.validators[number].clone()),
     };
     machine.set_work_time(scenario.work_time);
-    let mut site = Site::new(machine, keys, founding.folders.copy());
-    site.remote_witness = scenario.has_remote_witness(number).then(RemoteWitness::default);
+    let mut site = cluster.new_site(machine, keys, founding.folders.copy());
+    site.remote_witness.take_if(|_| !scenario.has_remote_witness(number));
     site.witness().set(Some(stepwise_signer::Mark::first()));
     site.settings.options.retention = scenario.retention;
+    site.settings.is_unattended = true;
     site.settings.jitter = 2 * scenario.longest_delay;
     if scenario.cast[number] == Character::Follower {
         site.settings.upstream = scenario.playing(&[Character::Steady, Character::Frail, Character::Liar]);

@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 use stepwise_node::Node;
 use stepwise_trust::{Ending, RecoveryFile};
 use stepwise_types::{Block, Hash, Height, faults};
+use stepwise_witness::Saying;
 
 /// They step in after this many block times without a block, and wait as many after a recovery.
 const STALL_BLOCKS: u32 = 12;
@@ -19,6 +20,8 @@ const DRAFTS_BEFORE_RESTORING: u32 = 4;
 #[derive(Default)]
 pub struct Operators {
     next_visit: Duration,
+    /// When they next read what the nodes ask of them.
+    next_look: Duration,
     /// The validators that they have vouched for in this stall.
     vouched: Vec<usize>,
     /// The kept blocks that validators have refused as invalid.
@@ -46,6 +49,10 @@ impl Run {
             world.recalled.lock().clear();
             return;
         }
+        if now >= self.operators.next_look {
+            self.operators.next_look = now + 2 * world.block_time();
+            self.release_where_asked().await;
+        }
         if now < self.operators.next_visit || !self.needs_person() {
             return;
         }
@@ -67,22 +74,37 @@ impl Run {
         let mut due = self.world.validators();
         due.retain(|site| {
             let watch = &self.watches[*site];
-            watch.is_impaired && watch.has_latest_home() && !self.operators.vouched.contains(site)
+            let is_due =
+                watch.is_impaired && watch.has_latest_home() && !self.operators.vouched.contains(site);
+            is_due && !self.is_typing(*site)
         });
         if due.is_empty() {
-            return false;
+            return self.world.validators().into_iter().any(|site| self.is_typing(site));
         }
         let site = self.world.pick(&due);
-        tracing::info!(site, "VOUCHED");
         self.world.count("homes vouched for");
-        self.watches[site].left_homes.iter_mut().for_each(|home| home.memory = None);
-        self.cluster.vouch(site).await;
-        self.operators.vouched.push(site);
+        // They repeat a command that a fault may have hindered.
+        if self.give_word(site, Saying::Latest).await && self.is_calm() {
+            self.operators.vouched.push(site);
+        }
         true
     }
 
-    /// A word that was given is lost with the memory that held it.
+    /// Answers each validator that a recovery has named, and that asks where its mark is.
+    async fn release_where_asked(&mut self) {
+        for site in self.world.validators() {
+            let reason = self.watches[site].health.as_ref().and_then(|it| it.unavailable.as_ref());
+            let asks =
+                reason.is_some_and(|it| it.to_string().contains("`stepwise node release` on the home"));
+            if asks && !self.is_typing(site) {
+                self.give_word(site, Saying::Released).await;
+            }
+        }
+    }
+
+    /// A word is lost with the memory that held it, and a command ends with its machine or its home.
     pub fn forget_word(&mut self, site: usize) {
+        self.watches[site].command.take().into_iter().for_each(|command| command.abort());
         self.operators.vouched.retain(|vouched| *vouched != site);
     }
 

@@ -3,16 +3,19 @@
 use super::{Run, World};
 use crate::{
     Character, Stop,
-    cluster::{Backup, Site},
+    cluster::{Backup, Folders, Site},
     faults::Effect,
 };
 use std::{sync::Arc, time::Duration};
-use stepwise_host::sim::{Choice, SignedVote};
+use stepwise_host::{
+    Task,
+    sim::{Choice, SignedVote},
+};
 use stepwise_node::{Halt, Health, Node, Unavailable};
 use stepwise_signer::{Mark, Past, Place};
 use stepwise_state::Disk;
 use stepwise_timekeeper::{FaultKind, Standing};
-use stepwise_types::Height;
+use stepwise_types::{Hash, Height};
 
 /// A node with more panics in a row would discard a sound vote record, and so be one more than f.
 const MOST_UNDAMAGED_PANICS: u32 = 3;
@@ -37,8 +40,16 @@ pub struct Image {
 pub struct LeftHome {
     image: Image,
     pub memory: Option<Mark>,
+    pub fingerprint: Hash,
     home_votes: Option<usize>,
     was_impaired: bool,
+}
+
+impl LeftHome {
+    /// Its own disks, and no copy.
+    pub fn folders(&self) -> Folders {
+        self.image.backup.folders.clone()
+    }
 }
 
 pub struct Watch {
@@ -49,6 +60,8 @@ pub struct Watch {
     /// The images of its disks, from the oldest.
     images: Vec<Image>,
     pub left_homes: Vec<LeftHome>,
+    /// The last command that an operator started on it.
+    pub(super) command: Option<Task<()>>,
     /// Whether it has lost its mark or data, and has not voted since.
     pub is_impaired: bool,
     /// The chain's height at this process's first vote since it started or was impaired.
@@ -150,6 +163,7 @@ impl Run {
         self.cluster.sites[number].restore(backup);
         self.watches[number].height = 0;
         self.watches[number].lose_votes();
+        self.forget_word(number);
     }
 
     /// Restores the latest image of its disks, or any.
@@ -167,6 +181,7 @@ impl Run {
         LeftHome {
             image: self.image(number),
             memory,
+            fingerprint: self.cluster.sites[number].fingerprint,
             home_votes,
             was_impaired: self.watches[number].is_impaired,
         }
@@ -175,11 +190,11 @@ impl Run {
     pub fn return_to(&mut self, number: usize, home: LeftHome) {
         self.restore(number, &home.image.backup);
         self.cluster.sites[number].memory.set(home.memory);
+        self.cluster.sites[number].fingerprint = home.fingerprint;
         let (site, watch) = (&self.cluster.sites[number], &mut self.watches[number]);
         watch.home_votes = home.home_votes;
         // A mark in that machine's memory may have been superseded, even if the key has not voted since.
         watch.is_impaired = home.was_impaired || !watch.has_latest_home() || site.remote_witness.is_none();
-        self.forget_word(number);
     }
 
     /// Records what has changed in a node's condition.
@@ -235,6 +250,7 @@ impl Watch {
             health: None,
             images: vec![Image { backup: Arc::new(site.backup()), height: 0 }],
             left_homes: Vec::new(),
+            command: None,
             is_impaired: false,
             voting_from: None,
             refill_by: REFILL_TIME,
@@ -305,7 +321,7 @@ impl Watch {
 
     /// A process that has voted refills a witness that has come back empty. Any other has lost its mark then.
     fn check_mark(&mut self, site: &Site) {
-        if self.voting_from.is_none() && !site.has_mark() {
+        if !self.is_impaired && self.voting_from.is_none() && !site.has_mark() {
             self.impair();
         }
     }

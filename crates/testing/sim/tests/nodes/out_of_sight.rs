@@ -1,7 +1,7 @@
 //! Validators that are out of sight, and hold a mark or a seal that the running ones lack.
 
 use crate::recoveries::{ALL, apply};
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, Site, keys_of, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, LastWitness, keys_of, simulate};
 use stepwise_types::Height;
 
 /// The lowest height that any of these nodes serves in the next 20 block times.
@@ -27,15 +27,14 @@ fn known_issue_a_quorums_false_word_that_the_old_witnesses_are_gone_forks_nothin
 }
 
 /// Recovers the chain on new machines, and then starts the old ones.
-fn recover_elsewhere(names_earlier_witness: bool) {
+fn recover_elsewhere(releases_old_homes: bool) {
     simulate(1, async |cluster| {
         let moved = [4, 5, 6, 7];
         for (old, new) in moved.into_iter().enumerate() {
             cluster.kill(old).await;
-            let mut site = Site::new(cluster.sim.machine(), keys_of(old), Folders::default());
+            let mut site = cluster.new_site(cluster.sim.machine(), keys_of(old), Folders::default());
             site.restore(&cluster.back_up(old));
-            site.remote_witness.as_mut().unwrap().earlier =
-                names_earlier_witness.then(|| cluster.sites[old].witness().clone());
+            site.settings.is_unattended = true;
             cluster.sites.push(site);
             cluster.lose_mark(new);
         }
@@ -43,11 +42,19 @@ fn recover_elsewhere(names_earlier_witness: bool) {
         moved.iter().for_each(|&index| cluster.sites[index].settings.peers = peers.clone());
         cluster.start_all(&moved).await;
         apply(cluster, &cluster.draft(&moved).await, &moved).await;
-        if names_earlier_witness {
+        if releases_old_homes {
             let votes = cluster.sim.votes().len();
             assert_eq!(lowest_served(cluster, &moved).await, None);
             assert_eq!(cluster.sim.votes().len(), votes, "a validator voted beside its earlier mark");
-            ALL.iter().for_each(|&old| cluster.lose_mark(old));
+        }
+        for (old, new) in moved.into_iter().enumerate() {
+            let [old, new] = [old, new].map(|index| cluster.console(&cluster.sites[index]));
+            if releases_old_homes {
+                let receipt = old.release(LastWitness::Unknown).await.unwrap().unwrap();
+                new.release(LastWitness::Receipt(&receipt)).await.unwrap();
+            } else {
+                new.release(LastWitness::Gone).await.unwrap();
+            }
         }
         cluster.all_vote(&moved).await;
         cluster.traffic(3, &moved).await;
