@@ -37,6 +37,8 @@ pub struct Record {
     pub is_abandoned: bool,
     /// The recoveries that operators signed.
     pub drafts: Vec<Draft>,
+    /// Each honest validator that called its vote record intact, with a vote to finalize that the record lacked.
+    pub denied_votes: Vec<SignedVote>,
     /// Why a finalized block could not be added to `chain`.
     pub invalid: Vec<String>,
     /// Each header that a machine was handed as final, or held as its own.
@@ -162,7 +164,7 @@ pub struct Draft {
 impl Record {
     pub(crate) fn new(scenario: Scenario, first: State, books: Books) -> Self {
         Self {
-            logs: vec![Log::default(); scenario.cast.len()],
+            logs: vec![Log::downloading_for(scenario.longest_download()); scenario.cast.len()],
             scenario,
             first,
             books,
@@ -172,6 +174,7 @@ impl Record {
             abandoned: Vec::new(),
             is_abandoned: false,
             drafts: Vec::new(),
+            denied_votes: Vec::new(),
             invalid: Vec::new(),
             held: Vec::new(),
             calls: BTreeMap::new(),
@@ -197,7 +200,7 @@ impl Record {
         self.abandoned.push(Self { abandoned: Vec::new(), is_abandoned: true, ..self.clone() });
         *self.counts.entry("final blocks given up").or_default() += self.chain.len() as u64 - height;
         self.chain.truncate(height as usize);
-        self.logs.fill(Log::default());
+        self.logs.fill(Log::downloading_for(self.scenario.longest_download()));
         self.held.retain(|(_, header)| header.height <= height);
         self.answers.retain(|answer| answer.height <= height);
         while self.before_migration.as_ref().is_some_and(|before| before.height() >= height) {

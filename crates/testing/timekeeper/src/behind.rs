@@ -35,7 +35,8 @@ pub fn lags(chain: &Chain, log: &Log, absences: &[Absence]) -> Option<Breach> {
     let mut watched = log.stretches.iter().skip_while(|it| !it.standing.serves);
     watched.find_map(|&Stretch { standing, until, .. }| {
         let height = standing.height + 1;
-        let time = until.saturating_sub(chain.final_at(height)?);
+        let supplied = log.unsupplied.get(&height).copied().unwrap_or_default();
+        let time = until.saturating_sub(chain.final_at(height)?.max(supplied));
         (time > stale_after(chain.block_time(height)) && !absences.iter().any(|it| it.covers(until)))
             .then_some(Breach::FellBehind { height, time })
     })

@@ -5,7 +5,7 @@
 //! 2. A wait for staging counts against the budget as well, except between a fault of that node and its catching up.
 //! 3. A node has caught up within its absence plus [`RETURN_BLOCKS`] blocks, and the download if it lost its data.
 //! 4. While it stages a block that is final already, it neither votes nor answers.
-//! 5. Without a fault, it does not fall behind.
+//! 5. Without a fault, it does not fall behind, unless faults keep away all who hold its next block.
 //!
 //! The caller says which faults there were. Nothing that a node says about itself excuses it here.
 

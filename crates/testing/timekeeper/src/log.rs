@@ -58,6 +58,9 @@ pub struct Log {
     pub faults: Vec<Fault>,
     /// Its time on each block that it ran.
     pub blocks: Vec<Spent>,
+    /// For each block that faults on all its holders kept from this node, when that ended.
+    pub unsupplied: BTreeMap<Height, Duration>,
+    pub(crate) longest_download: Option<Duration>,
     pub(crate) stretches: Vec<Stretch>,
 }
 
@@ -118,6 +121,11 @@ pub struct Stretch {
 }
 
 impl Log {
+    /// An empty log of a node that can fetch the whole state in this time. By default there is no bound.
+    pub fn downloading_for(longest: Duration) -> Self {
+        Self { longest_download: Some(longest), ..Self::default() }
+    }
+
     /// Adds a look that was taken at some moment of `span`, such as from a question to its answer.
     pub fn see(&mut self, span: Range<Duration>, standing: Standing) {
         let place = self.stretches.partition_point(|it| it.from <= span.end);

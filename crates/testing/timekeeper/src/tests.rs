@@ -99,6 +99,26 @@ fn the_same_run_without_the_fault_breaks_two_rules() {
 }
 
 #[test]
+fn a_node_is_not_behind_while_every_holder_of_its_next_block_is_away() {
+    let mut log = Story::default().with((11, 140, 1, 0)).log();
+    log.unsupplied.insert(11, seconds(110));
+    assert_eq!(judge(&chain(50), &log).breaches, []);
+    log.unsupplied.insert(11, seconds(100));
+    assert_eq!(judge(&chain(50), &log).breaches, [Breach::FellBehind { height: 11, time: seconds(39) }]);
+}
+
+#[test]
+fn a_download_earns_no_more_than_its_bound() {
+    let story =
+        Story { faults: vec![(DataLoss, 62..63)], is_empty: 63..200, refuses: 62..200, ..Story::default() };
+    let is_late = |longest| {
+        let log = Log { longest_download: Some(seconds(longest)), ..story.log() };
+        judge(&chain(50), &log).breaches.iter().any(|it| matches!(it, Breach::Late { .. }))
+    };
+    assert!(is_late(30) && !is_late(140));
+}
+
+#[test]
 fn a_node_has_its_absence_and_ten_blocks_to_serve_and_vote() {
     assert_eq!(Story::restart(183).breaches(), []);
     assert_eq!(Story::restart(184).breaches(), [late(91, 90)]);

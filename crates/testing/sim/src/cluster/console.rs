@@ -3,7 +3,10 @@
 use super::{BLOCK_TIME, Cluster, Endpoint, RemoteWitness, Shelf, Site, shelf};
 use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 use stepwise_host::{
     Host,
     sim::{Machine, Sim},
@@ -13,12 +16,18 @@ use stepwise_signer::{Mark, Refusal, WitnessError};
 use stepwise_state::MemDisk;
 use stepwise_types::{Hash, SecretKey};
 use stepwise_witness::{
-    Custody, Line, Parts,
+    Custody, Desk, Line, Parts,
     commands::{self, LastWitness, Premises},
 };
 
 /// How long a command waits for a paused node.
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Where one process of a validator takes words.
+pub(super) struct Reception {
+    pub desk: Desk,
+    pub was_visited: AtomicBool,
+}
 
 /// A validator's home on its machine, as they are now.
 #[derive(Clone)]
@@ -163,8 +172,9 @@ impl Line for Console {
 
     fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
         Box::pin(async {
-            let desk = self.endpoint.desk().ok_or_else(silence)?;
-            self.ask(move |_| shelf::ask(&desk, &body)).await.ok_or_else(silence)?
+            let reception = self.endpoint.reception().ok_or_else(silence)?;
+            reception.was_visited.store(true, Relaxed);
+            self.ask(move |_| shelf::ask(&reception.desk, &body)).await.ok_or_else(silence)?
         })
     }
 }

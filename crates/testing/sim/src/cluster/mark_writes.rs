@@ -1,10 +1,10 @@
 //! Logs what validators send to their witnesses.
 
-use super::Cluster;
+use super::{Cluster, console::Reception};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use std::sync::Arc;
-use stepwise_signer::{Mark, Witness, WitnessError};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use stepwise_signer::{Mark, Past, Witness, WitnessError};
 use stepwise_types::PublicKey;
 
 /// A mark that a validator has sent to its witness.
@@ -14,7 +14,9 @@ pub struct MarkWrite {
     pub owner: PublicKey,
     /// The mark.
     pub mark: Mark,
-    /// Whether the one that it replaces bore an operator's word.
+    /// What the one that it replaces said of the key's votes, and its join number.
+    pub replaced: (Past, u32),
+    /// Whether that one bore a word, and an operator had in fact spoken to this process.
     pub follows_word: bool,
     /// Whether a seeded run saw the validator vote while this was its latest write.
     pub has_voted: bool,
@@ -22,14 +24,20 @@ pub struct MarkWrite {
 
 impl Cluster {
     /// The same witness, with every write noted in `mark_writes`.
-    pub(super) fn logged(&self, owner: PublicKey, witness: Arc<dyn Witness>) -> Arc<dyn Witness> {
-        Arc::new(Logged { owner, witness, writes: self.mark_writes.clone() })
+    pub(super) fn logged(
+        &self,
+        owner: PublicKey,
+        witness: Arc<dyn Witness>,
+        reception: Arc<Reception>,
+    ) -> Arc<dyn Witness> {
+        Arc::new(Logged { owner, witness, reception, writes: self.mark_writes.clone() })
     }
 }
 
 struct Logged {
     owner: PublicKey,
     witness: Arc<dyn Witness>,
+    reception: Arc<Reception>,
     writes: Arc<Mutex<Vec<MarkWrite>>>,
 }
 
@@ -43,10 +51,12 @@ impl Witness for Logged {
         expected: Option<&'a Mark>,
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
-        let follows_word = expected.is_some_and(|mark| mark.is_vouched);
+        let follows_word =
+            expected.is_some_and(|mark| mark.is_vouched) && self.reception.was_visited.load(Relaxed);
         self.writes.lock().extend(new.cloned().map(|mark| MarkWrite {
             owner: self.owner,
             mark,
+            replaced: expected.map_or((Past::Unknown, 0), |it| (it.past, it.number)),
             follows_word,
             has_voted: false,
         }));

@@ -1,6 +1,6 @@
 //! Starts a node on a machine, as `stepwise node` would.
 
-use super::{Cluster, Settings, Site};
+use super::{Cluster, Settings, Site, console::Reception};
 use parking_lot::Mutex;
 use std::sync::{
     Arc,
@@ -17,8 +17,7 @@ use tracing::Instrument;
 #[derive(Clone, Default)]
 pub struct Endpoint {
     process: Arc<Mutex<Option<Process>>>,
-    /// Where a validator takes words.
-    desk: Arc<Mutex<Option<Arc<Desk>>>>,
+    reception: Arc<Mutex<Option<Arc<Reception>>>>,
 }
 
 #[derive(Clone)]
@@ -51,12 +50,12 @@ impl Endpoint {
         task.await
     }
 
-    pub(super) fn desk(&self) -> Option<Arc<Desk>> {
-        self.desk.lock().clone()
+    pub(super) fn reception(&self) -> Option<Arc<Reception>> {
+        self.reception.lock().clone()
     }
 
     pub(crate) fn close(&self) {
-        self.desk.lock().take();
+        self.reception.lock().take();
         self.process.lock().take();
     }
 }
@@ -142,7 +141,8 @@ impl Cluster {
             Arc::new(self.console(site).custody_on(host).expect("the settings are sound").of_node());
         let desk =
             Desk::new(&site.memory.folder, site.memory.memory.clone(), Some(custody.clone()), |_, _| false);
-        *site.endpoint.desk.lock() = Some(Arc::new(desk));
-        (network.with_witness(self.logged(site.identity(), custody)), links)
+        let reception = Arc::new(Reception { desk, was_visited: false.into() });
+        *site.endpoint.reception.lock() = Some(reception.clone());
+        (network.with_witness(self.logged(site.identity(), custody, reception)), links)
     }
 }

@@ -133,6 +133,7 @@ impl Run {
         let in_service = self.world.in_service();
         for number in 0..self.watches.len() {
             self.follow_hits(number);
+            self.note_supply(number);
             self.observe(number);
             let has_ended = self.reap(number).await;
             let should_run = in_service.contains(&number) && self.may_run(number);

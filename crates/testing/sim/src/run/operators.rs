@@ -4,8 +4,10 @@
 use super::Run;
 use crate::{Draft, cluster::Backup};
 use std::{sync::Arc, time::Duration};
+use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::Node;
-use stepwise_trust::{Ending, RecoveryFile};
+use stepwise_state::Disk;
+use stepwise_trust::{Ending, RecoveryFile, Testimony};
 use stepwise_types::{Block, Hash, Height, faults};
 use stepwise_witness::Saying;
 
@@ -16,6 +18,9 @@ const STALL_BLOCKS: u32 = 12;
 /// an earlier roster. Later they restore a snapshot into the homes that are behind.
 const DRAFTS_BEFORE_RECALLING: u32 = 2;
 const DRAFTS_BEFORE_RESTORING: u32 = 4;
+
+/// The terms that a home knows, which `snapshot restore` keeps.
+const HANDOVERS: &str = "handovers";
 
 #[derive(Default)]
 pub struct Operators {
@@ -115,7 +120,10 @@ impl Run {
         for &site in &validators {
             let report = world.endpoints[site].request(async |node: Node| node.testify().await);
             match world.host.timeout(world.block_time(), report).await.flatten() {
-                Some(Ok(testimony)) => testimonies.push(testimony),
+                Some(Ok(testimony)) => {
+                    self.weigh(site, &testimony);
+                    testimonies.push(testimony);
+                }
                 // They wait for a silent validator, until they have tried all else.
                 _ if self.operators.failed_drafts > DRAFTS_BEFORE_RESTORING => {}
                 silence => return Err(format!("node {site} does not testify: {silence:?}")),
@@ -149,6 +157,19 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    /// Compares a testimony with the votes that its validator has really sent.
+    fn weigh(&self, site: usize, testimony: &Testimony) {
+        if testimony.is_intact && self.watches[site].character.is_honest_validator() {
+            let is_denied = |vote: &SignedVote| {
+                matches!(vote.choice, Choice::Finalize(_))
+                    && vote.term == testimony.term
+                    && vote.view > testimony.held_view.max(testimony.final_view)
+            };
+            let votes = self.cluster.sim.votes_of(&self.world.identity(site));
+            self.world.record.lock().denied_votes.extend(votes.into_iter().find(is_denied));
+        }
     }
 
     async fn note_recovery(&mut self, file: &RecoveryFile) {
@@ -215,7 +236,11 @@ impl Run {
                 self.kill(site).await;
                 self.watches[site].had_damage |= best.is_some_and(|source| self.watches[source].had_damage);
                 let own = &mut self.cluster.sites[site].folders;
+                let known = own.history.read(HANDOVERS).unwrap_or_default();
                 (own.state, own.history) = (folders.state.copy(), folders.history.copy());
+                if known.len() > folders.history.read(HANDOVERS).unwrap_or_default().len() {
+                    own.history.replace(HANDOVERS, &known).expect("the disk is new");
+                }
             }
         }
         STALL_BLOCKS

@@ -1,6 +1,6 @@
 //! Keeps each machine's log for the timekeeper: the faults that it suffers, how it stands, and its time on blocks.
 
-use super::{Run, TICK};
+use super::{Run, TICK, watch::Watch};
 use stepwise_consensus::Wait;
 use stepwise_host::sim::Choice;
 use stepwise_node::Unavailable;
@@ -11,6 +11,17 @@ impl Run {
     pub(crate) fn note_fault(&self, number: usize, kind: FaultKind) {
         let now = self.world.now();
         self.world.record.lock().logs[number].suffer(kind, now..now + TICK);
+    }
+
+    /// Notes that faults keep away every honest validator that has held a node's next block.
+    pub(super) fn note_supply(&self, number: usize) {
+        let next = self.watches[number].height + 1;
+        let has_held = |it: &&Watch| it.character.is_honest_validator() && it.height.max(it.sealed) >= next;
+        let supplies = |it: &Watch| it.height >= next && it.health.is_some() && !self.is_excused(it.number);
+        let mut holders = self.watches.iter().filter(has_held).peekable();
+        if holders.peek().is_some() && !holders.any(supplies) {
+            self.world.record.lock().logs[number].unsupplied.insert(next, self.world.now() + TICK);
+        }
     }
 
     /// Notes how a node stands. It counts as voting if it `has_voted` since the last look, whatever it says.

@@ -117,6 +117,13 @@ impl Scenario {
         (0..self.cast.len()).filter(|&site| parts.contains(&self.cast[site])).collect()
     }
 
+    /// What fetching the state may take. Links have no limit on their rate, so only round trips and work count.
+    pub(crate) fn longest_download(&self) -> Duration {
+        // Far more than a lease and the few chunks of any state here need.
+        const ROUND_TRIPS: u32 = 32;
+        2 * (self.longest_delay + self.work_time) * ROUND_TRIPS
+    }
+
     pub(crate) fn has_remote_witness(&self, site: usize) -> bool {
         match self.witnesses {
             _ if matches!(self.cast[site], Character::Twin | Character::Follower) => false,

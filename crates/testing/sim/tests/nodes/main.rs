@@ -5,6 +5,7 @@ mod block_times;
 mod branches;
 mod churn;
 mod clocks;
+mod commands;
 mod disasters;
 mod faults;
 mod fold;

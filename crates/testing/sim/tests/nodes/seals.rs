@@ -168,6 +168,44 @@ fn restored_validators_cast_no_vote_before_they_have_the_blocks_that_a_late_answ
     });
 }
 
+/// Here the late answer has the certificates that the others' marks need, so that only the blocks are missing.
+#[test]
+fn restored_validators_that_a_late_answer_informs_fetch_its_blocks_before_they_vote() {
+    simulate(10, async |cluster| {
+        let (restored, old) = (&ALL[..3], cluster.back_up(3));
+        let restore_three = |cluster: &mut Cluster, index: usize, backup: &Backup| {
+            if index < 3 {
+                cluster.sites[index].restore(backup);
+            }
+        };
+        let lost = lose(cluster, 12, &[], restore_three).await.header.height;
+        let latest = cluster.back_up(3);
+        let votes =
+            |cluster: &Cluster, index: usize| cluster.sim.count_votes(&cluster.sites[index].identity());
+        let before = Vec::from_iter(restored.iter().map(|&index| votes(cluster, index)));
+        cluster.sites[3].restore(&old);
+        cluster.start_all(ALL).await;
+        cluster.pass(10 * BLOCK_TIME).await;
+        cluster.crash(3).await;
+        cluster.sites[3].restore(&latest);
+        restored.iter().for_each(|&index| cluster.sites[index].machine.set_work_time(BLOCK_TIME / 4));
+        cluster.start(3).await;
+        let has_caught_up = |&index: &usize| {
+            let is_level = cluster.held(index) >= lost;
+            assert!(
+                is_level || votes(cluster, index) == before[index],
+                "{index} voted before it had caught up"
+            );
+            is_level
+        };
+        cluster
+            .until("they had caught up", || restored.iter().filter(|it| has_caught_up(it)).count() == 3)
+            .await;
+        restored.iter().for_each(|&index| cluster.sites[index].machine.set_work_time(Default::default()));
+        cluster.all_vote(ALL).await;
+    });
+}
+
 async fn take_no_word(cluster: &mut Cluster, nodes: &[usize]) {
     for &index in nodes {
         cluster.vouch(index).await;

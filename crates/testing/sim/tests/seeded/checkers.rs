@@ -200,6 +200,18 @@ fn a_join_that_no_quorum_has_stored() {
 }
 
 #[test]
+fn a_mark_that_follows_the_disk_without_a_word() {
+    for was_lost in [true, false] {
+        catches("joins", |record| {
+            let write = record.mark_writes.last_mut().unwrap();
+            let Past::In(place) = write.mark.past else { unreachable!() };
+            write.replaced.0 =
+                if was_lost { Past::Unknown } else { Past::In(Place { voted: place.voted + 1, ..place }) };
+        });
+    }
+}
+
+#[test]
 fn a_vote_or_an_answer_before_catching_up() {
     catches("catching up", |record| record.early_votes.push((1, 9)));
     catches("catching up", |record| record.answers[0].least = record.answers[0].height + 1);
