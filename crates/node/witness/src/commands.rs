@@ -12,6 +12,9 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const POLL: Duration = Duration::from_millis(50);
 const START: Duration = Duration::from_secs(2);
 
+/// A node that is shown the seal of a block that it voted for holds a word back until it has applied that.
+const SETTLING_BLOCKS: u32 = 4;
+
 const STOPPED: &str = "only a running node takes your word. Start it, and run this again";
 
 /// Why the witness that last held a moved home's mark holds it no longer.
@@ -107,7 +110,9 @@ async fn is_running_soon(home: &impl Premises) -> Result<bool> {
 /// A running node checks its vote record itself. A word that it refuses or does not read is taken back, and
 /// no later run can use one that is left.
 async fn tell_node(home: &impl Premises, custody: &Custody) -> Result<()> {
-    let deadline = home.elapsed() + PATIENCE + stale_after(home.block_time().await?);
+    let block_time = home.block_time().await?;
+    let deadline = home.elapsed() + PATIENCE + stale_after(block_time);
+    let settled = home.elapsed() + SETTLING_BLOCKS * block_time;
     tell(home, custody, Saying::Latest).await?;
     while let Err(error) = stepwise_signer::vouch(custody).await {
         if error != WitnessError::Conflict || home.elapsed() > deadline {
@@ -119,6 +124,7 @@ async fn tell_node(home: &impl Premises, custody: &Custody) -> Result<()> {
         let mark = custody.read().await?.context("the witness has come back empty: vouch again")?;
         let refusal = home.vouch_refusal().await;
         let error = match refusal {
+            Ok(Some(_)) if mark.is_vouched && home.elapsed() < settled => continue,
             Ok(Some(refusal)) => anyhow!("your word does not count: {refusal}"),
             _ if !mark.is_vouched && mark.past == Past::Unknown => refuse(
                 "the node has restarted, or has refused because this home never voted or lacks a known vote",
