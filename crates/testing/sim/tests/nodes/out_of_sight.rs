@@ -1,7 +1,10 @@
 //! Validators that are out of sight, and hold a mark or a seal that the running ones lack.
 
 use crate::recoveries::{ALL, apply};
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, LastWitness, keys_of, simulate};
+use std::sync::Arc;
+use stepwise_consensus::hooks::rewrite_sent;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, LastWitness, keys_of, simulate, simulate_with};
+use stepwise_timekeeper::RETURN_BLOCKS;
 use stepwise_types::Height;
 
 /// The lowest height that any of these nodes serves in the next 20 block times.
@@ -87,5 +90,24 @@ fn restarted_validators_serve_nothing_older_than_an_absent_ones_last_seal() {
         cluster.start_all(restarted).await;
         let lowest = lowest_served(cluster, restarted).await.expect("a quorum with marks resumes");
         assert!(lowest >= height, "{lowest} was served after {height}");
+    });
+}
+
+/// The cause of K151's late return. With two faults among five, no quorum says how far the chain is.
+#[test]
+fn a_validator_at_the_tip_serves_soon_after_a_quorum_can_confirm_it_and_no_sooner() {
+    simulate_with(5, 4, async |cluster| {
+        cluster.kill(0).await;
+        cluster.sites[0].tamper =
+            Some(Arc::new(|_, links| rewrite_sent(&mut links.sync, |_| Default::default())));
+        cluster.start(0).await;
+        cluster.sites[4].machine.set_paused(true);
+        cluster.kill(3).await;
+        cluster.start(3).await;
+        assert_eq!(lowest_served(cluster, &[3]).await, None);
+        cluster.sites[4].machine.set_paused(false);
+        let resumed = cluster.host().elapsed();
+        cluster.reach(0, &[3]).await;
+        assert!(cluster.host().elapsed() - resumed < RETURN_BLOCKS * BLOCK_TIME);
     });
 }
