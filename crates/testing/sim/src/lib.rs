@@ -23,4 +23,4 @@ pub use faults::Fault;
 pub use record::{Answer, Counts, Draft, Final, Record, Said, Stop};
 pub use scenario::{Character, Costs, Scenario, Witnesses};
 pub use seeds::{Summary, run_seeds, simulate};
-pub use workloads::{Migration, Workload};
+pub use workloads::{Course, Migration, Workload};

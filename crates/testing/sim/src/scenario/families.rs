@@ -77,7 +77,7 @@ impl Scenario {
             (random.random_range(12..30), random.random_range(60..120));
         scenario.longest_storm = 400 * scenario.params.block_time();
         scenario.workloads = vec![
-            Workload::Returns { count: pick(random, &[1, 1, 2]), ceiling },
+            Workload::Returns { count: pick(random, &[1, 1, 2]), ceiling, first: None },
             Workload::Roster { changes: pick(random, &[0, 1]) },
             Workload::Payments { clients: 5 },
             Workload::OddAmounts,
@@ -120,7 +120,7 @@ impl Scenario {
         let (random, mut scenario) = (&mut generator(seed, 47), Self::way_back(seed));
         let ceiling = Ceiling { steps: None, items: Some(random.random_range(15..40)) };
         scenario.workloads = vec![
-            Workload::Returns { count: 1, ceiling },
+            Workload::Returns { count: 1, ceiling, first: None },
             Workload::Schedules(ceiling),
             Workload::BlockTimes { changes: 2 },
             Workload::Roster { changes: 1 },

@@ -13,6 +13,7 @@ mod schedules;
 mod seals;
 mod upgrade;
 
+pub use returns::Course;
 pub use upgrade::Migration;
 
 use crate::run::World;
@@ -38,6 +39,8 @@ pub enum Workload {
         count: usize,
         /// Their limit on every sweep.
         ceiling: Ceiling,
+        /// How they come to the first return.
+        first: Option<Course>,
     },
     /// A client that writes the amounts on which the lossy module's inverse misbehaves.
     OddAmounts,
@@ -114,7 +117,7 @@ impl Workload {
             Self::Seals => seals::run(&world).await,
             Self::Upgrade(migration) => upgrade::run(&world, migration).await,
             Self::Roster { changes } => roster::run(&world, changes).await,
-            Self::Returns { count, ceiling } => returns::run(&world, count, ceiling).await,
+            Self::Returns { count, ceiling, first } => returns::run(&world, count, ceiling, first).await,
             Self::Schedules(ceiling) => schedules::upgrade(&world, ceiling).await,
             Self::ExpiringHolds => schedules::place_holds(&world).await,
             Self::Merges => merges::run(&world).await,

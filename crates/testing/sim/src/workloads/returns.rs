@@ -20,7 +20,20 @@ use stepwise_types::{
 
 const MODULES: [&[u8]; 7] = [V1, V2.sound, V2.faulty[0], V2.repair, LOSSY, ONE_WAY, V2_1];
 
-pub async fn run(world: &World, count: usize, ceiling: Ceiling) {
+/// A way to the first return that is not left to the seed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Course {
+    /// The migration is paused, so that the return comes before F.
+    Paused,
+    /// It has parked items.
+    Parked,
+    /// It has finished, and its inverse has been repaired.
+    Repaired,
+    /// The operators confirm the upgrade while the return is pending.
+    Confirmed,
+}
+
+pub async fn run(world: &World, count: usize, ceiling: Ceiling, first: Option<Course>) {
     let propose = async |code: &[u8], mode| {
         let layout = if mode == Mode::Return { 1 } else { 2 };
         let terms = |height| Upgrade::new(Hash::of(code), height, layout);
@@ -33,23 +46,37 @@ pub async fn run(world: &World, count: usize, ceiling: Ceiling) {
         let runs = |code: &[u8]| Hash::of(code) == system.code_hash;
         let (wants_return, confirm) =
             (returns_so_far(world) < count, system.provisional().map(|way| Action::Confirm(way.enacted_at)));
+        let course = first.filter(|_| returns_so_far(world) == 0);
+        let takes = |turn, odds| course.map_or_else(|| world.one_in(odds), |course| course == turn);
         if are_over(&state) {
             return count_events(world);
         } else if let Some(pending) = &system.pending {
-            if let Some(confirm) = confirm.filter(|_| pending.upgrade.mode == Mode::Return && world.one_in(2))
+            if let Some(confirm) =
+                confirm.filter(|_| pending.upgrade.mode == Mode::Return && takes(Course::Confirmed, 2))
             {
                 decide(world, |_| confirm).await;
                 world.count("confirmations against a return");
             }
             let code = MODULES.into_iter().find(|code| Hash::of(code) == pending.upgrade.code_hash);
             see_through(world, code.expect("these operators have proposed it")).await;
-        } else if phase == Phase::Paused && world.one_in(2) {
+        } else if phase == Phase::Paused && course.is_none() && world.one_in(2) {
             decide(world, |_| Action::Resume).await;
-        } else if phase == Phase::Migrating && world.one_in(12) {
+        } else if phase == Phase::Migrating && takes(Course::Paused, 12) {
             decide(world, |_| Action::Pause).await;
             world.count("pauses");
         } else if system.layout == 1 && !phase.is_open() {
-            propose(world.pick(&[V2.sound, V2.faulty[0], LOSSY, LOSSY]), Mode::Provisional).await;
+            let code = match course {
+                Some(Course::Parked) => V2.faulty[0],
+                Some(_) => V2.sound,
+                None => world.pick(&[V2.sound, V2.faulty[0], LOSSY, LOSSY]),
+            };
+            propose(code, Mode::Provisional).await;
+        } else if let Some(course) = course {
+            match course {
+                _ if phase == Phase::Migrating => world.wait(|later| later.height() != state.height()).await,
+                Course::Repaired if !runs(V2.repair) => _ = propose(V2.repair, Mode::Provisional).await,
+                _ => _ = propose(V1, Mode::Return).await,
+            }
         } else if let Some(confirm) = confirm {
             match world.below(10) {
                 0 | 1 if !runs(V2.repair) => _ = propose(V2.repair, Mode::forward(world.one_in(2))).await,
