@@ -2,7 +2,10 @@
 //! needed, so any other stall fails the run.
 
 use super::Run;
-use crate::{Draft, cluster::Backup};
+use crate::{
+    Draft,
+    cluster::{Backup, MarkWrite},
+};
 use std::{sync::Arc, time::Duration};
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::Node;
@@ -161,13 +164,17 @@ impl Run {
 
     /// Compares a testimony with the votes that its validator has really sent.
     fn weigh(&self, site: usize, testimony: &Testimony) {
-        if testimony.is_intact && self.watches[site].character.is_honest_validator() {
+        let identity = self.world.identity(site);
+        // A home that was left behind cannot know that a join has voided its mark. The others' testimonies show that.
+        let is_later = |it: &MarkWrite| it.owner == identity && Some(it.mark.number) > testimony.join;
+        let is_void = self.cluster.mark_writes.lock().iter().any(is_later);
+        if testimony.is_intact && !is_void && self.watches[site].character.is_honest_validator() {
             let is_denied = |vote: &SignedVote| {
                 matches!(vote.choice, Choice::Finalize(_))
                     && vote.term == testimony.term
                     && vote.view > testimony.held_view.max(testimony.final_view)
             };
-            let votes = self.cluster.sim.votes_of(&self.world.identity(site));
+            let votes = self.cluster.sim.votes_of(&identity);
             self.world.record.lock().denied_votes.extend(votes.into_iter().find(is_denied));
         }
     }
