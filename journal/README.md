@@ -179,6 +179,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
 | [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
 | [changed-tests-clocks-and-history.md](decisions/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
+| [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
+| [changed-tests-tests.md](decisions/changed-tests-tests.md) | Changes to the simulator's tests and checkers |
 
 ## Bugs
 
@@ -216,6 +218,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
+| [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
 
 ### Checks
 
@@ -787,6 +790,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [last-block-without-its-seal.md](bugs/restarts/last-block-without-its-seal.md) | The only validator with the state could not offer it |
 | [updated-witness-refuses-its-validator.md](bugs/restarts/updated-witness-refuses-its-validator.md) | An updated witness refused its validator, and called itself ready |
 | [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark (open) |
+| [true-word-refused-in-passing.md](bugs/restarts/true-word-refused-in-passing.md) | `node vouch` refused a true word while the node applied its last block |
 
 ### Storage
 
