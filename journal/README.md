@@ -732,6 +732,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k24-join-replaces-live-mark.md](bugs/recovery/k24-join-replaces-live-mark.md) | An old home that joined an abandoned quorum replaced the live mark (K24) |
 | [k23-unproven-needs-no-word.md](bugs/recovery/k23-unproven-needs-no-word.md) | Operators could sign a recovery that was not proven safe without saying so (K23) |
 | [k38-waits-for-a-lost-height.md](bugs/recovery/k38-waits-for-a-lost-height.md) | A node that learnt of a loss and a later term at once waited for a lost height (K38) |
+| [guide-restore-gaps-every-feed.md](bugs/recovery/guide-restore-gaps-every-feed.md) | A restore by the recovery guide took the last payments out of other nodes' feeds |
+| [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
 
 ### Restarts
 

@@ -304,3 +304,22 @@ def test_an_old_home_leaves_its_connections_to_its_successor(site: Site) -> None
     eventually("its halt", lambda: node(0).get("condition") == "halted")
     eventually("free connections", lambda: all(node(it).get("connected_peers") == 2 for it in (1, 2, 3)))
     assert node(0)["condition"] == "halted"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus needs the block as it was proposed")
+def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site) -> None:
+    site.go_on(0)
+    site.run("devnet", "down", "--dir=net")
+    shutil.copytree(site.folder / "net", site.folder / "backup")
+    site.run("devnet", "up", "--dir=net")
+    site.go_on(0)
+    for home in site.homes[1:]:
+        stop(home)
+    height = site.run("snapshot", "save", "--node", site.apis[0], "--out=last")["height"]
+    stop(site.homes[0])
+    backups = [site.folder / "backup" / home.name for home in site.homes]
+    site.run("snapshot", "restore", "last", "--home", backups[1])
+    site.start(*backups)
+    first = site.apis[0].removeprefix("http://")
+    eventually("the last block", lambda: height_of(first) >= height)
+    eventually("a new block", lambda: height_of(first) > height, 15)

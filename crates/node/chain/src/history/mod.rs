@@ -18,7 +18,7 @@ mod reading;
 mod segment;
 mod window;
 
-pub(crate) use window::window_of;
+pub(crate) use window::{SNAPSHOT_BLOCKS, window_of};
 
 use crate::{
     Epochs, Error, HistoryArchive, Result,

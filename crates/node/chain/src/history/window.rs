@@ -12,6 +12,9 @@ pub fn window_of(height: Height) -> RangeInclusive<Height> {
     height.saturating_sub(EXPIRY_WINDOW - 1)..=height
 }
 
+/// The latest blocks that a snapshot has whole. After a disaster, the other nodes may get them only from there.
+pub const SNAPSHOT_BLOCKS: usize = 16;
+
 impl History {
     /// Opens the state that `header` names, with the window that leads to that header.
     pub(crate) fn open_state(&self, runtimes: Runtimes, tree: Tree, header: Header) -> Result<State> {
@@ -32,11 +35,16 @@ impl History {
         failure.map_or(Ok(state), Err)?.map_err(|fault| Error::from(fault).into_damage())
     }
 
-    /// Fills an empty history with the window of `source` at `height`.
+    /// Fills an empty history with the window of `source` at `height`, and its [`SNAPSHOT_BLOCKS`].
     pub(crate) fn copy_window(&self, source: &History, height: Height) -> Result<()> {
+        let latest = window_of(height).rev().take(SNAPSHOT_BLOCKS);
+        let mut whole = Vec::from_iter(latest.map_while(|height| source.block(height).ok().flatten()));
         window_of(height).try_for_each(|height| {
             let (header, seal, receipts) = source.result(height)?;
-            self.append_header(&header, &receipts, seal.as_ref())
+            match whole.pop_if(|block| block.header == header) {
+                Some(block) => self.append(&block, &receipts, seal.as_ref()),
+                None => self.append_header(&header, &receipts, seal.as_ref()),
+            }
         })
     }
 

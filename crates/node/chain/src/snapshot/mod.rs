@@ -179,9 +179,12 @@ impl Snapshot {
         if serde_json::from_slice::<Genesis>(&written).ok().as_ref() != Some(self.genesis()) {
             return Err(Error::Damaged(format!("{} is not the state's genesis document", writer::GENESIS)));
         }
-        for height in self.state.height() + 1..=self.history.last().unwrap_or(0) {
+        let first = self.history.first().unwrap_or(Height::MAX).min(self.state.height() + 1);
+        for height in first..=self.history.last().unwrap_or(0) {
             self.history.result(height)?;
-            self.history.block(height)?;
+            self.history
+                .block(height)?
+                .ok_or_else(|| Error::Damaged(format!("block {height} is damaged")))?;
         }
         Ok(())
     }

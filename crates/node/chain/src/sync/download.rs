@@ -30,7 +30,7 @@ const PARALLEL_RECEIPTS: usize = 12;
 /// How much history goes with a state.
 #[derive(Clone, Copy)]
 pub(super) enum Depth {
-    /// The headers and receipts of its window.
+    /// The headers and receipts of its window, and the last few blocks whole.
     Window,
     /// Every block after those that the history holds. If there are none, or peers have pruned them, the window and
     /// the whole blocks that [`Peers::recall`] gets.
@@ -220,7 +220,7 @@ impl Peers {
         };
         let mut window = self.window_headers(sealed.header.height, sealed.header.hash()).await?;
         let whole = match depth {
-            Depth::Window => Vec::new(),
+            Depth::Window => self.recall_for_snapshot(&window).await?,
             Depth::Gap => self.recall(&sealed.header).await,
         };
         window.truncate(window.len().saturating_sub(whole.len()));

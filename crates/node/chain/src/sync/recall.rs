@@ -4,9 +4,9 @@
 //! not give recent blocks and outcomes, or serve the audit of an upgrade that has just ended.
 
 use super::{Part, Peers};
-use crate::Result;
-use futures::{StreamExt, future::try_join, stream};
-use std::time::Duration;
+use crate::{Error, Result, history::SNAPSHOT_BLOCKS};
+use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use std::{future::ready, time::Duration};
 use stepwise_types::{Body, Header, Receipts};
 
 /// The blocks are held in memory, and the node waits for them, so both size and time are bounded.
@@ -33,6 +33,13 @@ impl Peers {
             tracing::debug!(%error, "the peers gave no older blocks");
         }
         blocks
+    }
+
+    /// The [`SNAPSHOT_BLOCKS`] that end a window, backwards, as far as the peers have them.
+    pub(super) async fn recall_for_snapshot(&self, window: &[Header]) -> Result<Vec<Recalled>> {
+        let latest = Vec::from_iter(window.iter().rev().take(SNAPSHOT_BLOCKS).cloned());
+        let fetched = stream::iter(latest).map(|header| self.recall_one(header)).buffered(PARALLEL_BLOCKS);
+        fetched.take_while(|block| ready(!matches!(block, Err(Error::Pruned(_))))).boxed().try_collect().await
     }
 
     async fn recall_into(&self, last: &Header, blocks: &mut Vec<Recalled>) -> Result<()> {

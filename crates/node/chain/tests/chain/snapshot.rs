@@ -99,3 +99,16 @@ fn a_snapshot_does_not_keep_the_dead_bytes_of_its_bases() {
         assert!(last.store().disk_bytes() <= saved(height).1.store().disk_bytes() / 4 * 5);
     }
 }
+
+#[test]
+fn a_restored_node_gives_its_last_blocks_to_one_that_is_a_little_behind() {
+    let (dir, source) = (TempDir::new().unwrap(), Machine::at(LAST).open().unwrap());
+    let (restored, behind) = (Machine::default().open().unwrap(), Machine::at(LAST - 16).open().unwrap());
+    simulate(0, async |host| {
+        let saving = peers(host, [honest(host, &source)]);
+        restored.restore(&saving.save(dir.path(), RUNTIMES.clone(), &|_| {}).await.unwrap(), false).unwrap();
+        peers(host, [honest(host, &restored)]).replay(&behind, &|_| {}).await.unwrap();
+    });
+    assert_state(&behind.state().unwrap(), LAST);
+    assert!((1..=LAST).all(|height| behind.history().block(height).unwrap().is_some()));
+}
