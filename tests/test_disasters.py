@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -322,4 +323,5 @@ def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_ha
     site.start(*backups)
     first = site.apis[0].removeprefix("http://")
     eventually("the last block", lambda: height_of(first) >= height)
-    eventually("a new block", lambda: height_of(first) > height, 15)
+    time.sleep(15)
+    assert height_of(first) > height

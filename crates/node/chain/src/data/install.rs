@@ -9,6 +9,7 @@ use crate::{
     Disks, Epochs, Error, Handover, History, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
+    history::SNAPSHOT_BLOCKS,
 };
 use parking_lot::Mutex;
 use std::{
@@ -179,7 +180,7 @@ impl Data {
             commit_state(&store, &state)?;
             self.0.history.append_header(state.header(), &Default::default(), None)?;
         } else {
-            self.0.history.copy_window(snapshot.history(), snapshot.state().height())?;
+            self.0.history.copy_window(snapshot.history(), snapshot.state().height(), SNAPSHOT_BLOCKS)?;
         }
         self.publish(store, &mut archive)
     }

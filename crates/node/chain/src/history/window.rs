@@ -35,9 +35,9 @@ impl History {
         failure.map_or(Ok(state), Err)?.map_err(|fault| Error::from(fault).into_damage())
     }
 
-    /// Fills an empty history with the window of `source` at `height`, and its [`SNAPSHOT_BLOCKS`].
-    pub(crate) fn copy_window(&self, source: &History, height: Height) -> Result<()> {
-        let latest = window_of(height).rev().take(SNAPSHOT_BLOCKS);
+    /// Fills an empty history with the window of `source` at `height`, and up to so many of its last `blocks` whole.
+    pub(crate) fn copy_window(&self, source: &History, height: Height, blocks: usize) -> Result<()> {
+        let latest = window_of(height).rev().take(blocks);
         let mut whole = Vec::from_iter(latest.map_while(|height| source.block(height).ok().flatten()));
         window_of(height).try_for_each(|height| {
             let (header, seal, receipts) = source.result(height)?;

@@ -116,7 +116,7 @@ impl Writer {
     /// Finishes a copy whose committed state is `state`.
     pub(crate) fn finish_copy(self, state: &State, history: &History, epochs: &Epochs) -> Result<()> {
         crate::epochs::save(epochs, &*self.folder.disks.history)?;
-        self.folder.history.copy_window(history, state.height())?;
+        self.folder.history.copy_window(history, state.height(), 0)?;
         self.folder.finish(state)
     }
 }
