@@ -83,6 +83,7 @@ pub use schedule::{Reports, Scheduled};
 pub use signatures::{Signatures, all_signed, survives_panic};
 pub use stager::{Staged, Stager, Worked};
 pub use state::State;
+pub use stepwise_vm::Place;
 pub use system::{Ended, Ending, Pending, Protocols, SinceV2, SinceV4, System};
 pub use timing::Timing;
 pub use trial::misreading;

@@ -67,6 +67,7 @@ impl Queue {
             entry.uses_reserve = self.is_backlogged();
             let runs_soon = self.runs_soon(&entry);
             (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon && self.can_promise(&entry));
+            self.promisable = self.promisable.saturating_sub(u64::from(entry.is_promised) * entry.load);
             if runs_soon {
                 self.accept_queued(&entry.checked.signer);
             }
@@ -83,6 +84,22 @@ impl Queue {
         }
     }
 
+    /// Promises nothing for a new transaction that has to sleep, before its client is answered. It keeps its place.
+    pub fn disclaim(&mut self, id: &Hash) -> Answer {
+        self.change(id, |entry| entry.is_promised = false);
+        Answer::Queued
+    }
+
+    /// The load that it may promise before the next block. A backlog shows only after some blocks, so the reserve is
+    /// the limit as soon as a full one leaves more here than the next will take.
+    pub(crate) fn promisable_in_slot(&self) -> u64 {
+        if self.is_crowded && self.sums.load > self.rate() { self.reserve() } else { u64::MAX }
+    }
+
+    fn reserve(&self) -> u64 {
+        self.size.soon_blocks() * self.rate() / RESERVE_DIVISOR
+    }
+
     /// Hastens each promised call that two more blocks would leave late, and its member's earlier ones with it.
     pub(crate) fn keep_promises(&mut self) {
         let (mut members, mut ids) = (BTreeSet::new(), Vec::new());
@@ -97,11 +114,11 @@ impl Queue {
 
     /// Whether a call that should run soon could still be hastened in time if it did not.
     fn can_promise(&self, Entry { checked, load, uses_reserve, .. }: &Entry) -> bool {
-        let reserve = self.size.soon_blocks() * self.rate() / RESERVE_DIVISOR;
         // A member's own calls count twice, so none can use up the reserve.
         let own = self.members.get(&checked.signer).map_or(0, |it| it.load) + 2 * (load - COMMON_COST);
         checked.expires >= self.height + LEAST_BLOCKS
-            && (!uses_reserve || self.sums.reserved_load + own < reserve)
+            && (!uses_reserve || self.sums.reserved_load + own < self.reserve())
+            && self.promisable > 0
     }
 
     fn runs_soon(&self, Entry { checked, load, .. }: &Entry) -> bool {

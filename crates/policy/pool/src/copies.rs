@@ -33,10 +33,12 @@ pub struct Copies {
 }
 
 impl Queue {
-    /// Whether a peer's copy would be kept. A second one is, only if it is the first to be accepted.
+    /// Whether a peer's copy would be kept. A second one is, only if it is the first to be accepted, or hastened.
     pub fn wants_copy(&self, peer: &PublicKey, label: Label, id: &Hash, member: &PublicKey) -> bool {
         let (room, held) = (self.room() / MEMORY_DIVISOR, self.copies.peer_bytes.get(peer).unwrap_or(&0));
-        let is_news = |known: &Entry| label.is_accepted() && !known.is_accepted;
+        let is_news = |known: &Entry| {
+            (label.is_accepted(), label.is_hastened()) > (known.is_accepted, known.is_hastened)
+        };
         let is_modest =
             || self.copies.member_costs.get(member).is_none_or(|cost| *cost < self.allowance(member));
         self.copies.bytes < 2 * room

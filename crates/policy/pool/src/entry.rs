@@ -21,18 +21,19 @@ pub fn memory(transaction: &Transaction) -> u64 {
 /// When a transaction reached its first node: the finalized height, and hundredths of a second since that block.
 pub type Arrival = (Height, u64);
 
-/// What a node tells a leader about a transaction: when it came, and whether it is only queued.
+/// What a node tells a leader about a transaction: when it came, whether it is only queued, and whether it is hastened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Label(pub u64);
 
 impl Label {
     const QUEUED: u64 = 1 << 62;
-    /// Below this bit are the height, and then a time of under `MOMENTS`.
+    /// Below this bit are the height, and then a time of under `MOMENTS`, whose highest bit is `HASTENED`.
     const TIMED: u64 = 1 << 61;
     const MOMENTS: u64 = 1 << 22;
+    const HASTENED: u64 = Self::MOMENTS / 2;
 
     pub(crate) fn new((height, moment): Arrival, is_accepted: bool) -> Self {
-        let arrival = height * Self::MOMENTS + moment.min(Self::MOMENTS - 1);
+        let arrival = height * Self::MOMENTS + moment.min(Self::HASTENED - 1);
         Self(arrival | Self::TIMED | if is_accepted { 0 } else { Self::QUEUED })
     }
 
@@ -40,9 +41,13 @@ impl Label {
         self.0 < Self::QUEUED
     }
 
+    pub(crate) fn is_hastened(self) -> bool {
+        self.is_accepted() && self.0 & Self::HASTENED != 0
+    }
+
     fn arrival(self) -> Arrival {
         let number = self.0 % Self::TIMED;
-        (number / Self::MOMENTS, number % Self::MOMENTS)
+        (number / Self::MOMENTS, number % Self::HASTENED)
     }
 }
 
@@ -66,7 +71,7 @@ pub struct Entry {
     pub is_promised: bool,
     /// Whether it came in a backlog, so that a promise for it counts against the node's reserve.
     pub uses_reserve: bool,
-    /// Whether its arrival has been [backdated](Self::hasten).
+    /// Whether its node has [hastened](Self::hasten) it.
     pub is_hastened: bool,
     pub wait: Option<Wait>,
 }
@@ -87,13 +92,15 @@ impl Entry {
             is_accepted,
             is_promised,
             uses_reserve: false,
-            is_hastened: false,
+            is_hastened: label.is_hastened(),
             wait: None,
         }
     }
 
     pub fn label(&self) -> Label {
-        Label::new(self.arrival, self.is_accepted)
+        Label(
+            Label::new(self.arrival, self.is_accepted).0 | if self.is_hastened { Label::HASTENED } else { 0 },
+        )
     }
 
     /// The lower this is, the older the call. An expiry shows the age of one that was resent, but one that is further
@@ -112,7 +119,7 @@ impl Entry {
         self.arrival.0.midpoint(self.due()) <= height
     }
 
-    /// Backdates its arrival by half of the usual life, which makes it overdue to leaders of every release.
+    /// Backdates its arrival by half of the usual life, which makes it overdue, and puts it before other overdue calls.
     pub fn hasten(&mut self) {
         (self.is_hastened, self.arrival.0) = (true, self.arrival.0.saturating_sub(PROMISED_EXPIRY / 2));
     }

@@ -3,7 +3,7 @@
 //! | Rule | Module | A node calls |
 //! |---|---|---|
 //! | Keep every valid call while memory lasts | `memory` | [`has_room`](Queue::has_room) |
-//! | A member's share follows its usual volume | `shares` | [`finalized`](Queue::finalized), [`recall`](Queue::recall) |
+//! | A member's share follows its usual volume | `shares`, `recall` | [`finalized`](Queue::finalized), [`record`](Queue::record), [`recall`](Queue::recall) |
 //! | Accept what will run soon, and queue the rest | `accept` | [`insert`](Queue::insert) |
 //! | Blocks serve members in rounds, a share in each | `order` | [`in_block_order`](Queue::in_block_order) |
 //! | Send the leader the front of the queue | `outbox`, `copies` | [`outgoing`](Queue::outgoing), [`insert_copy`](Queue::insert_copy) |
@@ -19,6 +19,7 @@ mod memory;
 mod order;
 mod outbox;
 mod queue;
+mod recall;
 mod shares;
 mod signatures;
 mod sleep;

@@ -82,8 +82,8 @@ impl Queue {
         block.calls
     }
 
-    /// The overdue calls that get places beside round 0, accepted ones first: each member's share, and what each node
-    /// needs to keep its promises. So a flood, or a node that lies about its calls, gains no more than that.
+    /// The overdue calls that get places beside round 0, hastened and then accepted ones first: each member's share, and
+    /// what each node needs to keep its promises. So a flood, or a node that lies about its calls, gains no more than that.
     fn urgent<'a>(&self, calls: impl Iterator<Item = (Option<&'a PublicKey>, &'a Entry)>) -> Vec<&'a Entry> {
         // This is the rate at which half of a life runs all that a node accepts beyond members' shares.
         let (owed, mut nodes, mut members) = (self.even_part() / MARGIN, BTreeMap::new(), BTreeMap::new());
@@ -94,7 +94,7 @@ impl Queue {
             add(taken, entry.cost) < *share || is_owed
         };
         let mut overdue = Vec::from_iter(calls.filter(|(_, entry)| entry.is_overdue(self.height)));
-        overdue.sort_by_key(|(_, entry)| !entry.is_accepted);
+        overdue.sort_by_key(|(_, entry)| (!entry.is_hastened, !entry.is_accepted));
         overdue.into_iter().filter(|&(node, entry)| has_place(node, entry)).map(|(_, entry)| entry).collect()
     }
 

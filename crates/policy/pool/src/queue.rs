@@ -65,6 +65,7 @@ pub struct Member {
     /// The numbers of those that are not accepted.
     pub queued: BTreeSet<u64>,
     pub count: usize,
+    pub promised: u64,
     pub bytes: u64,
     /// The load of those that wait only for their turn.
     pub load: u64,
@@ -82,7 +83,7 @@ pub struct Sums {
     pub cost: u64,
     pub bytes: u64,
     pub load: u64,
-    pub accepted: u64,
+    pub promised: u64,
     pub accepted_bytes: u64,
     pub accepted_load: u64,
     pub reserved_load: u64,
@@ -109,6 +110,10 @@ pub struct Queue {
     /// Whether the last block was nearly full, or left a call late here.
     pub(crate) is_crowded: bool,
     is_backlogged: bool,
+    /// The load that it may still promise before the next block.
+    pub(crate) promisable: u64,
+    /// The height of the last [record](Self::record) of the shares.
+    pub(crate) recorded_at: Option<Height>,
     /// If memory has run out since the last block, the bytes for each unit of share that members were cut back to.
     pub(crate) ceiling: Option<u64>,
     pub(crate) copies: Copies,
@@ -123,22 +128,16 @@ impl Queue {
         self.shares.divide(size.cost(), size.members);
     }
 
-    /// Learns the shares afresh from stored blocks, oldest first, if there are any.
-    pub fn recall(&mut self, blocks: &[Volume]) {
-        if !blocks.is_empty() {
-            self.shares = Shares::default();
-            blocks.iter().for_each(|volume| self.shares.learn(volume, false));
-            self.expect(self.size);
-        }
-    }
-
     /// Takes out what a finalized block ran or left expired, and gives clients' transactions among that.
     pub fn finalized(&mut self, height: Height, receipts: &[Receipt], volume: &Volume) -> Vec<Arc<Checked>> {
         receipts.iter().for_each(|receipt| self.copies.take(&receipt.id));
         let ran = Vec::from_iter(receipts.iter().filter_map(|receipt| self.take(&receipt.id)));
         self.carried = ran.iter().map(|entry| entry.cost).sum::<u64>().max(self.carried / 2);
         let mut gone = self.remove(height, |_| false);
-        self.is_crowded = self.is_backlogged || 8 * volume.cost() > 7 * self.size.cost();
+        // A node counts on less than blocks are planned for, until it has timed one.
+        let room = BlockSize { calls: self.size.calls.max(volume.planned), ..self.size }.cost();
+        self.is_crowded = self.is_backlogged || 8 * volume.cost() > 7 * room;
+        self.promisable = self.promisable_in_slot();
         self.shares.learn(volume, self.is_crowded || self.sums.load > volume.cost());
         gone.extend(ran.into_iter().map(|entry| entry.checked));
         gone
@@ -149,7 +148,7 @@ impl Queue {
         if height != self.height {
             self.now = (height, 0);
         }
-        (self.height, self.ceiling) = (height, None);
+        (self.height, self.ceiling, self.promisable) = (height, None, u64::MAX);
         let is_gone = |entry: &Entry| entry.lapses <= height || is_done(&entry.checked);
         self.copies.remove(is_gone);
         let ids = Vec::from_iter(self.entries.values().filter(|it| is_gone(it)).map(|it| it.checked.id()));
@@ -209,7 +208,7 @@ impl Queue {
 
     /// What clients have waiting here.
     pub fn totals(&self) -> PoolTotals {
-        let Sums { accepted, bytes, .. } = self.sums;
+        let Sums { promised: accepted, bytes, .. } = self.sums;
         PoolTotals { accepted, queued: self.entries.len() as u64 - accepted, bytes, limit_bytes: self.room() }
     }
 
@@ -224,9 +223,9 @@ impl Queue {
 
     /// One member's queue here, and its share.
     pub fn queue_of(&self, member: PublicKey) -> MemberQueue {
-        let (count, queued) = self.members.get(&member).map_or((0, 0), |it| (it.count, it.queued.len()));
+        let (count, accepted) = self.members.get(&member).map_or((0, 0), |it| (it.count as u64, it.promised));
         let share = (self.shares.of(&member) / COMMON_COST).max(1);
-        MemberQueue { member, accepted: (count - queued) as u64, queued: queued as u64, share }
+        MemberQueue { member, accepted, queued: count - accepted, share }
     }
 
     pub(crate) fn all_entries(&self) -> impl Iterator<Item = &Entry> {
@@ -283,19 +282,20 @@ impl Queue {
 }
 
 /// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 11] {
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 12] {
     let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
-    let (accepted, ready) = (entry.is_accepted.into(), entry.wait.is_none());
+    let (accepted, ready) = (u64::from(entry.is_accepted), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
     let held_load = if entry.wait == Some(Wait::Release) { entry.load } else { 0 };
     [
         (&mut member.bytes, bytes),
         (&mut member.load, load),
+        (&mut member.promised, entry.is_promised.into()),
         (&mut member.held_load, accepted * held_load),
         (&mut sums.cost, entry.cost),
         (&mut sums.bytes, bytes),
         (&mut sums.load, load),
-        (&mut sums.accepted, accepted),
+        (&mut sums.promised, entry.is_promised.into()),
         (&mut sums.accepted_bytes, accepted * bytes),
         (&mut sums.accepted_load, accepted * load),
         (&mut sums.reserved_load, u64::from(entry.is_promised && entry.uses_reserve) * load),

@@ -1,6 +1,7 @@
 //! A member's share follows its usual volume. Every node learns that from the same finalized blocks.
 
 use crate::entry::cost;
+use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use stepwise_types::{PublicKey, Transaction};
 
@@ -17,9 +18,14 @@ const LEAST_BLOCKS: u64 = 4;
 /// A share has room for this many standard deviations of calls that come at random.
 const DEVIATIONS: u64 = 3;
 
-/// The signer and cost of each transaction in one block.
+/// What one block holds.
 #[derive(Default)]
-pub struct Volume(Vec<(PublicKey, u64)>);
+pub struct Volume {
+    /// The signer and cost of each transaction.
+    calls: Vec<(PublicKey, u64)>,
+    /// The common calls that it had time for, or 0 if that is not known.
+    pub(crate) planned: usize,
+}
 
 impl Volume {
     /// The blocks before a start that are worth recalling.
@@ -27,21 +33,26 @@ impl Volume {
 
     /// That of a block with these transactions.
     pub fn of<'a>(transactions: impl IntoIterator<Item = &'a Transaction>) -> Self {
-        Self(transactions.into_iter().map(|it| (it.signer, cost(it))).collect())
+        Self { calls: transactions.into_iter().map(|it| (it.signer, cost(it))).collect(), planned: 0 }
+    }
+
+    /// The same, in a block that had time for so many common calls.
+    pub fn planned_for(self, planned: usize) -> Self {
+        Self { planned, ..self }
     }
 
     /// How many transactions the block has.
     pub fn calls(&self) -> usize {
-        self.0.len()
+        self.calls.len()
     }
 
     pub(crate) fn cost(&self) -> u64 {
-        self.0.iter().map(|(_, cost)| cost).sum()
+        self.calls.iter().map(|(_, cost)| cost).sum()
     }
 }
 
 /// Sums over recent blocks, in which older ones count for less and less.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Shares {
     /// For each member, the sum of its calls' costs, and that of their squares.
     costs: BTreeMap<PublicKey, [u64; 2]>,
@@ -54,7 +65,7 @@ pub struct Shares {
 impl Shares {
     /// Takes in a block. An empty one says nothing about who sends how much.
     pub fn learn(&mut self, volume: &Volume, is_full: bool) {
-        if volume.0.is_empty() {
+        if volume.calls.is_empty() {
             return;
         }
         let counts = if is_full { 1 } else { CALM };
@@ -63,7 +74,7 @@ impl Shares {
             *sums = sums.map(faded);
             sums[0] > 0
         });
-        for (member, cost) in &volume.0 {
+        for (member, cost) in &volume.calls {
             let [sum, squares] = self.costs.entry(*member).or_default();
             *sum += counts * cost;
             *squares += counts * cost * cost;

@@ -79,6 +79,8 @@ struct Node {
     confirmed: HashSet<u64>,
     /// The member of each call that has expired, accepted or not.
     expired: Vec<PublicKey>,
+    /// The record of the shares in its home.
+    stored: Vec<u8>,
 }
 
 impl Deref for Node {
@@ -120,7 +122,8 @@ impl Node {
     fn restart_after(&mut self, calls: usize, member: impl Fn(u64) -> u8) {
         let mut calls_so_far = (1 << 32..).map(|number| admitted(member(number), number, 50));
         let block = |_| volume(&Vec::from_iter(calls_so_far.by_ref().take(calls)));
-        self.recall(&Vec::from_iter((0..Volume::RECALLED_BLOCKS).map(block)));
+        let blocks = Vec::from_iter((0..Volume::RECALLED_BLOCKS).map(block));
+        self.queue.recall(self.queue.height, &blocks, &self.stored);
     }
 
     /// Whether the client gets a 202. One that is only queued is sent again, like one that is refused.
@@ -190,6 +193,7 @@ impl Node {
         let block = Vec::from_iter(all.filter(|it| numbers.contains(&number(it))).cloned());
         let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block));
         self.queue.expect(self.queue.size);
+        self.queue.record().into_iter().for_each(|record| self.stored = record);
         self.confirmed.extend(&numbers);
         self.expired.extend(gone.iter().filter(|it| !numbers.contains(&number(it))).map(|it| it.signer));
         let gone = gone.iter().map(|checked| number(checked));

@@ -108,6 +108,7 @@ pub(crate) struct Storing {
     pub block: Arc<Block>,
     pub seal: Option<Seal>,
     pub executed: Executed,
+    pub planned_calls: u32,
     pub calls_per_block: u32,
     /// The parent's draft, which no block needs any more.
     pub spent: Option<Ahead>,
@@ -365,7 +366,7 @@ impl Ahead {
 
 impl Storing {
     fn commit(self, machine: &dyn Machine) -> Outcome {
-        let Self { block, seal, executed, calls_per_block, spent } = self;
+        let Self { block, seal, executed, planned_calls, calls_per_block, spent } = self;
         let Executed { applied, work, is_enactment, adopted_steps, sweep_bytes, running, .. } = executed;
         drop(spent);
         if applied.staged.check().is_err() {
@@ -379,6 +380,7 @@ impl Storing {
                 seal: seal.as_ref(),
                 applied: &applied,
                 is_enactment,
+                planned_calls,
                 calls_per_block,
             })
         });

@@ -44,7 +44,9 @@ pub struct Commit<'a> {
     pub applied: &'a Applied,
     /// Whether it is the first to run new code.
     pub is_enactment: bool,
-    /// The transactions that a block can hold at present.
+    /// The transactions that it had time for.
+    pub planned_calls: u32,
+    /// Those that a pool can count on in the coming blocks.
     pub calls_per_block: u32,
 }
 

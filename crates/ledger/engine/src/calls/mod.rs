@@ -23,7 +23,7 @@ use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_types::{Outcome, Transaction, postings::CallPostings};
-use stepwise_vm::{Block, Failure, Instance, Metered, Runtime, Signer, Stop};
+use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
 pub const CALLS_PER_THREAD: usize = 64;
@@ -267,6 +267,14 @@ impl State {
     /// For each call, whether the operators hold it. A pool refuses such a call for now.
     pub fn held(&self, calls: &[&str]) -> Result<Vec<bool>, Fault> {
         held(self.holds(), &self.runtime()?, calls)
+    }
+
+    /// For each call, whether it says that it will touch one of some `places`. It loads and converts nothing for that.
+    pub fn names_any(&self, calls: &[&str], places: &BTreeSet<Place>) -> Result<Vec<bool>, Fault> {
+        for_each_call(&self.runtime()?, calls, |instance, call| {
+            let named = instance.prepare(call)?.result.unwrap_or_default();
+            Ok(named.iter().any(|place| places.contains(&place.into())))
+        })
     }
 
     /// Tries `transactions` on this state, which it leaves as it is, up to the first that has an outcome. For each

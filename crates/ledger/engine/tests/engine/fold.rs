@@ -422,3 +422,33 @@ fn accounts_in_a_run_weigh_what_they_would_alone() {
         assert_eq!(chain.propose(1, Vec::new(), Vec::new()).applied.sweep_weight, alone, "{runtime}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: known27-demands-delay-payment")]
+fn known_issue_unsigned_demands_do_not_delay_a_query() {
+    let [alone, beside] = [0, MAX_DEMANDED - 1].map(|others| {
+        let mut chain = before("marrow-v3", &[accounts(1, 200), large_accounts(others, 200)].concat());
+        chain.block(0, &[]);
+        chain.govern(Vec::from_iter((0..others).map(|index| demand(&format!("large{index}")))));
+        chain.govern(vec![demand("a0")]);
+        (1..).find(|_| chain.block(4, &[]).is_empty() && read(&chain, "a0").is_ok()).unwrap()
+    });
+    assert!(beside <= 2 * alone, "known issue: known27-demands-delay-payment: {beside} blocks, not {alone}");
+}
+
+/// The ceiling bounds a block's work. The counters move only when the whole account has the new layout.
+#[test]
+fn a_large_account_keeps_a_ceiling_on_items_and_is_counted_at_its_end() {
+    let mut chain = before("marrow-v3", &accounts(1, 1000));
+    chain.decide(Action::Pace(Ceiling { steps: None, items: Some(50) }));
+    let entries = |chain: &Chain| chain.state.tree().totals(Range::Entries).items;
+    while read(&chain, "a0").is_err() {
+        let before = entries(&chain);
+        assert!(chain.state.header().migration.swept <= 50);
+        chain.block(u32::MAX, &[]);
+        assert!(entries(&chain) <= before + 50);
+        assert!(read(&chain, "a0").is_err() || before >= 2000 - 50, "it ended after {before}");
+    }
+    assert!(chain.state.header().migration.swept > 1000);
+    finishes_as_offline(&mut chain);
+}

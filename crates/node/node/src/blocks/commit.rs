@@ -61,7 +61,8 @@ impl Commits {
         self.news.publish(News::Final {
             state: state.clone(),
             receipts: Arc::from(&**receipts),
-            volume: stepwise_pool::Volume::of(&commit.block.body.transactions),
+            volume: stepwise_pool::Volume::of(&commit.block.body.transactions)
+                .planned_for(commit.planned_calls as usize),
             calls_per_block,
         });
         self.work.set_storing(Some(state.height()));

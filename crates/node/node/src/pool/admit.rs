@@ -65,6 +65,7 @@ impl Owner {
         }
         .into_iter();
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
+        let mut parked = self.waits.need_repair(state, &calls)?.into_iter();
         let void = self.chain.void_after(state.header());
         let place = |checked: Result<Checked, Rejected>| {
             let checked = match checked {
@@ -73,6 +74,7 @@ impl Owner {
             };
             let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
+            let must_sleep = parked.next() == Some(true) && self.queue.answer(&id).is_none();
             if state.has_run(&id, &checked) {
                 return Decided(Ok(id));
             }
@@ -93,6 +95,7 @@ impl Owner {
             let Some(answer) = self.queue.insert(checked.clone(), weigh) else {
                 return Decided(Err(Refused::Full));
             };
+            let answer = if must_sleep { self.queue.disclaim(&id) } else { answer };
             if must_ask {
                 self.asked.open.insert(id);
                 return Open(checked);

@@ -80,6 +80,7 @@ impl Owner {
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
         let mut gone = self.queue.finalized(state.height(), receipts, volume);
+        self.store_shares();
         // The state has forgotten what ran in its last possible block.
         let last_chance = receipts.iter().filter(|receipt| receipt.expires == state.height());
         let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id));
@@ -147,7 +148,7 @@ impl Owner {
     /// Moves to a state whose blocks were not seen one by one. What is past its expiry may have run in
     /// a block that this node never held, so it is forgotten and not called expired.
     pub(super) fn jump(&mut self, state: State, volumes: &[Volume], calls: usize) {
-        self.queue.recall(volumes);
+        self.recall_shares(state.height(), volumes);
         self.messages.finalized(&state);
         let mut gone = self.queue.remove(state.height(), |checked| !can_follow(checked, &state));
         gone.extend(self.drop_unauthorized(&state));

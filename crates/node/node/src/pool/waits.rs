@@ -1,11 +1,11 @@
-//! Which transactions the state keeps out of blocks: by the operators' hold, or for a large account in a fold.
+//! Which transactions the state keeps out of blocks: by the operators' hold, for a parked item, or for a large account in a fold.
 //!
 //! The calls that have waited for one account go on in their order, even if the first waits longer for another.
 //! A call that comes after the account's conversion never waited, and may pass them.
 
 use crate::priority::aside;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_engine::{Checked, Fault, Holds, MAX_DEMANDED, State};
+use stepwise_engine::{Checked, Fault, Holds, MAX_DEMANDED, Place, State};
 use stepwise_pool::Queue;
 use stepwise_types::Hash;
 
@@ -20,6 +20,8 @@ pub struct Waits {
     usable: Accounts,
     /// The large accounts that each transaction has waited for, converted or not.
     awaited: BTreeMap<Hash, Accounts>,
+    /// The items that were parked as of the last block.
+    parked: BTreeSet<Place>,
     /// What the whole queue was last judged by.
     judged: Obstacles,
 }
@@ -37,6 +39,8 @@ struct Obstacles {
 impl Waits {
     /// Takes in a finalized state, holds back what it keeps out, and lets go what it no longer does.
     pub fn follow(&mut self, state: &State, queue: &mut Queue) -> Result<(), Fault> {
+        let parked = state.parked().map(|it| it.map(|it| Place { account: it.account, entry: it.entry }));
+        self.parked = parked.collect::<Result<_, _>>()?;
         let waited = self.awaited.len();
         self.awaited.retain(|id, _| queue.get(id).is_some());
         self.usable.clear();
@@ -113,6 +117,15 @@ impl Waits {
             }
         }
         Ok(verdicts)
+    }
+
+    /// Whether each of these calls names a parked item, whose repair may take longer than any call lives. It gives
+    /// nothing if no item is parked.
+    pub fn need_repair(&self, state: &State, calls: &[&str]) -> Result<Vec<bool>, Fault> {
+        match self.parked.is_empty() {
+            true => Ok(Vec::new()),
+            false => aside(calls.len(), || state.names_any(calls, &self.parked)),
+        }
     }
 
     /// Finds the large ones among some accounts.

@@ -290,8 +290,7 @@ fn modest_members_cannot_starve_what_was_accepted_before() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: k126-shares-after-a-restart")]
-fn known_issue_a_node_that_restarts_in_a_flood_gives_it_no_larger_share() {
+fn a_node_that_restarts_in_a_flood_gives_it_no_larger_share() {
     let mut queue = queue_among(4);
     queue.restart_after(CAPACITY / 2, |number| (number % 10) as u8);
     let mut numbers = 0..;
@@ -302,5 +301,44 @@ fn known_issue_a_node_that_restarts_in_a_flood_gives_it_no_larger_share() {
     let before = queue.queue_of(key(0)).share;
     queue.restart_after(CAPACITY, |_| 0);
     let after = queue.queue_of(key(0)).share;
-    assert!(after <= 2 * before, "known issue: k126-shares-after-a-restart: {before} became {after}");
+    assert!(after <= 2 * before, "{before} became {after}");
+}
+
+#[test]
+fn stored_blocks_decide_if_the_record_is_damaged_or_the_flood_is_long_over() {
+    for (calm_blocks, is_damaged) in [(0, true), (2 * Volume::RECALLED_BLOCKS, false)] {
+        let (mut queue, mut new) = (queue_among(4), queue_among(4));
+        queue.fill(0, 0..CAPACITY as u64);
+        queue.take(CAPACITY);
+        (0..calm_blocks).for_each(|_| drop(queue.run([])));
+        *queue.stored.last_mut().unwrap() ^= u8::from(is_damaged);
+        [&mut queue, &mut new].into_iter().for_each(|it| it.restart_after(CAPACITY / 2, |_| 1));
+        assert_eq!(queue.queue_of(key(1)), new.queue_of(key(1)));
+    }
+}
+
+/// The flooder usually has a fifth of each block, and its calls become ten times as heavy at the same size.
+#[test]
+#[should_panic(expected = "known issue: k139-shares-by-size")]
+fn known_issue_a_flood_of_heavy_calls_delays_only_its_member() {
+    let longest_wait = |times: u64| {
+        let (mut queue, mut numbers, mut longest) = (queue_among(4), 0.., 0);
+        queue.restart_after(CAPACITY * 3 / 5, |number| (number % 3) as u8);
+        for _ in 0..20 {
+            let flood = BTreeSet::from_iter(numbers.by_ref().take(CAPACITY));
+            flood.iter().for_each(|&number| _ = queue.pay_dearly(0, number, times));
+            (1..3).for_each(|member| queue.fill(member, numbers.by_ref().take(CAPACITY / 5)));
+            let order = queue.in_block_order(0, CAPACITY, &|_| true).into_iter();
+            let mut spent = 0;
+            let weights = order.map(|it| if it.signer == key(0) { times } else { 1 });
+            let count =
+                weights.take_while(|weight| crate::order::add(&mut spent, *weight) < CAPACITY as u64).count();
+            queue.take(count);
+            let others = queue.entries.values().filter(|it| it.checked.signer != key(0));
+            longest = others.map(|it| queue.height() + 1 - it.ready_at).fold(longest, Height::max);
+        }
+        longest
+    };
+    assert!(longest_wait(1) <= 2);
+    assert!(longest_wait(10) <= 2, "known issue: k139-shares-by-size: {} blocks", longest_wait(10));
 }

@@ -294,18 +294,43 @@ fn waits_of_the_accepted(validators: usize) -> Vec<Height> {
 }
 
 #[test]
-fn in_a_long_overload_accepted_calls_run_soon() {
+fn in_a_long_overload_every_accepted_call_runs_within_five_blocks() {
     for validators in [4, 24, 60] {
         let waits = waits_of_the_accepted(validators);
-        let [most, all] = [95, 100].map(|percent| waits[(waits.len() - 1) * percent / 100]);
         assert!(waits.len() > 30 * USUAL, "{validators} nodes accepted only {}", waits.len());
-        assert!(most <= 5 && all <= 15, "on {validators} nodes, 95% took up to {most} blocks, and all {all}");
+        assert!(waits.last() <= Some(&5), "on {validators} nodes, one took {:?} blocks", waits.last());
     }
 }
 
+/// One node of four starts with no shares in the middle of a flood.
 #[test]
-#[should_panic(expected = "known issue: accepted-wait-half-their-life")]
-fn known_issue_in_a_long_overload_every_accepted_call_runs_within_five_blocks() {
-    let longest = waits_of_the_accepted(24).pop().unwrap();
-    assert!(longest <= 5, "known issue: accepted-wait-half-their-life: {longest} blocks");
+fn a_new_node_lets_a_flood_delay_no_other_member() {
+    for flooder in [0, STRANGER] {
+        let mut network = Network::new(4);
+        for block in 0..80 {
+            if block == 20 {
+                network.nodes[3].shares = Default::default();
+            }
+            network.send(flooder, 2 * USUAL, 50);
+            network.send_usual(1);
+            network.block(600);
+        }
+        let longest = network.longest_wait(1..HONEST);
+        assert!(longest <= 2, "beside member {flooder}, a call took {longest} blocks");
+        network.assert_no_accepted_call_expired();
+    }
+}
+
+/// All send twice their usual for 20 blocks, which hold a quarter more than that usual. In the order of their arrival,
+/// no call would take over 13 blocks.
+#[test]
+#[should_panic(expected = "known issue: k140-uneven-waits")]
+fn known_issue_a_backlog_that_all_members_share_runs_oldest_first() {
+    let mut network = Network::new(60);
+    for block in 0..90 {
+        network.send_usual(if block < 20 { 2 } else { 1 });
+        network.block(USUAL * 5 / 4);
+    }
+    let longest = network.longest_wait(0..HONEST);
+    assert!(longest <= 13 + 3, "known issue: k140-uneven-waits: {longest} blocks");
 }

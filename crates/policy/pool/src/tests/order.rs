@@ -166,3 +166,14 @@ fn a_late_accepted_call_is_sent_before_those_that_expire_after_it() {
     (0..5).for_each(|_| drop(queue.run([])));
     assert!(queue.sent(1).contains(&20));
 }
+
+#[test]
+fn a_leader_takes_the_news_that_a_copy_is_hastened_and_runs_it_before_older_ones() {
+    let mut queue = queue();
+    (0..40).for_each(|_| drop(queue.run([])));
+    assert!(queue.copy(1, 0, 1) && queue.copy(2, 39, 2));
+    assert_eq!(queue.offered(), [1, 2]);
+    // The call of block 39, backdated to block 14.
+    queue.copy_labelled(2, Label(0x2000_0000_03a0_0000), 2);
+    assert_eq!(queue.offered(), [2, 1]);
+}

@@ -48,25 +48,32 @@ fn all_get_in_after(outage_blocks: usize, percents: fn(Height) -> (usize, usize)
 
 #[test]
 fn new_payments_do_not_take_the_room_between_the_resends_of_the_oldest() {
-    resend_in_lumps_after(34);
+    resend_in_lumps_after(34, true);
 }
 
 /// The 40 blocks before clients give up hold 35.95 blocks of traffic.
 #[test]
 fn every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
-    resend_in_lumps_after(35);
+    resend_in_lumps_after(35, true);
+}
+
+/// As on a node that has fetched the state, or was restored from a snapshot.
+#[test]
+#[should_panic(expected = "known issue: k126-shares-after-a-restart")]
+fn known_issue_no_payment_of_an_outage_expires_where_no_shares_are_known() {
+    resend_in_lumps_after(34, false);
 }
 
 /// The first blocks after a restart hold as little as on real nodes, and the later ones just the traffic. New payments
 /// come all the time, and each client resends after two blocks, so those of the outage come in lumps.
-fn resend_in_lumps_after(outage_blocks: u64) {
+fn resend_in_lumps_after(outage_blocks: u64, has_blocks: bool) {
     const TICKS: u64 = 4;
     let stranded = outage_blocks * TRAFFIC as u64;
     for (kinds_of_member, lump_ticks) in [1, 8].into_iter().flat_map(|it| [(it, 1), (it, 3), (it, 6)]) {
         let member = |number| (draw(number) >> 8) as u8 >> (draw(number) % kinds_of_member);
         let (mut queue, mut numbers, mut forwarded) = (queue_among(4), stranded.., 0);
         let mut unsent = Vec::from_iter((0..stranded).map(|it| (it, 50, it * lump_ticks / stranded)));
-        queue.restart_after(TRAFFIC, member);
+        queue.restart_after(TRAFFIC * usize::from(has_blocks), member);
         for height in 0..100 {
             let percent = [10, 25, 30, 45, 55, 65, 85, 80].get(height as usize).copied().unwrap_or(100);
             queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC * percent.max(50) / 100) });
@@ -87,7 +94,7 @@ fn resend_in_lumps_after(outage_blocks: u64) {
             }
             queue.take(forwarded.min(TRAFFIC * percent / 100));
         }
-        assert_eq!(queue.expired.len(), 0);
+        assert_eq!(queue.expired.len(), 0, "known issue: k126-shares-after-a-restart");
     }
 }
 

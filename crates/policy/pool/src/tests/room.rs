@@ -131,7 +131,7 @@ fn the_door_stays_open_while_blocks_grow_after_a_start() {
 #[test]
 fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
     assert_eq!(refusals(10, [(2, CAPACITY); 2]).0, 0);
-    assert!(refusals(10, [(2, CAPACITY); 3]).0 > 0);
+    assert_eq!([3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), [10, 20]);
     let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
     assert!(longest <= 10, "one waited {longest} blocks");
 }
@@ -216,4 +216,12 @@ fn an_accepted_call_outlives_four_blocks_that_it_misses() {
     let accepted = (1..9).filter(|&blocks| queue.insert(admitted(0, blocks, queue.height() + blocks)));
     assert_eq!(accepted.count(), 4);
     assert!((0..4).all(|_| queue.run([]).is_empty()));
+}
+
+#[test]
+fn only_calls_that_got_a_202_count_as_accepted() {
+    let mut queue = queue_among(4);
+    assert!(queue.pay(0, 1) && !queue.insert(admitted(0, 2, queue.height() + 3)));
+    let (all, own) = (queue.totals(), queue.queue_of(key(0)));
+    assert_eq!([all.accepted, all.queued, own.accepted, own.queued], [1; 4]);
 }

@@ -201,7 +201,14 @@ impl Producer {
         let goes_on = block.header.migration.phase == Phase::Migrating;
         self.peers.committed(height, goes_on.then_some(Swept { steps, calls, bound: executed.bound }));
         let calls_per_block = self.pace.assured(full, self.carried_before);
-        let storing = Storing { block, seal, executed, calls_per_block, spent: self.take_draft(&parent) };
+        let storing = Storing {
+            block,
+            seal,
+            executed,
+            planned_calls: full,
+            calls_per_block,
+            spent: self.take_draft(&parent),
+        };
         self.start(Running::Committing(ticket), Task::Commit(storing));
     }
 

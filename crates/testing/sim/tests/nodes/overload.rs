@@ -74,7 +74,7 @@ impl Clients {
     /// Checks that all that was accepted runs, and gives the longest wait in blocks.
     async fn longest_wait(&self, cluster: &Cluster) -> Height {
         let is_empty = |index| cluster.node(index).health().pool_transactions == 0;
-        cluster.until("drained", || (0..VALIDATORS).all(is_empty)).await;
+        cluster.until("drained", || (0..cluster.sites.len()).all(is_empty)).await;
         let wait = |(id, accepted): &(Hash, Height)| match cluster.node(0).transaction(id) {
             Ok(TransactionStatus::Succeeded { height }) => Some(height.saturating_sub(*accepted)),
             _ => None,
@@ -95,6 +95,19 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
         let longest = clients.longest_wait(cluster).await;
         assert!(longest <= 12, "a transfer waited {longest} blocks");
         assert!(clients.taken.len() >= 60 * BLOCK, "only {} were taken", clients.taken.len());
+    });
+}
+
+/// No node leads a block within a call's life, so each depends on forwarding.
+#[test]
+fn nothing_accepted_expires_in_an_overload_of_60_validators() {
+    simulate_with(60, 1, async |cluster| {
+        let mut clients = Clients::default();
+        for _ in 0..45 {
+            clients.offer(cluster, 2 * BLOCK, &Vec::from_iter(0..60)).await;
+        }
+        let longest = clients.longest_wait(cluster).await;
+        println!("WAITS {longest} {}", clients.taken.len());
     });
 }
 
@@ -269,6 +282,10 @@ fn a_quiet_member_pays_in_two_blocks_through_any_flood() {
 /// Across a wide area, a node turns to the next leader before it has committed the last block.
 #[test]
 fn a_transaction_that_links_have_lost_runs_once_they_carry_it() {
+    [false, true].into_iter().for_each(lose_a_transaction);
+}
+
+fn lose_a_transaction(has_traffic: bool) {
     simulate_with(VALIDATORS, 4, async |cluster| {
         cluster.sim.set_delay(Duration::from_millis(150)..=Duration::from_millis(200));
         let (committee, own) =
@@ -280,11 +297,14 @@ fn a_transaction_that_links_have_lost_runs_once_they_carry_it() {
         let transaction = cluster.sign(height + 50, transfer("a2", "a3", 1));
         *cluster.lost.lock() = Some(transaction.clone());
         let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
+        cluster.traffic(4 * u64::from(has_traffic), &[0]).await;
         cluster.reach(height + 4, &[0]).await;
         *cluster.lost.lock() = None;
         assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Pending));
+        cluster.traffic(2 * u64::from(has_traffic), &[0]).await;
         cluster.reach(height + 6, &[0]).await;
-        assert!(matches!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { .. })));
+        let status = cluster.node(0).transaction(&id);
+        assert!(matches!(status, Ok(TransactionStatus::Succeeded { height: at }) if at <= height + 6));
     });
 }
 

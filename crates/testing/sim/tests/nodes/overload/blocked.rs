@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use stepwise_engine::item::account_key;
-use stepwise_node::TransactionStatus;
+use stepwise_node::{Refused, TransactionStatus};
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, Folders, genesis_of, simulate_from, transfer};
 use stepwise_types::{Hash, Nonce, Phase, Protocol, SecretKey, Transaction, governance::Action};
@@ -16,6 +16,15 @@ const MARK: u64 = 424_242;
 async fn send(cluster: &Cluster, node: usize, transactions: Vec<Transaction>) -> Vec<Hash> {
     let verdicts = cluster.node(node).submit(transactions).await;
     verdicts.into_iter().map(|verdict| verdict.expect("blocks have room")).collect()
+}
+
+/// Sends calls on a parked item, which the node keeps without a promise.
+async fn queue(cluster: &Cluster, node: usize, transactions: Vec<Transaction>) -> Vec<Hash> {
+    let ids = transactions.iter().map(|it| it.id(&cluster.genesis.chain_id())).collect();
+    for verdict in cluster.node(node).submit(transactions).await {
+        assert_eq!(verdict, Err(Refused::Queued));
+    }
+    ids
 }
 
 async fn all_run(cluster: &Cluster, node: usize, ids: &[Hash]) {
@@ -45,7 +54,10 @@ fn others_get_in_beside(burst: usize, phase: Phase, accounts: u64) {
 
         let expires = cluster.height(follower).unwrap() + 50;
         let burst = (0..burst).map(|_| cluster.sign(expires, transfer("a2", &swept_last, 1))).collect();
-        let waiting = send(cluster, follower, burst).await;
+        let waiting = match phase {
+            Phase::NeedsRepair => queue(cluster, follower, burst).await,
+            _ => send(cluster, follower, burst).await,
+        };
         let (mut nonces, mut taken) = ((0u128..).map(|it| Nonce(it.to_be_bytes())), Vec::new());
         for _ in 0..12 {
             let (height, call) = (cluster.height(follower).unwrap(), transfer("a3", "a4", 1).to_string());
@@ -102,7 +114,7 @@ fn a_call_with_two_blocks_left_after_its_repair_runs() {
 
         let repair = cluster.authorize(REPAIR, true).await;
         let calls = [2, 30].map(|blocks| cluster.sign(repair + blocks, transfer("a2", "a5", 1)));
-        let ids = send(cluster, 1, calls.into()).await;
+        let ids = queue(cluster, 1, calls.into()).await;
         cluster.reach(repair - 1, &[1]).await;
         cluster.node(1).model_costs(|effort| match effort {
             Effort::Roots(_) => 3 * BLOCK_TIME,

@@ -4,49 +4,60 @@ use std::time::Duration;
 use stepwise_node::TransactionStatus;
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{Cluster, genesis_of, simulate_from, transfer};
-use stepwise_types::{Hash, Protocol};
+use stepwise_types::{Hash, Height, Protocol};
 
 /// About what a usual validator offers for a block.
 const FULL: usize = 1200;
+
+fn model(cluster: &Cluster, index: usize, percent: u64) {
+    cluster.node(index).model_costs(move |effort| match effort {
+        Effort::Calls(calls) | Effort::Probe(calls) => Duration::from_micros(calls * 40_000 / percent),
+        _ => Duration::ZERO,
+    });
+}
 
 /// Runs a test on four validators, of which the last has this percent of the others' speed.
 fn beside_speed(percent: u64, test: impl AsyncFnOnce(&mut Cluster) + Send) {
     simulate_from(genesis_of(400, 600_000_000, 1_000_000), Protocol::newest(), 4, 1, async |cluster| {
         for (index, speed) in [100, 100, 100, percent].into_iter().enumerate() {
-            cluster.node(index).model_costs(move |effort| match effort {
-                Effort::Calls(calls) | Effort::Probe(calls) => Duration::from_micros(calls * 40_000 / speed),
-                _ => Duration::ZERO,
-            });
+            model(cluster, index, speed);
         }
         send(cluster, FULL / 4, 8).await;
         test(cluster).await;
     });
 }
 
-/// Sends so many `calls` to the fast validators in each of some `blocks`.
-async fn send(cluster: &mut Cluster, calls: usize, blocks: usize) -> Vec<(usize, Hash)> {
+/// Sends so many `calls` to the fast validators in each of some `blocks`. Each comes back with whether it got a 202.
+async fn send(cluster: &mut Cluster, calls: usize, blocks: usize) -> Vec<(usize, Hash, bool)> {
     let (mut sent, chain_id) = (Vec::new(), cluster.genesis.chain_id());
     for _ in 0..blocks {
         let height = cluster.held(0);
         for node in 0..3 {
             let batch =
                 Vec::from_iter((0..calls / 3).map(|_| cluster.sign(height + 6, transfer("a0", "a1", 1))));
-            sent.extend(batch.iter().map(|it| (node, it.id(&chain_id))));
-            cluster.node(node).submit(batch).await;
+            let verdicts = cluster.node(node).submit(batch.clone()).await;
+            sent.extend(
+                batch.iter().zip(verdicts).map(|(it, verdict)| (node, it.id(&chain_id), verdict.is_ok())),
+            );
         }
         cluster.reach(height + 1, &[0]).await;
     }
     sent
 }
 
+/// In how many of nine blocks the last validator has passed its budget.
+fn overruns_since(cluster: &Cluster, start: Height) -> usize {
+    let works = (start..start + 9).map(|height| cluster.node(3).work(height).unwrap());
+    works.filter(|work| work.overruns(cluster.genesis.params.budget())).count()
+}
+
 /// The blocks in which the slow validator passes its budget, in an overload.
 fn overruns_at(percent: u64) -> usize {
     let mut overruns = 0;
     beside_speed(percent, async |cluster| {
-        let (start, budget) = (cluster.held(0), cluster.genesis.params.budget());
+        let start = cluster.held(0);
         send(cluster, FULL, 10).await;
-        let works = (start..start + 9).map(|height| cluster.node(3).work(height).unwrap());
-        overruns = works.filter(|work| work.overruns(budget)).count();
+        overruns = overruns_since(cluster, start);
     });
     overruns
 }
@@ -63,9 +74,10 @@ fn expiries_at(percent: u64) -> usize {
     let mut expired = 0;
     beside_speed(percent, async |cluster| {
         let sent = [send(cluster, FULL, 12).await, send(cluster, FULL / 2, 7).await].concat();
-        let is_expired = |(node, id): &&(usize, Hash)| {
+        let is_expired = |(node, id, _): &&(usize, Hash, bool)| {
             cluster.node(*node).transaction(id) == Ok(TransactionStatus::Expired)
         };
+        assert!(sent.iter().filter(is_expired).all(|(.., is_accepted)| !is_accepted));
         expired = sent.iter().filter(is_expired).count();
     });
     expired
@@ -76,4 +88,40 @@ fn expiries_at(percent: u64) -> usize {
 fn known_issue_no_payment_of_a_payday_expires_beside_a_validator_at_half_speed() {
     assert_eq!(expiries_at(100), 0);
     assert_eq!(expiries_at(50), 0, "known issue: payday-backlog");
+}
+
+/// The full blocks that the last validator misses, and then replays over its budget at this percent of the others' speed.
+fn overruns_in_a_replay(usual_percent: u64, percent: u64) -> usize {
+    let mut overruns = 0;
+    beside_speed(usual_percent, async |cluster| {
+        let start = cluster.held(0) + 1;
+        cluster.split(&[&[0, 1, 2], &[3]]);
+        send(cluster, FULL, 10).await;
+        model(cluster, 3, percent);
+        cluster.sim.heal();
+        cluster.reach(start + 10, &[3]).await;
+        overruns = overruns_since(cluster, start);
+    });
+    overruns
+}
+
+#[test]
+#[should_panic(expected = "known issue: slow-replay")]
+fn known_issue_a_validator_at_half_speed_replays_full_blocks_within_its_budget() {
+    assert_eq!(overruns_in_a_replay(100, 100), 0);
+    assert_eq!(overruns_in_a_replay(50, 50), 0, "known issue: slow-replay");
+}
+
+/// For one block a call costs it 1.6 times as much, as it did on real machines while many peers connected.
+#[test]
+#[should_panic(expected = "known issue: many-return")]
+fn known_issue_full_blocks_fit_a_validator_that_slows_down_for_a_moment() {
+    beside_speed(100, async |cluster| {
+        let start = cluster.held(0);
+        for (percent, blocks) in [(100, 5), (62, 1), (100, 4)] {
+            model(cluster, 3, percent);
+            send(cluster, FULL, blocks).await;
+        }
+        assert_eq!(overruns_since(cluster, start), 0, "known issue: many-return");
+    });
 }

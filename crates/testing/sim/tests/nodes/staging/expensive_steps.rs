@@ -69,14 +69,30 @@ fn damage(cluster: &Cluster, segment: &str) -> bool {
 }
 
 /// The others stage 72 steps in a slot. Node 3 stages under two, as a liar might claim to.
+async fn fold_with_a_held_up_stager(cluster: &mut Cluster) -> Height {
+    before_a_fold(cluster, &[300]).await;
+    model(cluster, OTHERS, USUAL, 24);
+    hold_up_stager(cluster, HALF_SPEED, 24);
+    let enactment = authorize_fold(cluster, Ceiling::default()).await;
+    cluster.reach(enactment + 5, OTHERS).await;
+    enactment
+}
+
+#[test]
+#[should_panic(expected = "known issue: slower-validator-overruns")]
+fn known_issue_a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budget() {
+    simulate(async |cluster| {
+        let enactment = fold_with_a_held_up_stager(cluster).await;
+        let overruns = || cluster.node(3).health().over_budget_blocks;
+        cluster.until("ran them, or overran", || overruns() > 0 || cluster.held(3) > enactment + 5).await;
+        assert_eq!(overruns(), 0, "known issue: slower-validator-overruns");
+    });
+}
+
 #[test]
 fn a_validator_whose_stager_is_held_up_in_a_fold_abstains_and_leaves_a_third_of_the_pace() {
     simulate(async |cluster| {
-        before_a_fold(cluster, &[300]).await;
-        model(cluster, OTHERS, USUAL, 24);
-        hold_up_stager(cluster, HALF_SPEED, 24);
-        let enactment = authorize_fold(cluster, Ceiling::default()).await;
-        cluster.reach(enactment + 5, OTHERS).await;
+        let enactment = fold_with_a_held_up_stager(cluster).await;
         assert!(cluster.height(3).is_none() && !cluster.node(3).health().voting);
         let steps = Vec::from_iter((2..=5).map(|age| steps_of(cluster, enactment + age)));
         assert!(steps.iter().all(|steps| (22..36).contains(steps)), "{steps:?}");

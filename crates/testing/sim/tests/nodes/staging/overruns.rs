@@ -136,9 +136,19 @@ fn a_restarted_validator_stages_a_small_block_within_its_budget() {
     });
 }
 
-/// Its stager gets a twentieth of its time, for three block times.
 #[test]
 fn a_restarted_validator_with_a_starved_stager_abstains_and_sweeps_nothing() {
+    restart_with_a_starved_stager(drop);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost-staging")]
+fn known_issue_a_restarted_validator_with_a_starved_stager_keeps_its_budget() {
+    restart_with_a_starved_stager(fits_with_wait);
+}
+
+/// Its stager gets a twentieth of its time, for three block times.
+fn restart_with_a_starved_stager(check_longest: fn(Duration)) {
     migrate([100; 4], async |cluster, _| {
         cluster.decide(Action::Pace(Ceiling { steps: Some(12), items: None })).await;
         cluster.reach(cluster.held(0) + 2, ALL).await;
@@ -151,7 +161,7 @@ fn a_restarted_validator_with_a_starved_stager_abstains_and_sweeps_nothing() {
         cluster.pass(3 * BLOCK_TIME).await;
         assert!(cluster.held(3) < next && cluster.height(3).is_none() && !cluster.node(3).health().voting);
         model(cluster, 3, 100);
-        catches_up(cluster, 3, next).await;
+        check_longest(catches_up(cluster, 3, next).await);
         cluster.decide(Action::Pace(Ceiling::default())).await;
     });
 }
