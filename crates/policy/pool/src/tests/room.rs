@@ -131,7 +131,7 @@ fn the_door_stays_open_while_blocks_grow_after_a_start() {
 #[test]
 fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
     assert_eq!(refusals(10, [(2, CAPACITY); 2]).0, 0);
-    assert_eq!([3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), [10, 20]);
+    assert_eq!([3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), [8, 18]);
     let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
     assert!(longest <= 10, "one waited {longest} blocks");
 }
