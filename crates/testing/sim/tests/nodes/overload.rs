@@ -297,12 +297,18 @@ fn lose_a_transaction(has_traffic: bool) {
         let transaction = cluster.sign(height + 50, transfer("a2", "a3", 1));
         *cluster.lost.lock() = Some(transaction.clone());
         let id = cluster.node(0).submit(vec![transaction]).await.remove(0).unwrap();
-        cluster.traffic(4 * u64::from(has_traffic), &[0]).await;
-        cluster.reach(height + 4, &[0]).await;
+        let reach = async |cluster: &mut Cluster, height| {
+            while has_traffic && cluster.held(0) < height {
+                let other = cluster.sign(height + 40, transfer("a0", "a1", 1));
+                cluster.node(0).submit(vec![other]).await;
+                cluster.pass(BLOCK_TIME / 5).await;
+            }
+            cluster.reach(height, &[0]).await;
+        };
+        reach(cluster, height + 4).await;
         *cluster.lost.lock() = None;
         assert_eq!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Pending));
-        cluster.traffic(2 * u64::from(has_traffic), &[0]).await;
-        cluster.reach(height + 6, &[0]).await;
+        reach(cluster, height + 6).await;
         let status = cluster.node(0).transaction(&id);
         assert!(matches!(status, Ok(TransactionStatus::Succeeded { height: at }) if at <= height + 6));
     });
