@@ -32,6 +32,11 @@ use stepwise_types::{Params, rescaled};
 /// The percent of the budget that a block is planned to take. The rest is for noise.
 const TARGET_PERCENT: u32 = 75;
 
+/// The same calls can take twice as long from one block to the next. So beyond the calls that a chain needs for each
+/// second of its budget, they get only this percent. That need is a payday's, which is over twice the standard traffic.
+const SAFE_PERCENT: u32 = 45;
+const NEEDED_CALLS_PER_SECOND: u64 = 21_000;
+
 /// Calls that are dearer than planned may take it to this percent.
 const CUTOFF_PERCENT: u32 = 90;
 
@@ -331,9 +336,11 @@ impl Pace {
     fn room(&self, percent: u32) -> impl Fn(Sweep) -> Option<u32> {
         let (target, writing_ns) = (nanos(self.share(percent)), self.writing.expected());
         let call_ns = self.call.expected() + writing_ns;
+        let needed = NEEDED_CALLS_PER_SECOND * self.budget.as_millis() as u64 / 1000;
+        let safe = needed.max(nanos(self.share(SAFE_PERCENT)) / call_ns);
         move |sweep| {
             let calls = target.checked_sub(self.cost_ns(&sweep, writing_ns))? / call_ns;
-            Some(u32::try_from(calls).unwrap_or(u32::MAX))
+            Some(u32::try_from(calls.min(safe)).unwrap_or(u32::MAX))
         }
     }
 

@@ -220,6 +220,16 @@ fn calls_that_write_more_keep_the_budget_of_a_validator_with_a_slow_disk() {
     }
 }
 
+/// A call takes 10 µs. It then takes twice that for one block, or one machine has 30% of the speed for good.
+#[test]
+fn full_blocks_of_fast_machines_have_a_factor_of_two_to_spare() {
+    let before = "set all step_ms=1 \n leader 0 \n warm 16 900000";
+    check(&format!(
+        "machines 4x50 \n {before} \n set 1..3 slowness=100 \n warm 1 900000 \n expect calls=60000.. percent=..100"
+    ));
+    check(&format!("machines 50 50 50 167 \n {before} \n warm 9 900000 \n expect percent=..100"));
+}
+
 /// So few show little of what many would cost.
 #[test]
 fn a_trickle_of_calls_that_write_more_does_not_let_a_burst_of_them_through() {
@@ -257,7 +267,7 @@ fn an_absent_validator_costs_no_payments_however_slow_it_was() {
     for slowness in [100, 200, 400] {
         check(&format!(
             "warm 16 90000 \n set 3 slowness={slowness} \n warm 3 90000 \n set 3 away \n warm 1 90000
-            warm 200 90000 \n expect calls=55000.. percent=..80"
+            warm 200 90000 \n expect calls=42000.. percent=..80"
         ));
     }
 }
@@ -333,7 +343,7 @@ fn known_issue_every_block_keeps_half_the_pace_after_a_short_restart() {
 
 #[test]
 fn a_restarted_leader_sizes_full_blocks_for_those_who_are_present() {
-    for (slowness, calls) in [(100, "55000.."), (200, "27000..34000")] {
+    for (slowness, calls) in [(100, "42000.."), (200, "27000..34000")] {
         check(&format!(
             "machines 100 100 {slowness} 200 \n warm 16 90000 \n set 3 away \n leader 0
             warm 50 90000 \n expect percent=..100 calls={calls}"
