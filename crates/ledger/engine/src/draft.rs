@@ -167,7 +167,7 @@ impl Draft {
         self.stager.as_ref().zip(self.sweep()).and_then(staged).is_some_and(|staged| staged.steps > 0)
     }
 
-    /// Whether a stager has yet to stage the next step. None stages the retry of parked items.
+    /// Whether a stager has yet to stage the next step.
     pub fn waits_for_staging(&self) -> bool {
         self.next_can_be_staged() && !self.next_is_staged()
     }

@@ -98,15 +98,21 @@ pub struct Parked {
     pub reason: String,
 }
 
+impl Parked {
+    pub(crate) fn range(&self) -> Range {
+        if self.entry.is_some() { Range::Entries } else { Range::Headers }
+    }
+}
+
 impl Migration {
     /// Whether two layouts are stored.
     pub fn is_open(&self) -> bool {
         self.finished_at.is_none()
     }
 
-    /// Whether its next steps are of a kind that can be staged. The retry of parked items is not, and nor is deleting cells.
+    /// Whether its next steps are of a kind that can be staged. Deleting cells is not.
     pub fn can_be_staged(&self) -> bool {
-        self.retry.is_none() && (!self.is_filing() || self.merging().is_some())
+        !self.is_filing() || self.merging().is_some()
     }
 
     /// Whether it undoes a provisional upgrade.

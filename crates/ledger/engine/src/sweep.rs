@@ -241,9 +241,8 @@ impl Sweep<'_> {
                 stage.migration().retry = Some(key);
                 break;
             }
-            let range = if parked.entry.is_some() { Range::Entries } else { Range::Headers };
-            let mut one =
-                self.units.pass(&stage.tree, Extent::from(range, &key), Limit { items: 1, ..limit })?;
+            let extent = Extent::from(parked.range(), &key);
+            let mut one = self.staged.retry(self.units, &stage.tree, extent, limit, &mut stage.adopted)?;
             match one.left.pop().map(|left| left.why) {
                 Some(Unfolded::Failed(reason)) => {
                     changes.parked(
@@ -267,8 +266,7 @@ impl Sweep<'_> {
                 None => return Err(broken("a parked item is not stored in the old layout")),
             }
             stage.tree = one.tree;
-            stage.weight +=
-                (one.sums.weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.units.step_weight);
+            stage.weight += self.units.retry_weight(one.sums.weight);
             stage.visited += 1;
             stage.bytes += one.bytes;
             cells.add(one.cells);

@@ -14,7 +14,7 @@ use std::{
     ops::{Add, Range as Span, Sub},
     sync::Arc,
 };
-use stepwise_state::{Decided, Extent, Limit, Range, Replacement, Rewriter, Slice, Tree, Verdict};
+use stepwise_state::{Decided, Extent, Limit, Range, Replacement, Rewriter, Rewritten, Slice, Tree, Verdict};
 
 /// A worker offers to give way once for about this much weight.
 const GIVE_WAY_WEIGHT: u64 = 1_000_000;
@@ -79,6 +79,7 @@ pub(crate) struct Left {
 }
 
 /// What became of a unit, apart from the item that stands for it.
+#[derive(Clone)]
 pub(crate) enum Note {
     /// It had this many entries, which these replace.
     Entries(u64, Slice, CellList),
@@ -134,9 +135,18 @@ impl<'a> Units<'a> {
         self.conversion.unit()
     }
 
+    /// The weight of retrying a parked unit, which has that `weight` in a pass.
+    pub fn retry_weight(&self, weight: u64) -> u64 {
+        (weight + weight::RANDOM_READ + weight::RANDOM_WRITE).min(self.step_weight)
+    }
+
     /// Converts the units of `extent` up to `limit`, on all cores.
     pub fn pass(&self, tree: &Tree, extent: Extent<'_>, limit: Limit) -> Result<Pass, Fault> {
-        let rewritten = tree.rewrite(extent, limit, || self.worker(tree, extent.range))?;
+        Self::gather(tree.rewrite(extent, limit, || self.worker(tree, extent.range))?)
+    }
+
+    /// Completes the pass that has rewritten the items which stand for its units.
+    pub fn gather(rewritten: Rewritten<Note>) -> Result<Pass, Fault> {
         let (mut left, mut entries, mut old_entries) = (Vec::new(), Vec::new(), 0);
         let (mut notes, mut marks) = (rewritten.flagged.into_iter().peekable(), Vec::new());
         let (mut cells, mut ended) = (Cells::default(), 0u32);

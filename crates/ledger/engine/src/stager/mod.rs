@@ -10,6 +10,7 @@ mod census;
 mod job;
 mod merge;
 mod outlook;
+mod retry;
 mod stretch;
 mod table;
 mod work;
@@ -126,7 +127,7 @@ impl Stager {
         let worked = work.piece(state, migration, units, &publish);
         match worked {
             // Nothing is staged or left to do. Dropping `work` closes the files that it was appending to.
-            Ok(Worked::Idle) if work.table.bytes() == 0 => {}
+            Ok(Worked::Idle) if work.table.bytes() == 0 && work.table.retries.is_empty() => {}
             Ok(_) => *held = Some(work),
             Err(_) => published.store(Arc::default()),
         }
@@ -169,7 +170,7 @@ impl Stager {
         self.0.lookahead.store(steps, Relaxed);
     }
 
-    /// Whether the next steps after `state` are of a kind that it stages. After a repair the parked units come first.
+    /// Whether the next steps after `state` are of a kind that it stages.
     pub fn can_stage(&self, state: &State) -> bool {
         state
             .next_system()
@@ -219,8 +220,7 @@ impl Stager {
         self.0.census.load_full().filter(|census| census.holds_after(parent))
     }
 
-    /// What is staged for the migration that is open in `system`. After a repair nothing counts until the parked units
-    /// have been retried, so that those steps cost every node the same.
+    /// What is staged for the migration that is open in `system`.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
         system.open_migration().filter(|migration| migration.can_be_staged())?;
         Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))

@@ -9,7 +9,7 @@ use crate::{
     unit::{Unit, Units},
 };
 use std::sync::Arc;
-use stepwise_state::Tree;
+use stepwise_state::{Range, Tree};
 use stepwise_types::Phase;
 
 /// What the steps after one state find staged.
@@ -36,6 +36,8 @@ pub(super) enum Gap {
         from: Bookmark,
     },
     Stretch(Cursor),
+    /// The retry of the parked unit with this key.
+    Retry(Range, Vec<u8>),
     /// A step of the merge of runs.
     Merge(crate::registers::Filing),
 }
@@ -57,7 +59,7 @@ impl Outlook {
         enough: u32,
     ) -> Result<Self, Fault> {
         let mut outlook = Self { step_weight: units.step_weight, ..Self::default() };
-        outlook.gap = outlook.up_to_gap(table, tree, migration, units.unit(), enough)?;
+        outlook.gap = outlook.up_to_gap(table, tree, migration, units, enough)?;
         if outlook.gap.is_none() {
             outlook.end_step();
         }
@@ -72,13 +74,27 @@ impl Outlook {
         table: &Table,
         tree: &Tree,
         migration: &Migration,
-        unit: Unit,
+        units: Units<'_>,
         enough: u32,
     ) -> Result<Option<Gap>, Fault> {
-        let mut jobs = Vec::new();
+        let (unit, mut jobs) = (units.unit(), Vec::new());
         for job in migration.jobs.all() {
             let key = account_key(&job.account).0.to_vec();
             jobs.push((records::bookmark(tree, &key)?, key));
+        }
+        if let Some(from) = &migration.retry {
+            for record in records::parked(tree, from) {
+                let (key, parked) = record?;
+                let Some(staged) = table.retries.get(&key).filter(|_| self.steps < enough) else {
+                    return Ok(Some(Gap::Retry(parked.range(), key)));
+                };
+                self.visited += 1;
+                self.spend(units.retry_weight(staged.weight));
+                jobs.extend(staged.is_large().then(|| (Bookmark::default(), key)));
+            }
+            if unit == Unit::Item {
+                self.end_step();
+            }
         }
         let (demanded, others) = jobs.split_at(migration.jobs.demanded().len());
         let ranks = <[_; 2]>::from(demanded.split_at(migration.jobs.urged().len()));

@@ -1,6 +1,6 @@
 //! All that is staged at one moment, and how a step adopts from it.
 
-use super::{job::Turns, merge::StagedMerge, stretch::Stretch};
+use super::{job::Turns, merge::StagedMerge, retry::StagedRetry, stretch::Stretch};
 use crate::{
     Fault, Migration, System,
     fold::{Bookmark, Turn},
@@ -31,6 +31,8 @@ pub(crate) struct Table {
     pub(super) jobs: BTreeMap<Vec<u8>, Turns>,
     /// Each starts where the one before ends.
     pub(super) merges: Vec<Arc<StagedMerge>>,
+    /// By the key of the parked unit.
+    pub(super) retries: BTreeMap<Vec<u8>, Arc<StagedRetry>>,
 }
 
 /// What a block's steps have taken from the stager. No result depends on it.
@@ -97,6 +99,22 @@ impl Table {
             all.bytes += pass.bytes;
         }
         Ok(all)
+    }
+
+    /// The same for the one parked unit at which `extent` starts.
+    pub fn retry(
+        &self,
+        units: Units<'_>,
+        tree: &Tree,
+        extent: Extent<'_>,
+        limit: Limit,
+        adopted: &mut Adopted,
+    ) -> Result<Pass, Fault> {
+        let limit = Limit { items: 1, ..limit };
+        let Some(staged) = self.retries.get(extent.from) else { return units.pass(tree, extent, limit) };
+        staged
+            .pass(units, tree, extent, limit)
+            .inspect(|pass| adopted.weight += units.retry_weight(pass.sums.weight))
     }
 
     /// The turn that the job on the account with this key takes from `bookmark`, if it is staged.

@@ -5,6 +5,7 @@ use super::{
     job::{Lead, StagedTurn, Turns},
     merge::StagedMerge,
     outlook::{Gap, Outlook},
+    retry::StagedRetry,
     stretch::{Converted, Stretch},
     table::{Table, Terms},
 };
@@ -137,6 +138,8 @@ impl Work {
         }
         let open = migration.jobs.all().iter().map(|job| account_key(&job.account).0.to_vec());
         let coming = stretches.iter().flat_map(|stretch| &stretch.left).map(|left| left.key.clone());
+        self.table.retries.retain(|key, _| migration.retry.as_ref().is_some_and(|from| key >= from));
+        let coming = coming.chain(self.table.retries.keys().cloned());
         let mut jobs = BTreeMap::new();
         for (key, turns) in
             open.chain(coming).chain(self.giants.clone()).filter_map(|key| self.table.jobs.remove_entry(&key))
@@ -217,6 +220,7 @@ impl Piece<'_> {
                         if urgent.is_some() { self.units.step_weight } else { most_weight },
                     )?;
                 }
+                Some(Gap::Retry(range, key)) => self.retry(range, key)?,
                 Some(Gap::Merge(from)) => self.merge(from)?,
                 Some(Gap::Turn { key, staged, from }) => {
                     let shadow = self.work.shadows.remove(&key);
@@ -282,6 +286,16 @@ impl Piece<'_> {
         Ok(())
     }
 
+    fn retry(&mut self, range: Range, key: Vec<u8>) -> Result<(), Fault> {
+        (self.units.give_way)();
+        let staged = StagedRetry::take(self.units, &self.base, range, &key)?;
+        self.flush_last_piece()?;
+        self.weight += self.units.retry_weight(staged.weight);
+        self.work.table.retries.insert(key, Arc::new(staged));
+        self.work.is_published = false;
+        Ok(())
+    }
+
     fn merge(&mut self, from: Filing) -> Result<(), Fault> {
         let mut shadow = self.work.merged.take();
         if shadow.is_none() {
@@ -328,10 +342,12 @@ impl Piece<'_> {
     }
 
     /// The device has had the last piece while this one was converted, so its sync hardly waits.
+    fn flush_last_piece(&mut self) -> Result<(), Fault> {
+        if self.weight == 0 { self.flush() } else { Ok(()) }
+    }
+
     fn write(&mut self, excerpt: &Excerpt, weight: u64) -> Result<(u64, Seal), Fault> {
-        if self.weight == 0 {
-            self.flush()?;
-        }
+        self.flush_last_piece()?;
         (self.units.give_way)();
         let (bytes, seal) = self.work.spool.write(excerpt, ledger_bytes(&self.base))?;
         (self.weight, self.bytes) = (self.weight + weight, self.bytes + bytes);

@@ -1,7 +1,7 @@
 //! A bad conversion parks its items, the chain goes on, and a repair finishes the job.
 
 use serde_json::json;
-use stepwise_engine::{Pause, QueryError, Stager};
+use stepwise_engine::{Pause, QueryError, Stager, Worked};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Outcome, Phase,
@@ -20,14 +20,21 @@ fn with_bad_items() -> Vec<Account> {
 }
 
 #[test]
-fn no_block_waits_for_parked_items_to_be_staged() {
+fn the_retry_of_parked_items_is_staged() {
     let mut chain = Chain::new(&with_bad_items());
     let stager = Stager::new(chain.store.clone());
     chain.prepare("faulty/marrow-v2-trap-one");
     assert!(stager.can_stage(&chain.state));
     chain.sweep();
     chain.prepare(REPAIR);
-    assert!(!stager.can_stage(&chain.state));
+    while stager.work(&chain.state, &|| ()).unwrap() != Worked::Idle {}
+    let mut draft = chain.state.draft().unwrap().adopting(&stager);
+    while draft.can_step() {
+        assert!(!draft.waits_for_staging());
+        draft.step().unwrap();
+    }
+    assert!(draft.adopted_weight() > 0 && draft.unstaged_weight() == 0);
+    draft.apply(&chain.propose(u32::MAX, Vec::new(), Vec::new()).block).unwrap();
 }
 
 #[test]

@@ -104,6 +104,7 @@ pub struct Replacement {
 }
 
 /// Some items in a row of a batch, which many replacements share to save allocations.
+#[derive(Clone)]
 pub struct Slice(pub Arc<Batch>, pub Span<usize>);
 
 impl Slice {

@@ -54,10 +54,9 @@ fn code_that_breaks_transfers_lapses_under_faults() {
     assert_eq!(counts["upgrades that validators objected to"], 3);
 }
 
-/// After a repair, a block retries the parked items itself, and takes one step even if that cannot fit.
+/// Unstaged, one step of it would take the whole budget.
 #[test]
-#[should_panic(expected = "known issue: step-that-cannot-be-staged")]
-fn known_issue_a_very_expensive_step_that_cannot_be_staged_fits_the_budget() {
+fn a_very_expensive_retry_of_parked_items_fits_the_budget() {
     let usual = Scenario::migration(0);
     let params = Params { step_weight: 8000, ..usual.params };
     let record = simulate(Scenario {
@@ -72,5 +71,7 @@ fn known_issue_a_very_expensive_step_that_cannot_be_staged_fits_the_budget() {
         ..usual
     });
     let longest = record.logs[0].blocks.iter().map(|it| it.work).max().unwrap();
-    assert!(longest <= params.budget(), "known issue: step-that-cannot-be-staged: {longest:?}");
+    assert!(longest <= params.budget(), "{longest:?}");
+    let parked = Vec::from_iter(record.chain.iter().map(|it| it.block.header.migration.parked));
+    assert!(parked.iter().any(|items| *items > 0) && parked.last() == Some(&0));
 }
