@@ -219,6 +219,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
 | [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
+| [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
+| [k145-swept-passes-the-ceiling.md](bugs/budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
 
 ### Checks
 
@@ -677,6 +679,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 | [k05-pool-of-large-calls.md](bugs/pool/k05-pool-of-large-calls.md) | A pool full of large calls took a validator past 3 GiB |
 | [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments (fixed in part) |
+| [queued-counted-as-accepted.md](bugs/pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
+| [k139-shares-by-size.md](bugs/pool/k139-shares-by-size.md) | A flood of heavy calls delays other members (open) |
+| [k140-uneven-waits.md](bugs/pool/k140-uneven-waits.md) | In a backlog some payments wait far longer than others (open) |
 
 ### Recovery
 

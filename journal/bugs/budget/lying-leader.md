@@ -31,3 +31,8 @@ It is still open. A validator now votes only for steps that it has staged, and p
 
 Voters could refuse a block that is above the lowest offer which they have heard. That was not built. A liar would send low offers to the voters and none to an honest leader, so two views would fail at every height, and every payment would wait.
 A cap of one slot's staging would only halve the wait, and would cost each migration what piles up around H.
+
+## Unsigned calls (K144)
+
+A block's calls run before its signatures are checked, so a liar can have voters run forged calls. Checking first would not stop the waste. The liar could as well propose members' signed calls with a false root, and that block looks like an honest one until all of it has run.
+Either block is bounded by the block weight, is refused, and costs one view.

@@ -13,6 +13,8 @@ We infer that the handshakes and requests of 1,250 returning connections took ea
 
 **Not tried.** Leaders could count on less for a few blocks whenever many peers connect, as they do after a stall. That may come too late for the first block, and only another run of this size could show it.
 
-**Test.** `known_issue_full_blocks_keep_the_budget_while_hundreds_of_validators_reconnect` gives the pace's model that rise in cost. It shows that blocks do not allow for it, and would not notice cheaper handshakes.
+**Test.** `known_issue_full_blocks_keep_the_budget_while_hundreds_of_validators_reconnect` gives the pace's model that rise in cost. It shows that blocks do not allow for it, and would not notice cheaper handshakes. `known_issue_full_blocks_fit_a_validator_that_slows_down_for_a_moment` does the same on whole nodes.
+
+Machines that are fast enough now have [the margin for this](replay-overruns-after-absence.md). Those of these runs were not.
 
 **It does not need hundreds.** [When 15 of 60 returned](../../decisions/trial-of-the-promises-on-60-machines.md#the-overruns), a call cost the others 47 µs in place of 30, and six of them exceeded the budget.

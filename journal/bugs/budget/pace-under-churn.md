@@ -11,5 +11,5 @@ Seeds 1 and 2 showed the same at `5ea7f54`, with one core a validator and 3 mill
 | A validator took itself for a slow machine, and asked the sweep to ease. It had timed its staging while it warmed its caches or was paused. A paused leader did not notice its pause at all | Blocks eased for validators that were back in 2 to 15 s of over 60 | It forgets those times, and needs half a slot of others |
 | A validator that has just caught up has nothing staged, and one that misses blocks at full speed gains only while the sweep eases | Blocks of 29 to 67 steps beside an offer of 0 to 2, where others had over 200 | **Open.** Ignoring its offer would leave it behind, and so spend the margin of f |
 
-`known_issue_every_block_keeps_half_the_pace_after_a_short_restart` shows the last. Payments that were sent to a paused validator also wait for the client's timeout of 5 s.
+`known_issue_every_block_keeps_half_the_pace_after_a_short_restart` shows the last, as does `known_issue_three_blocks_keep_their_pace_after_a_short_pause` on whole nodes. For the same reason [over f can be behind at once](seeds-of-the-new-pace.md#the-long-migration), if restarts come faster than returns (K138). Payments that were sent to a paused validator also wait for the client's timeout of 5 s.
 They are over 1% of a migration of four blocks, and were under 1% of 0.6.0's 21.

@@ -4,9 +4,13 @@
 
 **Cause.** A slow validator and a liar look alike, so the lowest offers are raised to half of the others' calls, and a third of their steps. A machine below that overruns, or falls ever further behind.
 
-**Not done.** Planning for 40% of the budget would move the first limit to a fifth, and nearly halve every chain's capacity, which makes [backlogs expire](payday-backlog.md) sooner.
-Serving until the node is stale would put off its refusals by a few blocks. No bound can both stop a liar and suit every machine.
+**No rule fits every speed.** Take one run with an honest validator at a tenth of the others' speed, and one with a liar that sends the same messages at the same times. A leader cannot tell them apart.
+The first keeps its budget only if blocks shrink to a tenth. In the second they must keep half of their calls and a third of their steps, or one validator could make any payment expire and any migration last.
+Another bound only moves the speed at which the two collide. Such a validator falls ever further behind in a migration, so it must also refuse clients or serve old states.
+
+**Tried.** [A wider margin](replay-overruns-after-absence.md) cut the raised offer in the script from 30,000 calls to 21,000. On a busy host the slowed validator then had a quarter of the others' speed, and still took up to 2,464 ms.
+Serving until the node is stale was not built: it would put off the refusals by a few blocks.
 
 In one later run at a fifth of the speed, on a busy machine, it refused 8 reads and passed its budget in six blocks, with up to 3,695 ms.
 
-**Tests.** `known_issue_full_blocks_fit_a_validator_at_under_a_third_of_the_speed` and `known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration`, on whole simulated nodes.
+**Tests.** `known_issue_full_blocks_fit_a_validator_at_under_a_third_of_the_speed`, `known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration`, and `known_issue_a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budget`, all on whole simulated nodes.

@@ -1,6 +1,6 @@
-# A very expensive step that cannot be staged passes the budget (open)
+# A very expensive step that could not be staged passed the budget
 
-**Cause.** A block itself retries parked items after a repair, merges cells under a low ceiling, and deletes them. A step cannot be split, and a block takes one even if it does not fit, since the migration would otherwise never end.
+**Cause.** A block itself retried parked items after a repair. A step cannot be split, and a block takes one even if it does not fit, since the migration would otherwise never end.
 
 **Found by** the family `features`, and by seed 4000026 of `block-times`. In each of those seeds a step costs 20 times what its weight says, which is a sixth of the budget.
 The simulator's steps are so small that one page of entries weighs up to four of them. They also do not shrink when the block time is halved, and some machines run at half speed.
@@ -12,6 +12,9 @@ On a default chain, that page is well under a hundredth of a step. So a real cha
 | 4100023, 4100024 | 1 | 706 and 446 ms of 333 |
 | 4100025 | 3 | 231 ms of 166 at half speed, where the others took 116. Why the leader took more than one step was not traced |
 
-**Not tried.** Staging those steps would close it. The checker got no excuse, and the family keeps these costs, so such seeds still fail.
+**Fix.** The stager converts parked units ahead too, and keeps the results in memory. A block takes such a step only once it is staged, and only writes the results. No block's result changes.
+Blocks still delete cells themselves, and merge them under a low ceiling, but no module runs for that.
 
-**Test.** `known_issue_a_very_expensive_step_that_cannot_be_staged_fits_the_budget`.
+**Cost.** The retry may begin a block after the repair.
+
+**Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`.

@@ -3,19 +3,21 @@
 **Found by** a model, testing 0.7.0 from outside. On 24 validators, 293 of 830 payments that got 202 waited for over five blocks, and some for 26.
 
 **Cause.** A node asked only whether a member was behind at that node, and among many nodes it seldom is. So together they promised more than blocks hold.
-A late accepted call was also forwarded by its arrival, so a resent one could be in no window. That may be what lost 340 payments on 60 machines (K119), which no run has repeated.
+A late accepted call was also forwarded by its arrival, so a resent one could be in no window. That may be what lost 340 payments on 60 machines ([K119](k119-expiries-on-60-validators.md)).
 
 **Fix.** In a backlog, a node promises only a quarter of its part of two blocks. It backdates a promised call that is about to be late, so that leaders give it the first places. Late accepted calls are forwarded by their expiry.
-In the model, on 4, 24 and 60 nodes, 95% then take up to five blocks, not 26.
+That left waits of up to 15 blocks, for two reasons. A leader ran every older overdue call before a backdated one, so the label now marks those, and they go first.
+And a backlog shows only after three blocks, in which nodes promised everything. They now hold back as soon as a full block leaves more than the next will take.
+In the model, on 4, 24 and 60 nodes, no accepted call then takes over five blocks.
 
-**What remains.** The script still fails. In one run of 24 validators on seven busy cores, where blocks fell to 500 calls, 89 of 703 accepted payments waited for over five blocks, where it allows 5%. The longest wait was 15 blocks, and none expired.
-By reading, a leader gives each node's backdated calls only a seventh of its part of a block, and a member's earlier calls share those places. `known_issue_in_a_long_overload_every_accepted_call_runs_within_five_blocks` shows the tail.
+RUNS
 
-**Tried.** Reserves of a half and a third let queued payments expire after an outage.
+**Tried.** Reserves of a half and a third let queued payments expire after an outage. Giving promised calls the first half of each block let a flooder's first ones delay others for six blocks.
+Charging the onset's promises to the reserve let the flooder use that up.
 
 **Cost.** In a backlog more calls get `queued`. They keep their places.
 
-**Tests.** `in_a_long_overload_accepted_calls_run_soon` and `a_late_accepted_call_is_sent_before_those_that_expire_after_it`.
+**Tests.** `in_a_long_overload_every_accepted_call_runs_within_five_blocks`, `a_leader_takes_the_news_that_a_copy_is_hastened_and_runs_it_before_older_ones` and `a_late_accepted_call_is_sent_before_those_that_expire_after_it`.
 
 **Two seeds held it back,** and neither failed in the pool. One had [a last block without its seal](../restarts/last-block-without-its-seal.md).
 In seed 3 of `everything`, a validator took a recovery after block 33, was given a snapshot of block 34 from before that recovery, and took another with the same number. Consensus names its storage by that number, and panicked on the first one's blocks.

@@ -1,4 +1,4 @@
-# The first leader under new traffic queued payments (fixed in part)
+# The first leader under new traffic queued payments
 
 **Found by** [a benchmark](../../decisions/cost-of-the-later-fixes.md), in which up to 2% of payments were refused at first with no fault.
 
@@ -8,7 +8,8 @@ But the leader of the first block under traffic counted that very block, which h
 
 **Fix.** Only the blocks from before the node's start set that bound.
 
-**What remains.** One run with the fix, of four validators on a busy machine, still queued 3,697 of 204,589 payments, at two nodes or more, in the load's second and third slots. The run before the fix had queued 63, after a larger first block. All became final.
-By reading, a node that has timed no call counts on half of what its probe shows, and judges each block by the size of the one before. No test shows it yet: one with a slow probe queued nothing.
+**A second cause.** One run with the fix, of four validators on a busy machine, still queued 3,697 of 204,589 payments, at two nodes or more, in the load's second and third slots. The run before the fix had queued 63, after a larger first block. All became final.
+A node that has timed no call counts on half of what its probe shows, and it took a block of that size for full. It now judges a block by the size that it was planned for.
+Traffic beyond what a cold probe shows is still queued, since it does wait.
 
-**Test.** `a_small_first_block_of_traffic_makes_no_node_queue_the_next`.
+**Tests.** `a_small_first_block_of_traffic_makes_no_node_queue_the_next` and `a_first_block_with_room_to_spare_makes_no_node_queue_the_next`.

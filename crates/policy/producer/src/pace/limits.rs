@@ -8,7 +8,7 @@ use stepwise_types::PublicKey;
 const CALLS_BOUND: u32 = 2;
 const STEPS_BOUND: u32 = 3;
 
-/// The retry of parked items cannot be staged, so its steps take a slow machine's budget itself.
+/// The deletion of cells cannot be staged, so its steps take a slow machine's budget itself.
 const UNSTAGED_BOUND: u32 = 4;
 
 /// With f validators away, every quorum may include a liar. The sweep then keeps this part of its pace, which an

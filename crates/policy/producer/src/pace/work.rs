@@ -11,7 +11,7 @@ pub struct Step {
     pub bytes: u64,
     /// Whether most of it was staged.
     pub is_adopted: bool,
-    /// Whether no validator can stage it, as with a retry of parked items.
+    /// Whether no validator can stage it, as with the deletion of cells.
     pub is_unstageable: bool,
     /// Whether a call or a query waits for it.
     pub is_awaited: bool,

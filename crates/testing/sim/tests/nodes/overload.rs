@@ -100,14 +100,15 @@ fn nothing_accepted_expires_in_a_long_threefold_overload() {
 
 /// No node leads a block within a call's life, so each depends on forwarding.
 #[test]
+#[ignore = "it takes several minutes, and over 4 GB"]
 fn nothing_accepted_expires_in_an_overload_of_60_validators() {
     simulate_with(60, 1, async |cluster| {
         let mut clients = Clients::default();
         for _ in 0..45 {
             clients.offer(cluster, 2 * BLOCK, &Vec::from_iter(0..60)).await;
         }
-        let longest = clients.longest_wait(cluster).await;
-        println!("WAITS {longest} {}", clients.taken.len());
+        clients.longest_wait(cluster).await;
+        assert!(clients.taken.len() >= 10 * BLOCK, "only {} were taken", clients.taken.len());
     });
 }
 

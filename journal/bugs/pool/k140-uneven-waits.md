@@ -1,0 +1,11 @@
+# In a backlog some payments wait far longer than others (open)
+
+**Found by** a run in which some payments waited 162 s while the median was under 10.
+
+**How it shows.** In the pool's model of 60 nodes, all members double their traffic for 20 blocks. The longest wait is 22 blocks, where the order of arrival would give 13.
+
+**Cause.** Members with no late call go first, so that a flood delays only its member. A leader sees only the front of each node's queue, so among many nodes a small member seldom looks late, and its new calls pass the backlog.
+
+**Not tried.** Ordering by age alone, which would let a flood delay everybody. Calls that have waited for half of their life already get most places.
+
+**Test.** `known_issue_a_backlog_that_all_members_share_runs_oldest_first`.
