@@ -25,6 +25,7 @@
 | `a_burst_on_a_parked_item_keeps_nobody_out`, `a_call_with_two_blocks_left_after_its_repair_runs` | Calls on a parked item must get `queued` | That 202 was the bug. They must still run |
 | `a_very_expensive_retry_of_parked_items_fits_the_budget` | It was a known issue, under another name | It also demands that items were parked and repaired |
 | `no_block_waits_for_parked_items_to_be_staged` | Replaced by `the_retry_of_parked_items_is_staged` | It demanded the bug. No step may wait once the stager rests |
+| The simulator's `pace` checker, again | **Looser, after seed 3 of `block-times` failed:** a repair's first block may take no step, like block H | The retry is staged now, so it has H's cause. The next block took steps. 0.7.0's checker demanded no cause at all |
 | `a_small_first_block_of_traffic_makes_no_node_queue_the_next`, and tests in `slow_validator.rs`, `easing.rs`, `expensive_steps.rs` and `overruns.rs` | They share their setup with new tests | The same workloads. The payday also demands that no accepted call expires |
 | `an_absent_validator_costs_no_payments_however_slow_it_was`, `a_restarted_leader_sizes_full_blocks_for_those_who_are_present`, the liar in `cases/unstaged.txt` | **Lower limits:** 42,000 calls in place of 55,000, and 21,000 in place of 29,000 | That is [the wider margin's cost](../bugs/budget/replay-overruns-after-absence.md). They still demand a whole full block, and half of one |
 | `cases/calls.txt`: an overload leaves the floor, and traffic that is a little more than fits | Half as many calls, each twice as expensive | The old machines no longer fill 75% of the budget. The limits on steps and time are the same. Other recorded outputs changed, and no other `expect` |

@@ -4,7 +4,7 @@ The numbers are those of the review that found them.
 
 | # | Test | State |
 |---|---|---|
-| 2 | The run with every feature | **Not restored.** With its drawn costs, seed 0 meets [a known issue](../bugs/budget/step-that-cannot-be-staged.md): one step took 306 ms and its block 400, of 333. That has a failing test |
+| 2 | The run with every feature | **Not restored.** With its drawn costs, seed 0 [passes the budget](../bugs/budget/step-that-cannot-be-staged.md) in steps that run no module, which the simulator charges like conversions |
 | 3 | The simulator's excuses | In part: a wrong clock, held-back blocks, congestion and a silent witness excuse nothing. An overload still does. Without that, `way-back` 4 failed: a machine whose every blocking call took up to a block time applied no block for 49 s. Blaming that seed on congestion was a wrong guess |
 | 6 | No refusals in a migration with no fault | A simulated test demands it. `test_room.py` still asks again, since a slow machine meets [a known issue](../bugs/budget/slower-validator-overruns.md) |
 | 14 | The balancer | Restored: six saves and six audits, and `status` goes through it |

@@ -9,6 +9,7 @@ A late accepted call was also forwarded by its arrival, so a resent one could be
 That left waits of up to 15 blocks, for two reasons. A leader ran every older overdue call before a backdated one, so the label now marks those, and they go first.
 And a backlog shows only after three blocks, in which nodes promised everything. They now hold back as soon as a full block leaves more than the next will take.
 In the model, on 4, 24 and 60 nodes, no accepted call then takes over five blocks.
+A node also promises only four blocks of a burst in which all members claim their allowances. Those ran within seven blocks, where they had taken nine.
 
 RUNS
 

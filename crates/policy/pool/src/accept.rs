@@ -25,6 +25,9 @@ const LEAST_BLOCKS: Height = 5;
 /// In a backlog, a node promises one in so many of the calls that it can run soon. More would starve the oldest.
 const RESERVE_DIVISOR: u64 = 4;
 
+/// All members may claim their allowances at once. A node promises so many blocks more of those than it can run soon.
+const BURST_BLOCKS: u64 = 2;
+
 /// A member's calls are tried once it has so many waiting: the next two, and then one in `TRIED_ONE_IN`.
 const TRIED_FROM: usize = 16;
 const TRIED_ONE_IN: u8 = 32;
@@ -65,6 +68,8 @@ impl Queue {
             let mut entry = Entry::new(checked, self.latest, Label::new(self.now, true));
             entry.load = entry.cost.max(self.tried_load(&entry.checked, weigh));
             entry.uses_reserve = self.is_backlogged();
+            let before = self.members.get(&entry.checked.signer).map_or(0, |it| it.load);
+            entry.is_modest = before + entry.load <= self.allowance(&entry.checked.signer);
             let runs_soon = self.runs_soon(&entry);
             (entry.is_accepted, entry.is_promised) = (runs_soon, runs_soon && self.can_promise(&entry));
             self.promisable = self.promisable.saturating_sub(u64::from(entry.is_promised) * entry.load);
@@ -113,12 +118,15 @@ impl Queue {
     }
 
     /// Whether a call that should run soon could still be hastened in time if it did not.
-    fn can_promise(&self, Entry { checked, load, uses_reserve, .. }: &Entry) -> bool {
+    fn can_promise(&self, Entry { checked, load, uses_reserve, is_modest, .. }: &Entry) -> bool {
         // A member's own calls count twice, so none can use up the reserve.
         let own = self.members.get(&checked.signer).map_or(0, |it| it.load) + 2 * (load - COMMON_COST);
-        checked.expires >= self.height + LEAST_BLOCKS
-            && (!uses_reserve || self.sums.reserved_load + own < self.reserve())
-            && self.promisable > 0
+        let burst = (self.size.soon_blocks() + BURST_BLOCKS) * self.rate();
+        let has_place = match uses_reserve {
+            true => self.sums.reserved_load + own < self.reserve(),
+            false => !is_modest || self.sums.modest_load + own.min(self.rate()) <= burst,
+        };
+        checked.expires >= self.height + LEAST_BLOCKS && has_place && self.promisable > 0
     }
 
     fn runs_soon(&self, Entry { checked, load, .. }: &Entry) -> bool {

@@ -71,6 +71,8 @@ pub struct Entry {
     pub is_promised: bool,
     /// Whether it came in a backlog, so that a promise for it counts against the node's reserve.
     pub uses_reserve: bool,
+    /// Whether it came within its member's allowance.
+    pub is_modest: bool,
     /// Whether its node has [hastened](Self::hasten) it.
     pub is_hastened: bool,
     pub wait: Option<Wait>,
@@ -92,6 +94,7 @@ impl Entry {
             is_accepted,
             is_promised,
             uses_reserve: false,
+            is_modest: false,
             is_hastened: label.is_hastened(),
             wait: None,
         }

@@ -87,6 +87,7 @@ pub struct Sums {
     pub accepted_bytes: u64,
     pub accepted_load: u64,
     pub reserved_load: u64,
+    pub modest_load: u64,
     pub held_back: u64,
 }
 
@@ -282,7 +283,7 @@ impl Queue {
 }
 
 /// Each sum, with what an entry adds to it.
-fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 12] {
+fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a mut u64, u64); 13] {
     let bytes = memory(&entry.checked) + size_of_val(&entry.spares[..]) as u64;
     let (accepted, ready) = (u64::from(entry.is_accepted), entry.wait.is_none());
     let load = if ready { entry.load } else { 0 };
@@ -299,6 +300,7 @@ fn parts<'a>(entry: &Entry, member: &'a mut Member, sums: &'a mut Sums) -> [(&'a
         (&mut sums.accepted_bytes, accepted * bytes),
         (&mut sums.accepted_load, accepted * load),
         (&mut sums.reserved_load, u64::from(entry.is_promised && entry.uses_reserve) * load),
+        (&mut sums.modest_load, u64::from(entry.is_promised && entry.is_modest) * load),
         (&mut sums.held_back, (!ready).into()),
     ]
 }

@@ -334,3 +334,12 @@ fn known_issue_a_backlog_that_all_members_share_runs_oldest_first() {
     let longest = network.longest_wait(0..HONEST);
     assert!(longest <= 13 + 3, "known issue: k140-uneven-waits: {longest} blocks");
 }
+
+/// Each of 600 members stays within its allowance at every node.
+#[test]
+fn what_is_accepted_of_a_sudden_burst_of_all_members_runs_within_seven_blocks() {
+    let mut network = Network::new(24);
+    (0..600).for_each(|member| network.send(member, 20, 50));
+    (0..7).for_each(|_| _ = network.block(2 * USUAL));
+    assert_eq!(network.open.values().filter(|(.., is_accepted)| *is_accepted).count(), 0);
+}

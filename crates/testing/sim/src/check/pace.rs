@@ -37,10 +37,10 @@ pub fn check(record: &Record) -> Result<()> {
         (lag < EMPTY_AT_LAG).then(|| (time, entry.state.last_params().block_time() / parts, failed))
     };
     let paced = Vec::from_iter(record.chain.iter().map(|entry| (&entry.block.header, times(entry))));
+    let mut last_code = None;
     for (entry, (header, times)) in record.chain.iter().zip(&paced) {
-        // Staging starts once the block before H is committed, and the offers for H may have left by then.
-        let is_enactment =
-            entry.state.system().migration.as_ref().is_some_and(|it| it.enacted_at == header.height);
+        // Staging for new code starts once the block before it is committed, and the offers may have left by then.
+        let is_enactment = last_code.replace(header.code_hash) != Some(header.code_hash);
         let has_cause = is_enactment
             || may_be_slowed
             || entry.is_disturbed

@@ -358,3 +358,20 @@ fn with_one_block_left_a_transaction_is_queued() {
         assert!(taken.len() >= 20, "only {} were taken", taken.len());
     });
 }
+
+#[test]
+fn a_node_that_restarts_in_a_flood_gives_it_no_larger_share() {
+    simulate(14, async |cluster| {
+        cluster.traffic(8, &[0]).await;
+        let mut clients = Clients::default();
+        for _ in 0..20 {
+            clients.offer(cluster, 2 * BLOCK, &[0]).await;
+        }
+        let share = |cluster: &Cluster| cluster.node(0).health().pool.members[0].share;
+        let before = share(cluster);
+        cluster.kill(0).await;
+        cluster.start(0).await;
+        cluster.until("serving", || cluster.node(0).serving().is_ok()).await;
+        assert!(share(cluster) <= before * 5 / 4, "{before} became {}", share(cluster));
+    });
+}
