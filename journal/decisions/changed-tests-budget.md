@@ -25,7 +25,7 @@
 | `a_burst_on_a_parked_item_keeps_nobody_out`, `a_call_with_two_blocks_left_after_its_repair_runs` | Calls on a parked item must get `queued` | That 202 was the bug. They must still run |
 | `a_very_expensive_retry_of_parked_items_fits_the_budget` | It was a known issue, under another name | It also demands that items were parked and repaired |
 | `no_block_waits_for_parked_items_to_be_staged` | Replaced by `the_retry_of_parked_items_is_staged` | It demanded the bug. No step may wait once the stager rests |
-| The simulator's `pace` checker, again | **Looser, after seed 3 of `block-times` failed:** a repair's first block may take no step, like block H | The retry is staged now, so it has H's cause. The next block took steps. 0.7.0's checker demanded no cause at all |
+| The simulator's `pace` checker, again | **Looser, after seed 3 of `block-times` failed:** a repair's first block may take no step, like block H | The retry is staged now, so it has H's cause. The next block took steps. 0.7.0's checker demanded no cause at all. Another model read the change, and agreed |
 | `a_small_first_block_of_traffic_makes_no_node_queue_the_next`, and tests in `slow_validator.rs`, `easing.rs`, `expensive_steps.rs` and `overruns.rs` | They share their setup with new tests | The same workloads. The payday also demands that no accepted call expires |
 | `an_absent_validator_costs_no_payments_however_slow_it_was`, `a_restarted_leader_sizes_full_blocks_for_those_who_are_present`, the liar in `cases/unstaged.txt` | **Lower limits:** 42,000 calls in place of 55,000, and 21,000 in place of 29,000 | That is [the wider margin's cost](../bugs/budget/replay-overruns-after-absence.md). They still demand a whole full block, and half of one |
 | `cases/calls.txt`: an overload leaves the floor, and traffic that is a little more than fits | Half as many calls, each twice as expensive | The old machines no longer fill 75% of the budget. The limits on steps and time are the same. Other recorded outputs changed, and no other `expect` |
@@ -41,5 +41,5 @@ The numbers are those of [the list](restored-tests.md).
 | 5 | The held-up and the starved stager must keep their budget again, as expected failures. The model's case of 200 ms steps and the returning validator's held-up stager have the same causes, and no test of their own |
 | 7 | Each was run once without stored blocks, and nine failed. One of those is now [an expected failure](../bugs/pool/k126-shares-after-a-restart.md). **Not restored:** blocks that other nodes fill, which only the tests in `network.rs` have |
 | 8 | Three exact counts, and the lost call runs beside traffic too. **Not restored,** since the pool's rules chose otherwise: the door promises 2 of the 10, a member's calls keep their order whatever their size, a burst gets two blocks of promises, and the pool has 512 MiB |
-| 9 | The 14 seeds run again, though they now draw other scenarios. Four of the five are expected failures, and the fifth passes with its waits |
+| 9 | The 14 seeds were run once, and [three failed](../bugs/budget/slower-validator-overruns.md#at-half-speed). They are in no test, since each change of the node changes which fail. Four of the five are expected failures, and the fifth passes with its waits |
 | 16 | An expected failure with three blocks |

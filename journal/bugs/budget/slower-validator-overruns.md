@@ -14,3 +14,10 @@ Serving until the node is stale was not built: it would put off the refusals by 
 In one later run at a fifth of the speed, on a busy machine, it refused 8 reads and passed its budget in six blocks, with up to 3,695 ms.
 
 **Tests.** `known_issue_full_blocks_fit_a_validator_at_under_a_third_of_the_speed`, `known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration`, and `known_issue_a_slow_validator_whose_stager_is_held_up_in_a_fold_keeps_its_budget`, all on whole simulated nodes.
+
+## At half speed
+
+Seeds 700053, 108206 and 300163 of `migration` have steps that cost 20 times their weight. In one run of each, a validator at half speed waited 253 to 881 ms for staging, with a budget of 333.
+In two, the block came within 300 ms of a late one, so there had been no slot to stage in. By reading, the least steps take no account of that, and nor does an offer that stands from the block before.
+
+In seed 11 of `way-back`, such a validator's disk was nearly full as staging began. Its stager gave up, and a block of five steps took it 636 ms. No scripted test shows either case.

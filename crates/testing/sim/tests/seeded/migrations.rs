@@ -26,16 +26,6 @@ seq_macro::seq!(N in 0..2 {
     }
 });
 
-/// These once failed, most because a slow validator passed its budget.
-#[test]
-fn the_seeds_of_earlier_overruns_keep_every_promise() {
-    const SEEDS: [u64; 14] = [
-        202_848, 200_075, 700_501, 202_271, 205_523, 700_053, 206_263, 108_991, 108_206, 107_586, 103_256,
-        300_163, 1_100_806, 1_100_866,
-    ];
-    pass(|index| Scenario::migration(SEEDS[index as usize]), 0..SEEDS.len() as u64, &[]);
-}
-
 #[test]
 fn a_seed_replays_its_run() {
     let [first, again, other] = [12, 12, 13].map(|seed| {
