@@ -57,7 +57,7 @@ fn every_payment_of_an_outage_gets_in_while_blocks_have_room_for_it() {
     resend_in_lumps_after(35, true);
 }
 
-/// As on a node that has fetched the state, or was restored from a snapshot.
+/// As on a node that holds a state, and none of the blocks before it.
 #[test]
 #[should_panic(expected = "known issue: k126-shares-after-a-restart")]
 fn known_issue_no_payment_of_an_outage_expires_where_no_shares_are_known() {

@@ -1,0 +1,11 @@
+# 340 accepted payments expired on 60 validators (never repeated)
+
+**Seen** once, [on 60 machines](../../decisions/bad-day.md) with 1 s blocks, in an overload with no fault.
+
+**Likely cause,** by reading. A node forwarded late accepted calls by their arrival, so a resent one could be in no window. Among over 50 validators, the node's own turn comes too late to save it.
+
+**Fix.** Those calls [go by their expiry](accepted-wait-half-their-life.md), and take a leader's first places.
+
+**Attempts to repeat it.** On 60 whole simulated nodes with the fix, under twice the traffic that blocks hold, all 1,451 accepted calls ran within eight blocks.
+
+**Tests.** `a_late_accepted_call_is_sent_before_those_that_expire_after_it` shows the cause. `nothing_accepted_expires_in_an_overload_of_60_validators` is that run, which takes too long for CI.
