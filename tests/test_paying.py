@@ -1,5 +1,6 @@
 """A bank that signs afresh whenever a client allows it pays exactly once, whatever its nodes do."""
 
+import hashlib
 import json
 import os
 import re
@@ -12,6 +13,7 @@ from harness import HANG_SECONDS, PROGRAM, attempt, eventually
 from mock_chain import CHAIN_ID, LOST, MockNode, problem
 from scripted_nodes import scripted
 from stepwise_client import Client, Key, Succeeded, Unavailable, Unknown, calls
+from stepwise_client.signing import NONCE_MARK
 from unruly_chain import OTHER_CHAIN, Chain
 
 SEED = bytes(range(32))
@@ -300,7 +302,8 @@ def test_one_liar_of_two_cannot_fake_an_outcome(nodes, key, lie):
     nodes[0].faults[ASK] = (200, {"id": id, "status": lie, "height": 9, "error": "no"}, {})
     nodes[0].height, nodes[1].cut_off, nodes[1].advances = 10**7, True, True
     assert attempt("tx", "status", id, named(nodes)).returncode == 4
-    assert send(nodes, key, "--timeout=1s", *own_nonce(10**6, "00" * 16)).returncode == 4
+    binding = NONCE_MARK + hashlib.sha256(bytes.fromhex(CHAIN_ID + Key(SEED).member)).digest()[:4]
+    assert send(nodes, key, "--timeout=1s", *own_nonce(10**6, binding.hex() + "00" * 8)).returncode == 4
 
 
 @pytest.mark.parametrize("nodes", [2], indirect=True)
@@ -348,6 +351,11 @@ def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment(nodes, key):
     for ended in (attempt("tx", "sign", CALL, "--key", key, *life), send(nodes, key, "--timeout=20s", *life)):
         assert ended.returncode != 0 and start in ended.stderr
     assert not nodes[0].asked(SEND)
+
+
+def test_what_may_repeat_a_long_lived_payment_of_0_7_0_without_its_start_is_not_sent(nodes, key):
+    ended = send(nodes, key, "--timeout=20s", *own_nonce(900, "22" * 16))
+    assert ended.returncode != 0 and "--signed" in ended.stderr and not nodes[0].asked(SEND)
 
 
 def test_a_repeat_of_an_ordinary_payment_takes_no_life(nodes, key):

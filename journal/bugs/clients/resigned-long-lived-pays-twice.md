@@ -12,6 +12,8 @@ A model found it, testing 0.7.0 from outside.
 
 **Chosen nonces.** Both clients now refuse to sign a long-lived transaction whose nonce does not name its start, and print the 8 bytes that would. The test is `test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment`.
 
-**What remains.** One that 0.7.0 has signed can be signed again with no start until it expires. Its nonce looks like any other, and the chain keeps only its id.
+**Those of 0.7.0.** `tx send` refuses a nonce that names no start together with an expiry over 200 blocks ahead. It used to wait, and then pay again. The test is `test_what_may_repeat_a_long_lived_payment_of_0_7_0_without_its_start_is_not_sent`.
+
+**What remains.** One that 0.7.0 has signed can be signed again with no start offline, or in its last 200 blocks. Its nonce looks like any other, and the chain keeps only its id.
 
 No signer can refuse that. Its arguments are exactly those of a new ordinary payment with a chosen nonce, which 0.7.0's manual allows. A node would have to try up to a million starts for every payment that it takes, to find the first id.

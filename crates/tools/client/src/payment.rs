@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use std::{path::Path, time::Duration};
 use stepwise_types::{
     Hash, Height, Nonce, PublicKey, Signing, Transaction, Void,
-    limits::{MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
+    limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
 };
 
 /// Starts a nonce that was chosen here. Its [`binding`] follows.
@@ -114,6 +114,11 @@ impl Order<'_> {
         check_life(starts, expires)?;
         let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
         key.check_names_start(&tip.chain_id, starts, nonce)?;
+        ensure!(
+            nonce.0.starts_with(&NONCE_MARK) || expires <= tip.height.saturating_add(2 * EXPIRY_WINDOW),
+            "with so late an expiry, the first copy may be a long-lived payment of 0.7.0, and this would be a second payment. \
+             Send the stored copy with --signed. If the first named no start, `stepwise tx sign` makes it again"
+        );
         let unsigned = Transaction::unsigned(key.member, expires, nonce, call.to_owned());
         let transaction = key.sign(&tip.chain_id, Transaction { starts, ..unsigned })?;
         if self.nonce.is_none() {
