@@ -77,7 +77,7 @@ impl Verifier {
             let proven = client.proof_as(request, min_height, form, None, self).await;
             proven.as_ref().err().filter(|error| error.rules_out_node()).inspect(|error| warn(error));
             let proven = proven?;
-            check_age(proven.header.time_ms, SystemTime::now(), max_age.unwrap_or(USUAL_AGE))?;
+            check_age(proven.header.time_ms, SystemTime::now(), max_age)?;
             Ok(proven)
         };
         let mut proven = nodes.renewed().retry(attempt).await?;
@@ -190,9 +190,9 @@ pub fn age(stamp_ms: u64, now: SystemTime) -> Result<Duration, Duration> {
     now.checked_sub(stamp).ok_or_else(|| stamp - now)
 }
 
-fn check_age(stamp_ms: u64, now: SystemTime, max_age: Duration) -> Result<(), Problem> {
+fn check_age(stamp_ms: u64, now: SystemTime, max_age: Option<Duration>) -> Result<(), Problem> {
     let detail = match age(stamp_ms, now) {
-        Ok(age) if age > max_age => {
+        Ok(age) if age > max_age.unwrap_or(USUAL_AGE) => {
             format!("its block is {} s old by this clock; see --max-age", age.as_secs())
         }
         Err(ahead) if ahead > MAX_AHEAD => format!(
@@ -209,10 +209,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn by_default_a_proof_may_be_two_minutes_old() {
+        let now = UNIX_EPOCH + Duration::from_secs(1000);
+        assert_eq!([879_999, 880_000].map(|stamp_ms| check_age(stamp_ms, now, None).is_ok()), [false, true]);
+    }
+
+    #[test]
     fn a_future_stamp_is_not_fresh_however_old_a_block_may_be() {
         let (now, day) = (UNIX_EPOCH + Duration::from_secs(100_000), Duration::from_secs(86_400));
         let fresh = [0, 20_000, 100_010, 100_011, u64::MAX / 1000]
-            .map(|stamp| check_age(stamp * 1000, now, day).is_ok());
+            .map(|stamp| check_age(stamp * 1000, now, Some(day)).is_ok());
         assert_eq!(fresh, [false, true, true, false, false]);
     }
 }
