@@ -397,7 +397,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
 | [return-leaves-mirror-without-payments.md](bugs/clients/return-leaves-mirror-without-payments.md) | After a return, a member's mirror lacked a final payment |
 | [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy |
-| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45 to K48, K55, K58; open) |
+| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45, K47, K58) |
+| [k48-feed-passes-a-fold.md](bugs/clients/k48-feed-passes-a-fold.md) | Before protocol 4, the feed passed an upgrade that merges or splits holds (K48) |
+| [k55-parked-account-stops-statements.md](bugs/clients/k55-parked-account-stops-statements.md) | One parked account stopped every statement and feed (K55) |
+| [k79-history-follows-the-account.md](bugs/clients/k79-history-follows-the-account.md) | An account's history went to its new owner, and the old one was not told (K79) |
+| [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |

@@ -36,7 +36,7 @@ def net(tmp_path_factory):
         net.run("snapshot", "save", "--out=before")
         enact(f"--code={RUNTIMES}/faulty/marrow-v2-wrong.wasm")
         net.end = send(calls.transfer("even", "odd", 50))["height"]
-        mirrored(net, net.database)
+        net.stopped = mirror(net, net.database, "run", "--until", net.end)
         net.meanwhile = attempt("--json", "feed", "--from=1", "--owner", net.bank, "--node", net.apis[0])
 
         enact(RIGHT)
@@ -67,6 +67,6 @@ def test_a_correction_stops_a_new_mirror_whose_balances_have_the_wrong_owners(ne
     assert "wrong owner" in mirror(net, database, "run", "--until", net.end).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no block says who owned an account")
-def test_known_issue_a_member_is_told_when_an_upgrade_gives_its_account_away(net):
-    assert net.meanwhile.returncode != 0 or net.early["id"] in net.meanwhile.stdout
+def test_a_member_is_told_when_an_upgrade_gives_its_account_away(net):
+    assert net.early["id"] in net.meanwhile.stdout
+    assert net.stopped.returncode == 1 and "takes one from it" in net.stopped.stderr

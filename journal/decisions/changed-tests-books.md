@@ -13,3 +13,7 @@
 | `test_a_long_search_does_not_point_at_anothers_payment`, `a_member_reads_its_own_account_by_its_new_number` | They are no longer expected to fail | The second asserts more |
 | `test_known_issue_one_liar_cannot_replace_the_checkpoint` | Its case of a lower checkpoint passes, and has moved to `test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so` | That demands the very checkpoint that the client had |
 | `test_a_members_mirror_follows_only_its_accounts_and_can_be_rewound` | One more assertion | None was removed |
+| The fixture of `test_owners.py`, and `test_a_member_is_told_when_an_upgrade_gives_its_account_away` | The mirror must stop at the wrong upgrade, and the test is no longer expected to fail | The fixture demanded that the mirror pass it, which was [K79](../bugs/clients/k79-history-follows-the-account.md). The test now demands both of its alternatives |
+| `test_one_liar_of_two_cannot_fake_an_outcome` in `test_paying.py` | Its nonce names its chain and member | The command now refuses the old nonce with so late an expiry, and would never meet the liar |
+| `a_member_does_not_wait_for_the_repair_of_anothers_account` | It also reads with `owner` | The old case stays |
+| `a_statements_index_counts_no_conversion_that_its_reader_cannot_see` | It passes the accounts' owner, which is nobody as before | `Numbering` now takes owners from its caller |

@@ -20,7 +20,7 @@ A module without the section of buckets used to run with no audit. Under protoco
 
 ## Owners
 
-Putting the owner in each posting needs a call of `export` for each written header, on every validator. So the owner is looked up when somebody reads, in the latest state. The price is that an account's history follows it to a new owner.
+Putting the owner in each posting needs a call of `export` for each written header, on every validator. So the owner is looked up when somebody reads, in the latest state. Only [changes of owner](../bugs/clients/k79-history-follows-the-account.md) are recorded.
 
 ## Conversions that give money to a pot
 

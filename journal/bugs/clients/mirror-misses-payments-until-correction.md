@@ -14,10 +14,6 @@ If the present module cannot read the wrong header, the feed stops the account's
 
 **Its test.** `test_a_correction_stops_the_readers_of_the_member_whose_account_it_gives_back`.
 
-**What remains.** The member is told at the correction, and not at the upgrade or call that gives its account away.
-
 **A hole in that fix.** A model showed that a new mirror passed the correction even if its opening balances were from after the wrong upgrade. They must now be older than that upgrade. The test is `test_a_correction_stops_a_new_mirror_whose_balances_have_the_wrong_owners`.
 
-**K79** has the same cause: whoever owns an account now is shown its whole history. A converted state does not say who owned an account before, so a node that has synced since cannot know.
-
-Both need a new protocol in which conversions and calls record a change of owner. That costs two exports for each converted header, and was not built.
+The member is now also [told at the upgrade](k79-history-follows-the-account.md).

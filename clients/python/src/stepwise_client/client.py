@@ -180,8 +180,8 @@ class Client:
         If there is no such block yet, it waits up to `wait` seconds. Raises Pruned sooner than skip one. `account` or
         `owner` leaves out the postings of other accounts. The page ends with the block `until` at the latest.
 
-        Unless told to go `past_corrections`, it raises Refused at a correction whose effects the feed does not show: any
-        before protocol 4, or one that changes which accounts the member owns.
+        Unless told to go `past_corrections`, it raises Refused at a change that the feed does not show: a correction
+        or a fold before protocol 4, or whatever changes which accounts the member owns.
         """
         heights = []
         listed: Json = []

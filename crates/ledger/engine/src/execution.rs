@@ -312,6 +312,10 @@ impl<'a> Execution<'a> {
         let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
         let receipts = Receipts { list: receipts, postings: calls.journal.take() };
+        // A correction takes a change of owner back, and the history with it.
+        if system.v2.correction == parent.system().v2.correction {
+            calls.record_owners(&mut changes, height)?;
+        }
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
         let mut written = written?;

@@ -3,6 +3,7 @@
 use crate::{
     Conversion, Fault, QueryError, State,
     conversion::record,
+    fold::Obstacle,
     inverse::Reverter,
     item::{Item, account_key},
     ledger::{Halted, Ledger},
@@ -113,22 +114,37 @@ impl Owners<'_> {
     /// [`Self::of`] for a caller that has the account's stored header.
     pub(crate) fn of_header(&mut self, account: &str, header: &Item<'_>) -> Result<Option<PublicKey>, Fault> {
         let state = self.state;
-        let owner = |instance: &mut Instance, body: &[u8]| owner_in(instance, account, body);
         let Some(migration) = state.system.open_migration().filter(|_| header.layout != state.system.layout)
         else {
-            return owner(&mut self.instance, header.body);
+            return owner_in(&mut self.instance, account, header.body);
         };
-        let mut ledger = Ledger::new(state.stored(self.conversion.as_ref()), Block::default());
+        match self.once_converted(account)? {
+            Ok(owner) => Ok(owner),
+            Err(_) => owner_in(&mut state.compiled(&migration.old_code)?.instance()?, account, header.body),
+        }
+    }
+
+    /// An account's owner in the present layout, unless it cannot be converted yet.
+    pub(crate) fn once_converted(
+        &mut self,
+        account: &str,
+    ) -> Result<Result<Option<PublicKey>, Obstacle>, Fault> {
+        let mut ledger = Ledger::new(self.state.stored(self.conversion.as_ref()), Block::default());
         if let Ok(converted) = ledger.get(PlaceRef { account, entry: None }) {
-            return converted.map_or(Ok(None), |body| owner(&mut self.instance, &body));
+            return converted.map_or(Ok(None), |body| owner_in(&mut self.instance, account, &body)).map(Ok);
         }
         match ledger.halted() {
             Halted::Fault(fault) => Err(fault),
-            _ => owner(&mut state.compiled(&migration.old_code)?.instance()?, header.body),
+            Halted::Blocked(_, obstacle) => Ok(Err(obstacle)),
+            Halted::Building(_) => Ok(Err(Obstacle::Converting)),
         }
     }
 }
 
-fn owner_in(module: &mut Instance, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
+pub(crate) fn owner_in(
+    module: &mut Instance,
+    account: &str,
+    body: &[u8],
+) -> Result<Option<PublicKey>, Fault> {
     Ok(module.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
 }

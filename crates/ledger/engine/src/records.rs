@@ -22,6 +22,8 @@ const OUTCOME: &[u8] = b"transaction/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const PAST_CODE: &[u8] = b"past-code/";
+const FORMER_OWNER: &[u8] = b"former-owner/";
+const CHANGED_ACCOUNTS: &[u8] = b"changed-accounts/";
 const MEMBER: &[u8] = b"member/";
 const SIGNING_KEYS: &[u8] = b"keys/";
 const DECISION: &[u8] = b"decision/";
@@ -103,6 +105,15 @@ impl Changes {
 
     pub fn past_code(&mut self, hash: &Hash) {
         self.0.insert([PAST_CODE, &hash.0].concat(), Some(Vec::new()));
+    }
+
+    /// Notes that the account with this key has passed from the first of `owners` to the second.
+    pub fn change_of_owner(&mut self, account: &Hash, height: Height, owners: [Option<PublicKey>; 2]) {
+        let key = [FORMER_OWNER, &account.0, &height.to_be_bytes()].concat();
+        self.0.insert(key, Some(encode(&(height, owners[0]))));
+        for member in owners.iter().flatten() {
+            self.0.insert(changed_accounts_key(member, height), Some(Vec::new()));
+        }
     }
 
     pub fn member(&mut self, key: &PublicKey, is_member: bool) {
@@ -244,6 +255,22 @@ pub(crate) fn members(tree: &Tree) -> Result<Arc<[PublicKey]>, Fault> {
 
 pub(crate) fn is_past_code(tree: &Tree, hash: &Hash) -> Result<bool, Fault> {
     Ok(tree.get(Range::System, &[PAST_CODE, &hash.0].concat())?.is_some())
+}
+
+pub(crate) fn former_owners(tree: &Tree, account: &Hash) -> Result<Vec<(Height, Option<PublicKey>)>, Fault> {
+    under(tree, &[FORMER_OWNER, &account.0].concat(), &[]).map(|record| decode(&record?.1)).collect()
+}
+
+pub(crate) fn has_former_owners(tree: &Tree) -> Result<bool, Fault> {
+    Ok(under(tree, FORMER_OWNER, &[]).next().transpose()?.is_some())
+}
+
+pub(crate) fn changed_accounts_of(tree: &Tree, member: &PublicKey, height: Height) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &changed_accounts_key(member, height))?.is_some())
+}
+
+fn changed_accounts_key(member: &PublicKey, height: Height) -> Vec<u8> {
+    [CHANGED_ACCOUNTS, &member.0, &height.to_be_bytes()].concat()
 }
 
 pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {

@@ -56,6 +56,11 @@ pub struct CallPostings {
 }
 
 impl CallPostings {
+    /// Whether the call has moved no money.
+    pub fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
     /// Adds a posting of the call with this text. It writes the pair's number with two flags, the id's length, the id's
     /// place in the text or else 0 and the id, any sub-key, the amount before, and the change, or 0 for the same again.
     #[inline]

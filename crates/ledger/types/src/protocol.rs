@@ -103,6 +103,8 @@ pub struct Rules {
     pub retries_first: bool,
     /// The state lists each module that an upgrade replaces, so that a trial can tell a rollback from new code.
     pub lists_past_code: bool,
+    /// The state lists each account that a call gives to another member.
+    pub lists_changes_of_owner: bool,
 }
 
 impl Rules {
@@ -164,6 +166,7 @@ const PROTOCOL_1: Rules = Rules {
     weighs_outcomes: false,
     retries_first: false,
     lists_past_code: false,
+    lists_changes_of_owner: false,
 };
 
 /// Released with 0.5.0.
@@ -230,13 +233,14 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "6a5ed1332cf0c3e5cc396c526bc683bb37b93e274d4f56b6d4f4343116f788e9",
+    fingerprint: "e519da6b5694674bc1f64c025b96f5f0cfc10103154814adcce2fbcb437504c1",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
     weighs_outcomes: true,
     retries_first: true,
     lists_past_code: true,
+    lists_changes_of_owner: true,
     ..PROTOCOL_4
 };
 

@@ -19,7 +19,7 @@ mod snapshot;
 mod sync;
 
 pub use data::{Data, Dispute, Options};
-pub use disks::{Disks, Storage};
+pub use disks::{Disks, Storage, read_record, write_record};
 pub use error::{Error, Result};
 pub use history::{History, Retention};
 pub use history_archive::{CheckedArchive, HistoryArchive, Objects};

@@ -20,6 +20,7 @@ mod metrics;
 mod notices;
 mod openapi;
 mod overview;
+mod owners;
 mod panics;
 mod pauses;
 mod payments;
@@ -84,18 +85,34 @@ pub struct Options {
     pub desk: Desk,
     /// The folder for the index of statements, if the node keeps one.
     pub statements: Option<PathBuf>,
+    /// The folder for the lists of accounts that upgrades have given to other members.
+    pub owners: PathBuf,
     /// The key with which a validator signs answers.
     pub identity: Option<SecretKey>,
 }
 
 /// Serves `node`'s API until the future is dropped.
 pub async fn serve(node: Node, options: Options) -> io::Result<()> {
-    let Options { listener, token, tls, requests_per_second, hosts, names, desk, statements, identity } =
-        options;
+    let Options {
+        listener,
+        token,
+        tls,
+        requests_per_second,
+        hosts,
+        names,
+        desk,
+        statements,
+        owners,
+        identity,
+    } = options;
     tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(connections::widen_backlog)?;
     // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
     let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
+    let owners = Arc::new(owners::Comparisons::new(owners));
+    let (comparisons, is_validator) = (owners.clone(), identity.is_some());
+    node.watch_upgrades(move |around| comparisons.begin(around, is_validator));
     let app = Arc::new(App {
+        owners,
         names,
         identity,
         desk,
@@ -167,6 +184,7 @@ struct App {
     feed_cache: routes::FeedCache,
     statements: Turns,
     indexing: indexing::Indexing,
+    owners: Arc<owners::Comparisons>,
     copies: Turns,
     messages: Turns,
     key_changes: Turns,

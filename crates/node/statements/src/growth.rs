@@ -43,8 +43,9 @@ impl Index {
         }
         if open.last < chain.tip().height {
             return match self.add(open.clone(), open.last + 1, chain)? {
-                Listed::Never => self.close(open.clone()),
-                listed => Ok(listed == Listed::Whole),
+                Listed::Whole => Ok(true),
+                // The next run reads back to a block that waits for a repair.
+                Listed::Never | Listed::Later => self.close(open.clone()),
             };
         }
         let mut believed = Vec::new();
@@ -93,8 +94,12 @@ impl Index {
     pub fn needs_from(&self, chain: &dyn Chain) -> Result<Height> {
         let mut runs = self.runs()?;
         let open = runs.pop_if(|run| !run.is_closed);
-        // A new run has yet to read back to where the one before it ended.
-        let ended = runs.last().map(|run| unrecovered(run, chain));
+        // A new run has yet to read back to where the last sound one ended.
+        let mut sound = None;
+        for run in &runs {
+            sound = if self.is_flawed(run)? { sound } else { Some(run) };
+        }
+        let ended = sound.or(runs.last()).map(|run| unrecovered(run, chain));
         let Some(open) = open else { return Ok(ended.unwrap_or(chain.tip().height)) };
         let ended = ended.filter(|end| *end < open.base && !self.dead_ends.lock().contains_key(&open.base));
         Ok(ended.unwrap_or_else(|| unrecovered(&open, chain)))

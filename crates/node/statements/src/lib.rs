@@ -20,7 +20,7 @@ mod store;
 
 pub use answers::Reader;
 pub use chain::{Chain, Listed, NodeChain};
-pub use numbering::Numbering;
+pub use numbering::{Numbering, PastOwners};
 pub use period::{Bookmark, Moment};
 pub use store::Index;
 

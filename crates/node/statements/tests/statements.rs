@@ -7,10 +7,10 @@ use stepwise_engine::{Fault, State, Totals};
 use stepwise_fixtures::ledger::{Chain as Ledger, *};
 use stepwise_fixtures::tally::{DUST, Tally, opening};
 use stepwise_state::MemDisk;
-use stepwise_statements::{Chain, Error, Index, Listed, NodeChain, Result};
+use stepwise_statements::{Chain, Error, Index, Listed, NodeChain, Numbering, PastOwners, Result};
 use stepwise_trust::Cut;
 use stepwise_types::{
-    Hash, Header, Height, Phase,
+    Hash, Header, Height, Phase, PublicKey,
     api::{
         Balance, BalanceRequest, CallOrigin, Cause, FinalCall, PaymentsRequest, Problem, RanCall, Statement,
         StatementRequest,
@@ -190,6 +190,40 @@ fn money_that_a_conversion_takes_is_dated_at_the_upgrade_wherever_the_sweep_is()
     }
 }
 
+/// The owner of every account.
+struct Owner(Option<PublicKey>);
+
+impl PastOwners for Owner {
+    fn of(&mut self, _: Height, _: &str) -> Result<[Option<PublicKey>; 2]> {
+        Ok([self.0; 2])
+    }
+}
+
+#[test]
+fn a_members_numbering_is_counted_again_after_a_return() {
+    let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    let giving = Tally { gives: true, ..Tally::new(2, &[DUST]) }.code();
+    ledger.prepare_code(giving.clone(), Mode::Final);
+    ledger.block(0, &[json!({"pay": {"account": "a47", "to": "a48", "amount": 3}})]);
+    let (upgrade, member) = (ledger.state.height(), Some(member().public()));
+    let index_of_payment = |ledger: &Ledger, owner| {
+        let (chain, asked) =
+            (whole(ledger), StatementRequest { account: "a47".into(), ..request(upgrade, upgrade) });
+        catch_up(&index, &chain);
+        let own = index.statement(&chain, &asked, &mut |call| Ok(call.signer.is_some())).unwrap();
+        let numbering = Numbering { index: &index, chain: &chain, member };
+        numbering.shown(own.page, &mut Owner(owner)).unwrap().calls[0].index
+    };
+    ledger.sweep();
+    ledger.prepare_code(Tally::new(3, &[DUST]).code(), Mode::Provisional);
+    ledger.sweep();
+    assert!(index_of_payment(&ledger, member) > 70);
+    ledger.prepare_code(giving, Mode::Return);
+    ledger.sweep();
+    assert_eq!(index_of_payment(&ledger, None), 0);
+}
+
 #[test]
 fn a_statements_index_counts_no_conversion_that_its_reader_cannot_see() {
     let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
@@ -198,17 +232,16 @@ fn a_statements_index_counts_no_conversion_that_its_reader_cannot_see() {
     ledger.block(0, &vec![json!({"pay": {"account": "a47", "to": "a48", "amount": 3}}); 2]);
     let (chain, upgrade) = (whole(&ledger), ledger.state.height());
     catch_up(&index, &chain);
-    let numbering =
-        stepwise_statements::Numbering { index: &index, chain: &chain, member: Some(member().public()) };
+    let numbering = Numbering { index: &index, chain: &chain, member: Some(member().public()) };
     let mut asked = StatementRequest { account: "a47".into(), limit: Some(1), ..request(upgrade, upgrade) };
     for (expected, following) in [(0, Some(true)), (1, None)] {
         let own = index.statement(&chain, &asked, &mut |call| Ok(call.signer.is_some())).unwrap();
-        let page = numbering.shown(own.page).unwrap();
+        let page = numbering.shown(own.page, &mut Owner(None)).unwrap();
         assert_eq!(
             (page.calls[0].index, page.next.as_ref().map(|it| it.contains(".1-"))),
             (expected, following)
         );
-        asked.after = numbering.stored(page.next).unwrap();
+        asked.after = numbering.stored(page.next, &mut Owner(None)).unwrap();
     }
 }
 
@@ -618,6 +651,33 @@ fn an_account_that_a_seed_could_not_read_has_statements_after_its_repair() {
     catch_up(&later, &chain);
     let asked = StatementRequest { account: parked.remove(0), ..request(1, ledger.state.height()) };
     assert_eq!(statement(&index, &chain, asked.clone()).unwrap(), statement(&later, &chain, asked).unwrap());
+}
+
+#[test]
+fn a_parked_account_holds_up_only_the_periods_with_its_upgrades_block() {
+    let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
+    let (mut ledger, (_dir, index)) = (Ledger::of_code(&Tally::new(1, &[]).code()), index());
+    opening().chunks(70).for_each(|calls| drop(ledger.block(0, calls)));
+    ledger.prepare_code(faulty.code(), Mode::Final);
+    catch_up(&index, &whole(&ledger));
+    let upgrade = ledger.state.height() + 1;
+    (0..3)
+        .for_each(|_| drop(ledger.block(0, &[json!({"pay": {"account": "a47", "to": "a48", "amount": 3}})])));
+    let chain = whole(&ledger);
+    catch_up(&index, &chain);
+    check(&index, (&ledger, &chain), "a47", upgrade + 1, upgrade + 2);
+    let across = StatementRequest { account: "a47".into(), ..request(upgrade, upgrade + 2) };
+    refused(statement(&index, &chain, across), Cause::NotYet);
+
+    ledger.prepare_code(faulty.repaired().code(), Mode::Final);
+    ledger.sweep();
+    // The node prunes all that the index lets it.
+    let (mut chain, mut base, tip) = (whole(&ledger), 0, ledger.state.height());
+    while index.grow(&chain).unwrap() {
+        base = index.needs_from(&chain).unwrap().max(base);
+        chain = node(&ledger, base, tip);
+    }
+    check(&index, (&ledger, &chain), "a47", upgrade, tip);
 }
 
 #[test]

@@ -92,6 +92,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             names: home.names()?,
             desk,
             statements: home.config().statements.then(|| home.dir().join("statements")),
+            owners: home.dir().join("owners"),
             identity: home.keys().map(|keys| keys.identity.clone()),
         };
         let server = api_threads.spawn(stepwise_server::serve(node.clone(), options));

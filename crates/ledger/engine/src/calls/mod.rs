@@ -13,6 +13,7 @@ use crate::{
     error::clipped,
     fold::Obstacle,
     ledger::{Halted, Ledger, Stored, Version, Write, Written},
+    records::Changes,
     registers::Effects,
     weight,
 };
@@ -22,7 +23,7 @@ use logic::Executor;
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Outcome, Transaction, postings::CallPostings};
+use stepwise_types::{Height, Outcome, Transaction, postings::CallPostings};
 use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -168,6 +169,11 @@ impl<'a> Calls<'a> {
         self.ledger.written_bytes
     }
 
+    /// Lists the accounts that the calls of block `height` have given to another member.
+    pub fn record_owners(&self, changes: &mut Changes, height: Height) -> Result<(), Fault> {
+        crate::former_owners::record(changes, self.logic.runtime, height, &self.ledger.rewritten())
+    }
+
     pub fn finish(self) -> Result<Written, Fault> {
         self.ledger.finish()
     }
@@ -245,6 +251,9 @@ impl<'a> Calls<'a> {
         self.journal.push(call.signer, call.call, &outcome, postings);
         if result.is_ok() {
             self.ledger.keep_effects(effects);
+        }
+        if rules.lists_changes_of_owner {
+            self.ledger.watch_owners(writes, !postings.is_empty());
         }
         self.ledger.keep(writes, version);
         self.weight += weight;

@@ -13,6 +13,7 @@ pub(crate) use written::{Replaced, Written};
 use crate::{
     Fault,
     fold::{Obstacle, Restructured},
+    former_owners::may_name_another_key,
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
     numbering::Numbering,
     registers::{Books, CellList},
@@ -67,6 +68,8 @@ pub(crate) struct Ledger<'a> {
     pub written_bytes: u64,
     halted: Option<Halted>,
     books: Books,
+    /// The headers whose owners may have changed, by account, as they were before.
+    rewritten: BTreeMap<u32, Body>,
 }
 
 #[derive(Default)]
@@ -136,6 +139,7 @@ impl<'a> Ledger<'a> {
             written_bytes: 0,
             halted: None,
             books: Books::default(),
+            rewritten: BTreeMap::new(),
         }
     }
 
@@ -250,6 +254,17 @@ impl<'a> Ledger<'a> {
     /// Why the current call was aborted.
     pub fn halted(&mut self) -> Halted {
         self.halted.take().expect("only the ledger aborts a call")
+    }
+
+    /// Notes the headers to which the current call may give another owner: all that it writes, unless it moves money.
+    pub fn watch_owners(&mut self, writes: &[Write<'_>], moves_money: bool) {
+        for Write { spot, body, .. } in writes.iter().filter(|write| !write.spot.is_entry) {
+            if let Some((old, new)) = self.slots[spot.slot as usize].body.as_ref().zip(*body)
+                && (!moves_money || may_name_another_key(old, new))
+            {
+                self.rewritten.entry(spot.account).or_insert_with(|| old.clone());
+            }
+        }
     }
 
     /// Ends the current call, which goes into the block. Its writes get a `version` that no slot has had.

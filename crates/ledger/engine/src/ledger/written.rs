@@ -1,9 +1,10 @@
 //! Stores a block's writes.
 
-use super::{Account, Entries, Ledger, Slot, Stored, leading};
+use super::{Account, Body, Entries, Ledger, Slot, Stored, leading};
 use crate::{
     Fault,
     fold::Restructured,
+    former_owners::Rewritten,
     item::{self, ENTRY_PREFIX_BYTES},
     registers::CellList,
 };
@@ -45,6 +46,16 @@ struct Changes {
 }
 
 impl Ledger<'_> {
+    /// The headers that [`Self::watch_owners`] has noted.
+    pub fn rewritten(&self) -> Vec<Rewritten> {
+        let header = |(index, old): (&u32, &Body)| {
+            let Account { id, header, .. } = self.account(*index);
+            let bodies = [old.to_vec(), self.body(*header).unwrap_or_default().to_vec()];
+            Rewritten { account: String::from_utf8_lossy(id).into_owned(), bodies }
+        };
+        self.rewritten.iter().map(header).collect()
+    }
+
     /// Stores the writes, on all cores.
     pub fn finish(self) -> Result<Written, Fault> {
         let Self { stored, mut accounts, slots, books, .. } = self;

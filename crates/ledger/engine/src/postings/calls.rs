@@ -11,6 +11,11 @@ use stepwise_types::{
 };
 
 impl State {
+    /// Whether the protocol of a past block commits to its postings.
+    pub fn has_postings_at(&self, height: Height) -> bool {
+        self.system.protocols.at(height).rules().is_ok_and(|rules| rules.commits_postings)
+    }
+
     /// The calls of this state's block or an earlier one, in the order in which they ran. Before protocol 4 they have
     /// no postings, and those of a correction have no outcome, so they count as succeeded.
     pub fn calls_of(&self, block: Block, receipts: Receipts) -> Result<Vec<RanCall>, Fault> {

@@ -45,6 +45,7 @@ causes! {
     Superseded, "superseded", 409, "The chain has moved past this governance message";
     OtherHistory, "other-history", 409, "The node's history lacks a block that the client has seen";
     Corrected, "corrected", 409, "A correction has changed records by calls that the feed does not list";
+    ChangedHands, "changed-hands", 409, "An account has passed to or from the member";
     NoPostings, "no-postings", 409, "Blocks have postings only from protocol 4 on";
     Pruned, "pruned", 410, "This node does not hold the block";
     TooLarge, "too-large", 413, "The request is past a size limit";

@@ -13,10 +13,11 @@ use crate::{
 };
 use axum::{Extension, Json, extract::State};
 use std::sync::Arc;
-use stepwise_statements::{Error, Index, NodeChain, Numbering, Reader};
+use stepwise_statements::{Error, Index, NodeChain, Numbering, PastOwners};
 use stepwise_types::api::{
     BalanceRequest, Balances, Cause, PaymentsRequest, PeriodCalls, Statement, StatementRequest,
 };
+use stepwise_types::{Height, PublicKey};
 use tokio::time::timeout_at;
 
 /// Get an account's postings in a period, with its opening and closing balances
@@ -30,11 +31,12 @@ pub async fn statement(
     Parameters(request): Parameters<StatementRequest>,
 ) -> Result<Json<Statement>, Refusal> {
     app.reach(request.min_height).await?;
-    ask(app, viewer, Some(request.clone()), move |index, chain, reader| {
+    ask(app, viewer, Some(request.clone()), move |index, chain, filter| {
         let numbering = Numbering { index, chain, member: viewer.member() };
-        let request = StatementRequest { after: numbering.stored(request.after)?, ..request };
-        let statement = index.statement(chain, &request, reader)?;
-        Ok(Statement { page: numbering.shown(statement.page)?, ..statement })
+        let request = StatementRequest { after: numbering.stored(request.after, filter)?, ..request };
+        let statement = index.statement(chain, &request, &mut |call| Ok(filter.keeps(call)??))?;
+        filter.covers(statement.page.from)??;
+        Ok(Statement { page: numbering.shown(statement.page, filter)?, ..statement })
     })
     .await
 }
@@ -52,9 +54,10 @@ pub async fn balance(
     app.reach(request.min_height).await?;
     let BalanceRequest { account, at: to, .. } = request.clone();
     let about = StatementRequest { account, from: "1".to_owned(), to, ..Default::default() };
-    ask(app, viewer, Some(about), move |index, chain, _| {
-        let owner = chain.state.owner_of(&request.account)?;
-        Ok(Balances { owner, ..index.balance(chain, request)? })
+    ask(app, viewer, Some(about), move |index, chain, filter| {
+        let balances = index.balance(chain, request)?;
+        filter.covers(balances.height + 1)??;
+        Ok(Balances { owner: chain.state.owner_of(&balances.account)?, ..balances })
     })
     .await
 }
@@ -70,12 +73,21 @@ pub async fn payments(
     Parameters(request): Parameters<PaymentsRequest>,
 ) -> Result<Json<PeriodCalls>, Refusal> {
     app.reach(request.min_height).await?;
-    ask(app, viewer, None, move |index, chain, reader| {
+    ask(app, viewer, None, move |index, chain, filter| {
         let numbering = Numbering { index, chain, member: viewer.member() };
-        let request = PaymentsRequest { after: numbering.stored(request.after)?, ..request };
-        numbering.shown(PeriodCalls { member: viewer.member(), ..index.payments(chain, &request, reader)? })
+        let request = PaymentsRequest { after: numbering.stored(request.after, filter)?, ..request };
+        let page = index.payments(chain, &request, &mut |call| Ok(filter.keeps(call)??))?;
+        // No other block can have a call with an id that is found.
+        filter.covers(request.id.and(page.calls.first()).map_or(page.from, |call| call.height))??;
+        numbering.shown(PeriodCalls { member: viewer.member(), ..page }, filter)
     })
     .await
+}
+
+impl PastOwners for Filter<'_> {
+    fn of(&mut self, height: Height, account: &str) -> Result<[Option<PublicKey>; 2], Error> {
+        Ok(self.owners_in(height, account)?)
+    }
 }
 
 /// Puts a question to the index, which may need a moment for the latest block. It may be `about` an account in a period.
@@ -83,19 +95,19 @@ async fn ask<T: Send + 'static>(
     app: Arc<App>,
     viewer: Viewer,
     about: Option<StatementRequest>,
-    question: impl FnOnce(&Index, &NodeChain, Reader<'_>) -> Result<T, Error> + Clone + Send + 'static,
+    question: impl FnOnce(&Index, &NodeChain, &mut Filter<'_>) -> Result<T, Error> + Clone + Send + 'static,
 ) -> Result<Json<T>, Refusal> {
-    let shared = app.clone();
+    let account = about.as_ref().map(|it| it.account.clone());
+    let subject = Subject { account, owner: None, reader: viewer.member() };
+    let (shared, asked) = (app.clone(), subject.clone());
     let answer = move |index: Index, chain: NodeChain| {
-        let account = about.as_ref().map(|it| it.account.clone());
-        let is_absent = account.as_ref().map(|it| chain.state.has_account(it)).transpose()? == Some(false);
-        let subject = Subject { account, owner: None, reader: viewer.member() };
-        let denial = match Filter::new(subject, &chain.state, &shared.feed_cache)? {
+        let is_absent =
+            asked.account.as_ref().map(|it| chain.state.has_account(it)).transpose()? == Some(false);
+        let upgrades = asked.upgrades(&shared, &chain.state, &chain.history)?;
+        let denial = match Filter::new(asked, &chain.state, &upgrades, &shared.feed_cache)? {
             Ok(_) if is_absent => extract::malformed("no account has this id"),
             Ok(mut filter) => {
-                return index.or_retired(|index| {
-                    question.clone()(index, &chain, &mut |call| Ok(filter.keeps(call)??))
-                });
+                return index.or_retired(|index| question.clone()(index, &chain, &mut filter));
             }
             Err(problem) => problem,
         };
@@ -115,6 +127,7 @@ async fn ask<T: Send + 'static>(
     let (mut steps, deadline) = (app.indexing.steps(), NEXT_BLOCK_WAIT.deadline());
     loop {
         let (index, chain, read) = (app.indexing.index()?, indexing::chain(&app.node)?, read.clone());
+        subject.await_owners(&app).await;
         let answer = app.statements.read(&app.node, move || read(index, chain)).await?;
         let is_early =
             answer.as_ref().is_err_and(|problem| problem.is(Cause::NotYet)) && deadline.elapsed().is_zero();

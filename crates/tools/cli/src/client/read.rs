@@ -46,7 +46,7 @@ pub struct Feed {
     /// Only the calls that post to this member's accounts, or that it signed
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
-    /// Read on through a correction before protocol 4, or of an owner, although the feed does not show what that changes
+    /// Read on through a change of owner, or a correction or fold before protocol 4, although the feed does not show what that changes
     #[arg(long)]
     past_corrections: bool,
     #[command(flatten)]

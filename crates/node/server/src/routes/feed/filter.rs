@@ -1,10 +1,13 @@
 //! Chooses the calls and postings that a reader has asked for, and may see.
 
 use super::{Cache, cache::BothOwners};
+use crate::{App, extract::NEXT_BLOCK_WAIT, owners::Upgrades};
 use serde_json::Value;
+use std::sync::Arc;
+use stepwise_chain::{Error, History};
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
-    Hash, PublicKey,
+    Hash, Height, PublicKey,
     api::{Accounts, CallOrigin, Cause, FinalCall, PartyFields, Problem, RanCall},
     correction::CorrectedHeader,
 };
@@ -20,13 +23,36 @@ pub struct Subject {
     pub reader: Option<PublicKey>,
 }
 
-/// A subject, in one state. An account's whole history counts as that of its present owner.
+impl Subject {
+    fn goes_by_owners(&self) -> bool {
+        self.reader.or(self.owner).is_some()
+    }
+
+    /// Gives the node a moment to compare the owners around an upgrade.
+    pub async fn await_owners(&self, app: &App) {
+        if self.goes_by_owners() {
+            app.owners.settle(NEXT_BLOCK_WAIT.deadline()).await;
+        }
+    }
+
+    /// What a filter for it must know of the upgrades up to `state`.
+    pub fn upgrades(&self, app: &App, state: &State, history: &History) -> Result<Arc<Upgrades>, Error> {
+        if self.goes_by_owners() { app.owners.upgrades(state, history) } else { Ok(Arc::default()) }
+    }
+}
+
+/// A subject, in one state. A posting counts as that of whoever owned its account in its block.
 pub struct Filter<'a> {
     subject: Subject,
     cache: &'a Cache,
     latest: Hash,
     owners: Owners<'a>,
     state: &'a State,
+    upgrades: &'a Upgrades,
+    /// Whether a call has ever changed an owner.
+    has_former_owners: bool,
+    /// The block whose calls it is choosing from.
+    height: Height,
     /// Whether the module has any, once it has been asked.
     has_aliases: Option<bool>,
 }
@@ -36,6 +62,7 @@ impl<'a> Filter<'a> {
     pub fn new(
         mut subject: Subject,
         state: &'a State,
+        upgrades: &'a Upgrades,
         cache: &'a Cache,
     ) -> Result<Result<Self, Problem>, Fault> {
         let mut owners = state.owners()?;
@@ -45,7 +72,17 @@ impl<'a> Filter<'a> {
             return Ok(Err(Problem::new(Cause::Forbidden, "the member owns no account with this id")));
         }
         subject.owner = subject.reader.or(subject.owner);
-        Ok(Ok(Self { subject, cache, latest: state.header().hash(), owners, state, has_aliases: None }))
+        Ok(Ok(Self {
+            subject,
+            cache,
+            latest: state.header().hash(),
+            owners,
+            state,
+            upgrades,
+            has_former_owners: state.has_former_owners()?,
+            height: state.height(),
+            has_aliases: None,
+        }))
     }
 
     /// Whether it lets everything through.
@@ -56,6 +93,46 @@ impl<'a> Filter<'a> {
     /// The member to whose accounts it is narrowed, unless it is narrowed to one account.
     pub fn owner(&self) -> Option<PublicKey> {
         self.subject.owner.filter(|_| self.subject.account.is_none())
+    }
+
+    /// Refuses a question about the blocks from `first` on if their owners are unknown, or if the reader's account was another's.
+    pub fn covers(&self, first: Height) -> Result<Result<(), Problem>, Fault> {
+        let Subject { account, owner: member @ Some(_), .. } = &self.subject else { return Ok(Ok(())) };
+        let changes = account.as_ref().map(|it| self.changes_of(it)).transpose()?.unwrap_or_default();
+        Ok(match changes.into_iter().rfind(|(_, former)| former != member) {
+            Some((since, _)) if first < since => {
+                let detail =
+                    format!("the member has owned this account only from block {since} on; start there");
+                Err(Problem::new(Cause::ChangedHands, detail))
+            }
+            _ => self.upgrades.are_known_from(first),
+        })
+    }
+
+    /// Turns to a block of the feed. Unless the reader `is_warned`, it stops at one that changes the member's accounts.
+    pub fn enter(&mut self, height: Height, is_warned: bool) -> Result<Result<(), Problem>, Fault> {
+        self.height = height;
+        if let refusal @ Err(_) = self.covers(height)?
+            && (self.subject.reader.is_some() || !is_warned)
+        {
+            return Ok(refusal);
+        }
+        let Some(member) = self.owner().filter(|_| !is_warned) else { return Ok(Ok(())) };
+        let mut is_by_upgrade = false;
+        for (account, former) in self.upgrades.moved_in(height) {
+            is_by_upgrade = is_by_upgrade || (*former == Some(member)) != self.wants(account)?;
+        }
+        Ok(if is_by_upgrade && self.state.system().provisional().is_some_and(|it| it.enacted_at <= height) {
+            Err(undecided(height))
+        } else if is_by_upgrade || self.state.changed_accounts_of(&member, height)? {
+            let detail = format!(
+                "block {height} gives an account to this member, or takes one from it, and no posting shows its balance. Start a \
+                 copy of the member's balances again from later ones. To read on all the same, give past_corrections=true"
+            );
+            Err(Problem::new(Cause::ChangedHands, detail))
+        } else {
+            Ok(())
+        })
     }
 
     /// Whether it would keep a call. That takes far less work than making the call that it narrows.
@@ -72,7 +149,7 @@ impl<'a> Filter<'a> {
     }
 
     /// Whether a correction among `calls` changes which accounts it lets through, or may do so.
-    pub fn changes_hands(&mut self, calls: &[RanCall]) -> Result<bool, Fault> {
+    pub fn corrects_owners(&mut self, calls: &[RanCall]) -> Result<bool, Fault> {
         let member @ Some(_) = self.owner() else { return Ok(false) };
         let corrections = calls.iter().filter(|call| call.origin == CallOrigin::Correction);
         for CorrectedHeader { account, wrong, right } in
@@ -92,13 +169,13 @@ impl<'a> Filter<'a> {
     /// Whether the reader may know that a conversion took place. That an account gave money tells of its balance.
     pub fn may_count(&mut self, conversion: &RanCall) -> Result<bool, Fault> {
         let mut postings = conversion.postings.iter().flat_map(|it| it.iter(&conversion.call).flatten());
-        postings.next().map_or(Ok(self.subject.reader.is_none()), |posting| self.may_know_of(posting.account))
+        postings.next().map_or(Ok(self.subject.owner.is_none()), |posting| self.may_know_of(posting.account))
     }
 
-    /// Whether the reader may know what a conversion takes from an account.
+    /// Whether a member's feed may tell what a conversion takes from an account. It is the same whoever reads it.
     pub fn may_know_of(&mut self, account: &str) -> Result<bool, Fault> {
-        let Some(reader) = self.subject.reader else { return Ok(true) };
-        Ok(self.owners_of(account)?.contains(&Some(reader)))
+        let member @ Some(_) = self.subject.owner else { return Ok(true) };
+        Ok(self.owners_of(account)?.contains(&member))
     }
 
     fn is_signer(&self, signer: Option<PublicKey>) -> bool {
@@ -113,8 +190,29 @@ impl<'a> Filter<'a> {
         })
     }
 
+    /// An account's owner in the present block, and after a return.
     fn owners_of(&mut self, id: &str) -> Result<BothOwners, Fault> {
-        self.cache.owners(self.latest, &mut self.owners, id)
+        self.owners_in(self.height, id)
+    }
+
+    /// The same in any block. A correction or a return is no change of owner, since it takes one back.
+    pub fn owners_in(&mut self, height: Height, id: &str) -> Result<BothOwners, Fault> {
+        match self.changes_of(id)?.into_iter().find(|(since, _)| height < *since) {
+            Some((_, former)) => Ok([former; 2]),
+            None => self.cache.owners(self.latest, &mut self.owners, id),
+        }
+    }
+
+    /// The blocks from which an account had a new owner, in order, each with the one before. It is nobody's in a block whose
+    /// calls move it, since some of those are the business of one member, and some of the other.
+    fn changes_of(&self, id: &str) -> Result<Vec<(Height, Option<PublicKey>)>, Fault> {
+        let mut changes = Vec::from_iter(self.upgrades.former_owners(id));
+        if self.has_former_owners {
+            let by_calls = self.state.former_owners(id)?.into_iter();
+            changes.extend(by_calls.flat_map(|(height, former)| [(height, former), (height + 1, None)]));
+            changes.sort_by_key(|(since, _)| *since);
+        }
+        Ok(changes)
     }
 
     /// Whether a return from the provisional upgrade would give the account to the member, or take it away.
@@ -129,14 +227,10 @@ impl<'a> Filter<'a> {
         if self.is_open() {
             return Ok(Ok(true));
         }
+        self.height = call.height;
         for posting in call.postings.iter().flatten() {
             if self.is_undecided(&posting.account)? {
-                let detail = format!(
-                    "a call in block {} posts to an account whose owner the provisional upgrade has changed. It waits \
-                     until the operators return or confirm",
-                    call.height
-                );
-                return Ok(Err(Problem::new(Cause::Parked, detail)));
+                return Ok(Err(undecided(call.height)));
             }
         }
         let is_signer = self.is_signer(call.signer);
@@ -151,6 +245,14 @@ impl<'a> Filter<'a> {
             }
         }
     }
+}
+
+fn undecided(height: Height) -> Problem {
+    let detail = format!(
+        "block {height} concerns an account whose owner the provisional upgrade has changed. It waits until the operators \
+         return or confirm"
+    );
+    Problem::new(Cause::Parked, detail)
 }
 
 impl Accounts for Filter<'_> {

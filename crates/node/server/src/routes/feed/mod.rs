@@ -2,6 +2,8 @@
 
 mod cache;
 mod filter;
+#[cfg(test)]
+mod owner_tests;
 mod page;
 
 pub use cache::Cache;
@@ -45,12 +47,12 @@ pub struct Paging {
     wait: Wait,
     /// Only the calls that post to this account, each with its postings alone.
     account: Option<String>,
-    /// The same for all accounts that this member owns now, and every call that it signed.
+    /// The same for all accounts that this member owned at the time, and every call that it signed.
     owner: Option<PublicKey>,
     /// End the page with this block at the latest, so that it can be compared with a shorter one from another node.
     #[param(value_type = Option<u64>)]
     until: Option<Height>,
-    /// Read on through a correction whose effects the feed does not show: any before protocol 4, or one that gives an account to or takes it from the `owner`.
+    /// Read on through changes that the feed does not show: a correction or a fold before protocol 4, or whatever gives an account to or takes it from the `owner`.
     #[serde(default)]
     #[param(value_type = Option<bool>)]
     past_corrections: bool,
@@ -99,9 +101,11 @@ pub async fn feed(
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
     let (subject, shared) = (Subject { account, owner, reader: viewer.member() }, app.clone());
     let turns = app.turns_for(&app.feed, &history, from.height);
+    subject.await_owners(&app).await;
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
-        let page = match Filter::new(subject, state, cache)? {
+        let upgrades = subject.upgrades(&shared, state, history)?;
+        let page = match Filter::new(subject, state, &upgrades, cache)? {
             Ok(filter) => {
                 Reading { state, history, cache, filter, limit, past_corrections }.page(from, until)?
             }

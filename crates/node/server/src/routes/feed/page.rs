@@ -83,8 +83,12 @@ impl Reading<'_> {
         if listing.hides_correction && !self.past_corrections {
             return Err(corrected(height));
         }
-        if !self.past_corrections && self.filter.changes_hands(&listing.calls)? {
-            return Err(changed_hands(height));
+        if !self.past_corrections && self.hides_fold(&header)? {
+            return Err(folded(height));
+        }
+        self.filter.enter(height, self.past_corrections)?.map_err(End::Refused)?;
+        if !self.past_corrections && self.filter.corrects_owners(&listing.calls)? {
+            return Err(corrected_owner(height));
         }
         let first = self.add_conversions(page, &header)?;
         let Some(rest) = page.next.index.checked_sub(first).and_then(|read| listing.calls.get(read..)) else {
@@ -98,6 +102,20 @@ impl Reading<'_> {
         rest.iter().try_for_each(|call| self.add(page, &header, call))?;
         page.next = Cursor { height: height + 1, index: 0, conversions: None, ..page.next };
         Ok(())
+    }
+
+    /// Whether a block from before postings starts a fold, which may merge or split entries.
+    fn hides_fold(&self, header: &Header) -> Result<bool, Error> {
+        let Self { state, history, .. } = self;
+        if state.has_postings_at(header.height) {
+            return Ok(false);
+        }
+        let Some(parent) = history.header(header.height - 1)?.filter(|it| it.code_hash != header.code_hash)
+        else {
+            return Ok(false);
+        };
+        let (old, new) = (state.compiled(&parent.code_hash)?, state.compiled(&header.code_hash)?);
+        Ok(new.manifest().folds && new.manifest().layout != old.manifest().layout)
     }
 
     /// Adds what an upgrade in this block took from accounts, and gives the index of the block's first real call.
@@ -158,7 +176,15 @@ fn corrected(height: Height) -> End {
     End::Refused(Problem::new(Cause::Corrected, detail))
 }
 
-fn changed_hands(height: Height) -> End {
+fn folded(height: Height) -> End {
+    let detail = format!(
+        "the upgrade in block {height} may merge or split holds. Start a copy of the ledger again from an export that is taken \
+         after it. To read on all the same, give past_corrections=true"
+    );
+    End::Refused(Problem::new(Cause::Corrected, detail))
+}
+
+fn corrected_owner(height: Height) -> End {
     let detail = format!(
         "a correction in block {height} may give an account back to this member, or take one from it. Pages that were read \
          since the wrong upgrade then lack calls, or have another member's. Read them again with past_corrections=true, or \
@@ -207,8 +233,9 @@ mod tests {
         chain.history.iter().for_each(|(block, receipts, _)| history.append(block, receipts, None).unwrap());
         let (state, cache, mut pages, mut next) =
             (&chain.state, &Cache::default(), Vec::new(), height.to_string());
+        let upgrades = &Default::default();
         loop {
-            let filter = Filter::new(subject.clone(), state, cache).unwrap()?;
+            let filter = Filter::new(subject.clone(), state, upgrades, cache).unwrap()?;
             let reading = Reading { state, history, cache, filter, limit, past_corrections: false };
             let page = reading.page(next.parse().unwrap(), None).unwrap()?;
             assert!(page.calls.len() <= limit);
@@ -280,13 +307,15 @@ mod tests {
     fn a_member_does_not_wait_for_the_repair_of_anothers_account() {
         let faulty = Tally { gives: true, conversion_fails: 1, ..Tally::new(2, &[DUST]) };
         let (chain, sound) = (upgraded(&faulty), upgraded(&faulty.repaired()));
-        let read = |chain: &Chain| {
-            let subject =
-                Subject { reader: Some(stepwise_fixtures::ledger::member().public()), ..Subject::default() };
-            let pages = pages(chain, chain.state.height(), 1000, &subject)?;
+        let read = |chain: &Chain, subject: &Subject| {
+            let pages = pages(chain, chain.state.height(), 1000, subject)?;
             Ok::<_, Problem>(Vec::from_iter(pages.into_iter().map(|it| (it.calls, it.complete_height))))
         };
-        assert_eq!(read(&chain).unwrap(), read(&sound).unwrap());
+        let member = Some(stepwise_fixtures::ledger::member().public());
+        for (reader, owner) in [(member, None), (None, member)] {
+            let subject = &Subject { reader, owner, account: None };
+            assert_eq!(read(&chain, subject).unwrap(), read(&sound, subject).unwrap());
+        }
     }
 
     #[test]
@@ -324,6 +353,20 @@ mod tests {
         chain.block(0, &[stepwise_fixtures::ledger::transfer("a1", "a2", 1)]);
         assert_eq!(json!(read(&chain, 1, 9, None).unwrap()[0]).as_object().unwrap().len(), 10);
         assert!(read(&chain, 1, 9, Some("a2")).unwrap_err().is(Cause::NoPostings));
+    }
+
+    #[test]
+    fn before_protocol_4_the_feed_stops_at_an_upgrade_that_may_merge_or_split_holds() {
+        for protocol in [3, 4] {
+            let mut chain = Chain::on_protocol(protocol, &stepwise_fixtures::ledger::accounts(3, 2));
+            for (module, stops) in [("marrow-v2", false), ("faulty/marrow-v3-split", protocol == 3)] {
+                chain.prepare(module);
+                chain.block(0, &[]);
+                let refusal = read(&chain, chain.state.height(), 9, None).err();
+                assert_eq!(refusal.map(|it| it.is(Cause::Corrected)), stops.then_some(true));
+                chain.sweep();
+            }
+        }
     }
 
     #[test]

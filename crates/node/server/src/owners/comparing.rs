@@ -1,0 +1,223 @@
+//! Compares every account's owner before and after an upgrade, and keeps the results in a folder.
+
+use super::{Moved, Upgrades};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use serde_json::{Value, json};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+use stepwise_chain::{Error, History, read_record, write_record};
+use stepwise_engine::{Ending, Fault, State};
+use stepwise_inspect::describe;
+use stepwise_state::OsDisk;
+use stepwise_types::{
+    Hash, Header, Phase,
+    governance::{Action, Mode, Upgrade},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
+
+/// An upgrade that moves more accounts counts as not compared.
+const MOST_MOVED: usize = 1_000_000;
+
+const FOLLOWER_THREADS: usize = 4;
+
+#[derive(Clone)]
+enum Comparison {
+    Running,
+    /// With the hash of the upgrade's block.
+    Done(Hash, Arc<Moved>),
+    /// It found too many accounts, or failed.
+    Abandoned,
+    NotEnacted,
+}
+
+/// The file of an upgrade that was not enacted has no hash, and that of an abandoned comparison no accounts.
+type Stored = (Option<Hash>, Option<Moved>);
+
+/// A node's comparisons.
+#[derive(Default)]
+pub struct Comparisons {
+    dir: PathBuf,
+    /// By the numbers of the upgrades' decisions, as far as they are read.
+    known: watch::Sender<BTreeMap<u64, Comparison>>,
+    /// With the hash of the state's block.
+    latest: Mutex<Option<(Hash, Arc<Upgrades>)>>,
+    /// Whether a module declares a change of owners.
+    declared: Mutex<BTreeMap<Hash, bool>>,
+}
+
+impl Comparisons {
+    pub fn new(dir: PathBuf) -> Self {
+        Self { dir, ..Self::default() }
+    }
+
+    /// Takes the states around the block in which an upgrade was enacted or dropped, before any client can see the second.
+    /// A validator needs its time for the migration, and so compares only what no trial vouches for.
+    pub fn begin(self: &Arc<Self>, [parent, state]: [&State; 2], is_validator: bool) {
+        let Some(ended) = state.system().ended.clone() else { return };
+        let (number, terms) = (ended.pending.sequence, ended.pending.upgrade);
+        self.known.send_modify(|known| _ = known.insert(number, Comparison::Running));
+        let (this, parent, state) = (self.clone(), parent.clone(), state.clone());
+        std::thread::spawn(move || {
+            stepwise_node::give_way_to_blocks();
+            let found =
+                if ended.ending != Ending::Enacted {
+                    Some(Comparison::NotEnacted)
+                } else if terms.mode == Mode::Return
+                    || is_validator && this.is_vouched(&state, &terms, Some(parent.header())).unwrap_or(false)
+                {
+                    None
+                } else {
+                    let moved = compare([&parent, &state], if is_validator { 1 } else { FOLLOWER_THREADS });
+                    Some(moved.map_or(Comparison::Abandoned, |it| {
+                        Comparison::Done(state.header().hash(), it.into())
+                    }))
+                };
+            if let Some(Err(error)) = found.as_ref().map(|it| this.store(&state, number, it)) {
+                tracing::warn!(%error, "cannot record which accounts the upgrade has moved");
+            }
+            let mut latest = this.latest.lock();
+            *latest = None;
+            this.known.send_modify(|known| match found {
+                Some(found) => _ = known.insert(number, found),
+                None => _ = known.remove(&number),
+            });
+        });
+    }
+
+    /// Waits until none is running, or `deadline` passes.
+    pub async fn settle(&self, deadline: Instant) {
+        let mut known = self.known.subscribe();
+        let is_running = |it: &Comparison| matches!(it, Comparison::Running);
+        _ = timeout_at(deadline, known.wait_for(|known| !known.values().any(is_running))).await;
+    }
+
+    /// What is known of the upgrades up to `state`.
+    pub fn upgrades(&self, state: &State, history: &History) -> Result<Arc<Upgrades>, Error> {
+        let (mut latest, block) = (self.latest.lock(), state.header().hash());
+        if let Some((_, upgrades)) = latest.as_ref().filter(|(its, _)| *its == block) {
+            return Ok(upgrades.clone());
+        }
+        let upgrades = Arc::new(self.survey(state, &history.without_archive())?);
+        Ok(latest.insert((block, upgrades)).1.clone())
+    }
+
+    fn survey(&self, state: &State, history: &History) -> Result<Upgrades, Error> {
+        let (mut upgrades, mut unknown) = (Upgrades::default(), Vec::<Upgrade>::new());
+        for number in 0..state.system().ballots.sequence {
+            let decided = state.decision(number)?.filter(|it| it.refusal.is_none());
+            let Some(Action::Upgrade(terms @ Upgrade { height, .. })) = decided.map(|it| it.motion.action)
+            else {
+                continue;
+            };
+            // Before postings, no block can be filtered anyway.
+            if height > state.height() || !state.has_postings_at(height) {
+                continue;
+            }
+            let (parent, header) = (history.header(height - 1)?, history.header(height)?);
+            if header.as_ref().is_some_and(|it| it.code_hash != terms.code_hash) {
+                continue;
+            }
+            match self.comparison(state, number) {
+                Some(Comparison::NotEnacted) => {}
+                _ if terms.mode == Mode::Return => unknown.retain(|undone| undone.layout <= terms.layout),
+                Some(Comparison::Running) => upgrades.comparing = Some(height),
+                // A recovery may have given the compared block up.
+                Some(Comparison::Done(block, moved)) if header.is_none_or(|it| it.hash() == block) => {
+                    upgrades.compared.insert(height, moved);
+                }
+                Some(Comparison::Abandoned) => unknown.push(terms),
+                _ => unknown.extend((!self.is_vouched(state, &terms, parent.as_ref())?).then_some(terms)),
+            }
+        }
+        Ok(Upgrades { unknown: unknown.iter().map(|it| it.height).max(), ..upgrades })
+    }
+
+    /// Whether validators would have objected if the upgrade had changed an owner in their trial.
+    fn is_vouched(&self, state: &State, terms: &Upgrade, parent: Option<&Header>) -> Result<bool, Fault> {
+        let is_migrating =
+            parent.is_some_and(|it| !matches!(it.migration.phase, Phase::None | Phase::Finished));
+        let mut declared = self.declared.lock();
+        let declares = match declared.get(&terms.code_hash) {
+            Some(declares) => *declares,
+            None => {
+                let description = state.code(&terms.code_hash)?.and_then(|code| describe(&code).ok()?);
+                description.is_some_and(|it| declares_new_owners(&json!(it)))
+            }
+        };
+        declared.insert(terms.code_hash, declares);
+        Ok(terms.gets_full_trial(is_migrating) && !declares)
+    }
+
+    /// A file that cannot be read counts as an abandoned comparison.
+    fn comparison(&self, state: &State, number: u64) -> Option<Comparison> {
+        if let known @ Some(_) = self.known.borrow().get(&number) {
+            return known.cloned();
+        }
+        let read =
+            match read_record::<Stored>(&OsDisk::new(&self.dir), &file_name(state, number)).transpose()? {
+                Ok((None, _)) => Comparison::NotEnacted,
+                Ok((Some(block), Some(moved))) => Comparison::Done(block, moved.into()),
+                _ => return Some(Comparison::Abandoned),
+            };
+        self.known.send_modify(|known| _ = known.entry(number).or_insert(read.clone()));
+        Some(read)
+    }
+
+    fn store(&self, state: &State, number: u64, comparison: &Comparison) -> Result<(), Error> {
+        let stored = match comparison {
+            Comparison::NotEnacted => (None, None),
+            Comparison::Done(block, moved) => (Some(*block), Some(&**moved)),
+            _ => (Some(state.header().hash()), None),
+        };
+        write_record(&OsDisk::create_folder(&self.dir)?, &file_name(state, number), &stored)
+    }
+}
+
+fn file_name(state: &State, number: u64) -> String {
+    format!("v1-{}-{number}", state.chain_id())
+}
+
+/// Whether a module's description declares a conversion rule, or accepts a difference, for a field whose name ends in `owner`.
+fn declares_new_owners(description: &Value) -> bool {
+    ["conversion", "changes"]
+        .iter()
+        .any(|part| description["expectations"][part].to_string().contains("owner\""))
+}
+
+fn compare([parent, state]: [&State; 2], threads: usize) -> Option<Moved> {
+    let found = AtomicUsize::new(0);
+    let part = |byte| {
+        let moved = parent.moved_accounts(state, byte, MOST_MOVED + 1);
+        let moved = moved.inspect_err(|error| tracing::warn!(%error, "cannot compare the owners")).ok()?;
+        (found.fetch_add(moved.len(), Relaxed) + moved.len() <= MOST_MOVED).then_some(moved)
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().ok()?;
+    let parts: Vec<_> = pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Option<_>>())?;
+    Some(parts.into_iter().flatten().map(|it| (it.account, it.owner)).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use stepwise_fixtures::ledger::code;
+
+    #[test]
+    fn only_a_module_that_says_so_declares_new_owners() {
+        for name in ["marrow-v2", "marrow-v2.1", "marrow-v3", "marrow-v4", "marrow-v4.1", "marrow-jobs"] {
+            let mut description = json!(describe(&code(name)).unwrap().unwrap());
+            assert!(!declares_new_owners(&description), "{name}");
+            *description.pointer_mut("/expectations/changes").unwrap() = json!({"accept": ["header.owner"]});
+            assert!(declares_new_owners(&description));
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! Members' feeds while accounts change hands.
+
+use super::{Cache, Filter, Reading, Subject};
+use crate::owners::Comparisons;
+use serde_json::json;
+use std::{sync::Arc, time::Duration};
+use stepwise_chain::History;
+use stepwise_engine::item::{Item, account_key};
+use stepwise_fixtures::ledger::{Chain, accounts, code, member, transfer, validator};
+use stepwise_state::{MemDisk, Range};
+use stepwise_types::{
+    Height, PublicKey,
+    api::{Cause, Problem},
+    governance::{Action, Message, Mode, Upgrade},
+};
+use tempfile::TempDir;
+
+/// A chain whose first block has a payment, and one node's comparisons.
+struct Node {
+    chain: Chain,
+    folder: TempDir,
+    comparisons: Arc<Comparisons>,
+}
+
+impl Node {
+    fn new() -> Self {
+        let (mut chain, folder) = (Chain::new(&accounts(3, 0)), TempDir::new().unwrap());
+        chain.block(0, &[transfer("a1", "a2", 7)]);
+        Self { chain, comparisons: Comparisons::new(folder.path().into()).into(), folder }
+    }
+
+    fn enact(&mut self, module: &str, mode: Mode, skip_trial: bool) -> Height {
+        let chain = &mut self.chain;
+        let terms = Upgrade { mode, skip_trial, ..chain.terms(module) };
+        assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+        chain.govern(vec![Message::Upload(code(module))]);
+        chain.govern(chain.ready(0..3));
+        chain.idle_until(terms.height);
+        assert_eq!(chain.state.system().code_hash, terms.code_hash);
+        terms.height
+    }
+
+    /// Lets the node see the states around the latest block.
+    async fn compare(&self, is_validator: bool) {
+        self.comparisons.begin([&self.chain.history.last().unwrap().2, &self.chain.state], is_validator);
+        self.comparisons.settle(tokio::time::Instant::now() + Duration::from_secs(600)).await;
+    }
+
+    fn restart(&mut self) {
+        self.comparisons = Comparisons::new(self.folder.path().into()).into();
+    }
+
+    /// The number of postings in a member's page, and its last block.
+    fn page(
+        &self,
+        (reader, account): (PublicKey, Option<&str>),
+        from: Height,
+        past_corrections: bool,
+    ) -> Result<(usize, Height), Problem> {
+        let history = &History::open(Arc::new(MemDisk::new()), Default::default()).unwrap();
+        for (block, receipts, _) in &self.chain.history {
+            history.append(block, receipts, None).unwrap();
+        }
+        let (state, cache) = (&self.chain.state, &Cache::default());
+        let upgrades = self.comparisons.upgrades(state, history).unwrap();
+        let subject = Subject { account: account.map(str::to_owned), owner: None, reader: Some(reader) };
+        let filter = Filter::new(subject, state, &upgrades, cache).unwrap()?;
+        let reading = Reading { state, history, cache, filter, limit: 100, past_corrections };
+        let page = reading.page(from.to_string().parse().unwrap(), None).unwrap()?;
+        Ok((page.calls.iter().flat_map(|call| &call.postings).flatten().count(), page.complete_height))
+    }
+
+    /// Checks that block `height` has given `a2` from the bank to the heir.
+    fn assert_moved(&self, height: Height) {
+        for (member, postings) in [(bank(), 2), (heir(), 0)] {
+            assert_eq!(self.page((member, None), 1, false).unwrap(), (postings, height - 1));
+            assert!(self.page((member, None), height, false).unwrap_err().is(Cause::ChangedHands));
+            assert_eq!(self.page((member, None), 1, true).unwrap(), (postings, self.chain.state.height()));
+        }
+        assert!(self.page((heir(), Some("a2")), 1, true).unwrap_err().is(Cause::ChangedHands));
+        assert!(self.page((heir(), Some("a2")), height + 1, false).is_ok());
+        assert_eq!(self.page((bystander(), None), 1, false).unwrap(), (0, self.chain.state.height()));
+    }
+}
+
+fn bank() -> PublicKey {
+    member().public()
+}
+
+/// The owner that the faulty conversions make of the bank.
+fn heir() -> PublicKey {
+    let mut key = bank();
+    key.0.reverse();
+    key
+}
+
+fn bystander() -> PublicKey {
+    validator(8).public()
+}
+
+#[tokio::test]
+async fn an_upgrade_that_moves_an_account_stops_both_members_and_its_history_stays_with_the_first() {
+    for (skip_trial, is_validator) in [(true, true), (true, false), (false, false)] {
+        let mut node = Node::new();
+        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, skip_trial);
+        node.compare(is_validator).await;
+        node.assert_moved(height);
+        node.chain.sweep();
+        node.restart();
+        node.assert_moved(height);
+    }
+}
+
+#[test]
+fn so_does_a_call_on_any_node() {
+    let mut node = Node::new();
+    node.enact("marrow-v2-correction", Mode::Final, false);
+    node.chain.sweep();
+    let key = account_key("a2").0;
+    let stored = node.chain.state.tree().get(Range::Headers, &key).unwrap().unwrap();
+    let wrong = hex::encode(Item::parse(Range::Headers, &key, &stored).unwrap().body);
+    let right = wrong.replace(&bank().to_string(), &heir().to_string());
+    let call = json!({"correct": {"records": [{"account": "a2", "wrong": wrong, "right": right}]}});
+    assert_eq!(node.chain.decide(Action::Call(call.to_string())), None);
+    let height = node.chain.state.height();
+    node.chain.block(0, &[]);
+    node.chain.restart();
+    node.assert_moved(height);
+}
+
+#[tokio::test]
+async fn a_node_that_missed_an_untried_upgrade_or_lost_its_comparison_refuses_the_blocks_before() {
+    let mut node = Node::new();
+    let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
+    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+    assert!(node.page((bank(), None), height, false).unwrap_err().is(Cause::Pruned));
+    assert!(node.page((heir(), None), height + 1, false).is_ok());
+
+    node.compare(true).await;
+    let file = node.folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    let sound = std::fs::read(&file).unwrap();
+    for at in 0..sound.len() {
+        let mut flipped = sound.clone();
+        flipped[at] ^= 1;
+        for damaged in [&flipped[..], &sound[..at]] {
+            std::fs::write(&file, damaged).unwrap();
+            node.restart();
+            assert!(node.page((heir(), None), 1, false).unwrap_err().is(Cause::Pruned));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_return_takes_the_change_of_owner_back_whether_or_not_the_node_has_compared() {
+    for compares in [true, false] {
+        let mut node = Node::new();
+        let height = node.enact("faulty/marrow-v2-mirrored", Mode::Provisional, true);
+        if compares {
+            node.compare(true).await;
+            assert!(node.page((bank(), None), height, false).unwrap_err().is(Cause::Parked));
+        }
+        let end = node.enact("marrow-v1", Mode::Return, true);
+        assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, end));
+        assert_eq!(node.page((heir(), None), 1, false).unwrap(), (0, end));
+    }
+}

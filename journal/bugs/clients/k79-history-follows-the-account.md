@@ -1,0 +1,34 @@
+# An account's history went to its new owner, and the old one was not told (K79)
+
+A model found it by reading. A wrong conversion then showed it: the bank's mirror kept a balance that was no longer its own, and its feed lost payments that it had given before.
+
+**Cause.** Feeds and statements chose postings by the owner in the latest state, and nothing recorded an earlier one.
+
+**Fix.** A posting belongs to whoever owned the account in its block. Both members' feeds stop with `changed-hands` at the change, and the new owner's statements start there.
+
+| What moves the account | Who knows |
+|---|---|
+| A call | From protocol 5 the state, and so every node |
+| An upgrade | A node that ran its block, since it compares every owner before and after. It keeps the list in `owners/` |
+| A correction or a return | It takes a change back, so the history goes back too |
+
+A validator compares only at a repair, and at an upgrade that skipped the trial or declares a new `owner`. A node that missed such an upgrade refuses members the blocks up to it.
+
+**Designs that lost.**
+
+- An owner in each posting costs an export for each account of each payment, and still tells nobody that a quiet account has gone.
+- Recording conversions in the state needs two exports for each header, in the sweep's budget.
+- A table of all owners in the index of statements leaves out every node without one.
+
+**Tests.** Those in `server/src/routes/feed/owner_tests.rs`, and `test_a_member_is_told_when_an_upgrade_gives_its_account_away`.
+
+**Cost.** After an upgrade, members' feeds and statements wait on a follower until it has compared, and it keeps the old state that long. A payment compares the bytes of each header that it writes.
+
+**What remains.**
+
+- Protocol 4 is frozen, so it records no call that changes an owner. No shipped module has such a call.
+- A call that moves money is examined only if it changes over 16 bytes of the header. It could hide a change of owner in a flag that chooses between two keys.
+- A conversion may pass the trial and still move an account that was written later. Followers that ran its block notice that, and validators do not.
+- A reader that passes a fold before a very large account is converted is not told if that account moves. Its history stays private.
+
+**A twin.** A follower kept a member's numbering of an upgrade's block after a return or a correction had changed its accounts. It now counts again, which `a_members_numbering_is_counted_again_after_a_return` checks.
