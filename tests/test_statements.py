@@ -277,6 +277,15 @@ def test_a_rewind_cannot_keep_a_block_that_a_recovery_gave_up(net):
     assert [it.returncode for it in ended] == [1, 0] and "kept is 8" in ended[0].stderr
 
 
+def test_a_mirror_that_was_opened_on_a_lost_block_stops(net):
+    saved(net, "end")
+    lines = (net.folder / "end.jsonl").read_text()
+    block_hash = json.loads(lines.splitlines()[0])["block_hash"]
+    (net.folder / "lost.jsonl").write_text(lines.replace(block_hash, "ab" * 32))
+    ended = mirror(net, new_mirror(net, "--balances=lost.jsonl"), "run")
+    assert ended.returncode == 1 and "that the chain does not have" in ended.stderr
+
+
 def test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication(net):
     database, log = new_mirror(net, "--balances=genesis-whole.jsonl"), net.folder / "waiting.log"
     command = [*MIRROR, "run", f"--until={net.end}", "--database", database, "--node", net.indexed]

@@ -13,7 +13,7 @@ from typing import BinaryIO
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
-from stepwise_client import Balances, Client, FeedPage, Pruned, Refused, Tls, Unavailable
+from stepwise_client import Balances, Client, FeedPage, OtherHistory, Pruned, Refused, Tls, Unavailable
 
 from . import database
 
@@ -120,7 +120,19 @@ def next_page(client: Client, now: database.Progress, harmless: range) -> FeedPa
     cursor = checked_cursor(client, now)
     try:
         return read_feed(client, now.owner, cursor, PAGE_CALLS, WAIT_SECONDS)
+    except OtherHistory:
+        if now.complete_height > now.opening_height:
+            raise
+        raise database.Unfit(
+            f"the opening balances are of a block {now.opening_height} that the chain does not have, as after a recovery"
+            " that gave it up. Start a new mirror from other balances"
+        ) from None
     except Refused as refusal:
+        if refusal.type == "urn:stepwise:changed-hands":
+            raise database.Unfit(
+                f"block {now.complete_height + 1} gives an account to the member, or takes one from it. Start a new"
+                " mirror from later balances. If that was a mistake, take them after its correction"
+            ) from None
         if refusal.type != "urn:stepwise:corrected":
             raise
     if now.complete_height + 1 not in harmless:
@@ -128,7 +140,7 @@ def next_page(client: Client, now: database.Progress, harmless: range) -> FeedPa
             f"the correction in block {now.complete_height + 1} shows that an account may have had the wrong owner,"
             " and so this mirror the wrong calls. Start a new one from balances that are taken after the correction"
         )
-    return read_feed(client, now.owner, cursor, PAGE_CALLS, 0, harmless[-1])
+    return read_feed(client, now.owner, cursor, PAGE_CALLS, 0, now.complete_height + 1)
 
 
 def rewind(options: argparse.Namespace) -> None:
@@ -137,6 +149,10 @@ def rewind(options: argparse.Namespace) -> None:
         # A rewind replaces the cursor, so this is the nodes' last chance to say which blocks are lost.
         now = database.progress(connection)
         client = nodes(options, now.chain_id)
+        # An empty page marks the cursor with its branch, so that any loss after the check is noticed. Nodes of 0.7.0 give none.
+        cursor = str(options.height + 1)
+        with suppress(Refused):
+            cursor = client.feed(cursor, owner=now.owner, until=options.height).next
         try:
             read_feed(client, now.owner, checked_cursor(client, now), limit=1, wait=0)
         except Refused as refusal:
@@ -144,10 +160,6 @@ def rewind(options: argparse.Namespace) -> None:
                 raise
             if options.height > kept:
                 raise database.Unfit(f"the last block that the recovery kept is {kept}; give that") from None
-        # An empty page marks the cursor with its branch, so that a later loss is noticed. Nodes of 0.7.0 give none.
-        cursor = str(options.height + 1)
-        with suppress(Refused):
-            cursor = client.feed(cursor, owner=now.owner, until=options.height).next
         database.rewind(connection, options.height, cursor)
     log.info("the calls after block %d are now in stepwise.reverted_calls", options.height)
 

@@ -128,7 +128,8 @@ def rewind(database: Connection, kept: int, cursor: str) -> None:
         now = progress(database)
         if not now.opening_height <= kept <= now.complete_height:
             raise Unfit(
-                f"the mirror can go back to a block from {now.opening_height} to {now.complete_height}"
+                f"the mirror can go back to a block from {now.opening_height} to {now.complete_height}."
+                " To go further back, start a new one"
             )
         database.execute(TAKE_BACK, {"kept": kept})
         database.execute(ADVANCE, (kept, cursor, now.next))

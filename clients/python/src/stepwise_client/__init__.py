@@ -4,7 +4,7 @@ from . import calls
 from .answers import Account, FeedCall, FeedPage, Funds, Hold, Posting, Read, Status
 from .client import Client
 from .credentials import Tls
-from .nodes import Pruned, Refused, Unavailable
+from .nodes import OtherHistory, Pruned, Refused, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
 from .signing import Key, Transaction
 from .statements import Balances, Statement
@@ -20,6 +20,7 @@ __all__ = [
     "Funds",
     "Hold",
     "Key",
+    "OtherHistory",
     "Outcome",
     "Posting",
     "Pruned",

@@ -45,6 +45,10 @@ class Unavailable(Exception):
     """No node answered in time. Try again: this says nothing about the item."""
 
 
+class OtherHistory(Unavailable):
+    """The deciding nodes lack the block that the cursor or the checkpoint names."""
+
+
 class Pruned(Exception):
     """No node has the block any more."""
 
@@ -261,7 +265,7 @@ class Nodes:
         """
         said: list[tuple[_Node, T]] = []
         unconfirmed: dict[_Node, str] = {}
-        refusing, pruned = set[_Node](), set[_Node]()
+        refusing, pruned, differing = set[_Node](), set[_Node](), set[_Node]()
         while time.monotonic() < deadline:
             latest: list[T] = []
             for node, answer in self._round(request, parse, deadline, lambda _: True):
@@ -280,6 +284,10 @@ class Nodes:
                         return answer
                 elif answer.type == PROBLEM + "pruned":
                     pruned.add(node)
+                elif answer.type == PROBLEM + "other-history":
+                    differing.add(node)
+            if len(differing) == len(self._nodes):
+                break
             if len(self._nodes) - len(pruned) < self._fewest_deciding:
                 raise Pruned(self._troubles(unconfirmed))
             if narrow := narrowed(latest):
@@ -289,7 +297,7 @@ class Nodes:
                     if not isinstance(part, Refused) and parts.count(part) >= self.deciding:
                         return part
             time.sleep(PAUSE_SECONDS)
-        raise Unavailable(self._troubles(unconfirmed))
+        raise (OtherHistory if len(differing) >= self.deciding else Unavailable)(self._troubles(unconfirmed))
 
     def _round(
         self,
