@@ -401,6 +401,9 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k48-feed-passes-a-fold.md](bugs/clients/k48-feed-passes-a-fold.md) | Before protocol 4, the feed passed an upgrade that merges or splits holds (K48) |
 | [k55-parked-account-stops-statements.md](bugs/clients/k55-parked-account-stops-statements.md) | One parked account stopped every statement and feed (K55) |
 | [k79-history-follows-the-account.md](bugs/clients/k79-history-follows-the-account.md) | An account's history went to its new owner, and the old one was not told (K79) |
+| [reread-in-correction-misses-payments.md](bugs/clients/reread-in-correction-misses-payments.md) | A feed that was read again during a correction lacked payments |
+| [old-correction-stops-mirror-after-next-layout.md](bugs/clients/old-correction-stops-mirror-after-next-layout.md) | A harmless correction stopped members' feeds after the next layout |
+| [balances-in-provisional-open-wrong-mirror.md](bugs/clients/balances-in-provisional-open-wrong-mirror.md) | A mirror that was opened in a provisional upgrade kept the wrong accounts |
 | [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |

@@ -12,7 +12,7 @@ use crate::{
 use serde_json::Value;
 use stepwise_state::Range;
 use stepwise_types::{
-    PublicKey,
+    Hash, PublicKey,
     api::{PartyFields, row_owner},
 };
 use stepwise_vm::{Block, Instance, Ledger as _, PlaceRef};
@@ -44,6 +44,11 @@ impl State {
             Err(QueryError::Rejected(_) | QueryError::Building(_)) => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    /// The owner in a header's bytes, if the module with this hash can read them.
+    pub fn owner_in_body(&self, code: &Hash, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
+        owner_in(&mut self.compiled(code)?.instance()?, account, body)
     }
 
     /// [`Self::owner_of`] for many accounts.
@@ -103,12 +108,6 @@ impl Owners<'_> {
             return Ok([now; 2]);
         }
         Ok([now, owner_in(&mut reverter.old, account, &body)?])
-    }
-
-    /// The owner in a header's bytes, if the present module can read them.
-    pub fn of_body(&self, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
-        // Bytes of another layout may trap, which must not spoil the instance that is kept.
-        owner_in(&mut self.state.runtime()?.instance()?, account, body)
     }
 
     /// [`Self::of`] for a caller that has the account's stored header.

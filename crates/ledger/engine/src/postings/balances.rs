@@ -20,6 +20,7 @@ impl State {
     }
 
     /// The same for the accounts between two starts of an account's key, and only those of `owner` if it is given.
+    /// An account that a return would give to that member, or take from it, has no totals either.
     pub fn balances_between<E: From<Fault>>(
         &self,
         (from, until): (&[u8], Option<&[u8]>),
@@ -52,7 +53,14 @@ impl State {
             }
             let header = Item::parse(Range::Headers, &key, &value)?;
             let (account, _) = header.account()?;
-            if owner.is_none() || owners.of_header(account, &header)? == owner {
+            if owner.is_some()
+                && self.system.provisional().is_some()
+                && let [now, returned] = owners.now_and_after_return(account)?
+                && (now == owner) != (returned == owner)
+            {
+                visit(account, None)?;
+                has_skipped = true;
+            } else if owner.is_none() || owners.of_header(account, &header)? == owner {
                 visit(account, totals_of(&header, take(&mut has_skipped))?)?;
             } else {
                 has_skipped = true;

@@ -369,3 +369,18 @@ fn no_call_writes_an_account_that_would_return_to_another_owner() {
         matches!(open(5), Outcome::Failed(why) if in_words(why.clone()).contains("a return would change"))
     );
 }
+
+#[test]
+fn a_members_balances_are_unknown_while_a_return_would_change_its_accounts() {
+    for (module, keeps_owners) in [("marrow-v2", true), ("faulty/marrow-v2-mirrored", false)] {
+        let (mut chain, mut known) = (Chain::new(&accounts(3, 0)), Vec::new());
+        chain.prepare_as(module, Mode::Provisional);
+        chain.block(0, &[]);
+        let note = |_: &str, totals: Option<_>| {
+            known.push(totals.is_some());
+            Ok::<_, stepwise_engine::Fault>(())
+        };
+        chain.state.balances_between((&[], None), Some(member().public()), note).unwrap();
+        assert_eq!(known, [keeps_owners; 3]);
+    }
+}

@@ -57,7 +57,8 @@ pub async fn balance(
     ask(app, viewer, Some(about), move |index, chain, filter| {
         let balances = index.balance(chain, request)?;
         filter.covers(balances.height + 1)??;
-        Ok(Balances { owner: chain.state.owner_of(&balances.account)?, ..balances })
+        let [now, returned] = chain.state.owners()?.now_and_after_return(&balances.account)?;
+        Ok(Balances { owner: now.filter(|_| now == returned), ..balances })
     })
     .await
 }

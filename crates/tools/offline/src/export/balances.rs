@@ -35,7 +35,7 @@ fn write_balances(state: &State, owner: Option<PublicKey>, out: &mut dyn Write) 
         let (keys, mut text) = ((&cuts[number][..], cuts.get(number + 1).map(Vec::as_slice)), Vec::new());
         state.balances_between(keys, owner, |account, totals| {
             let parked =
-                || Error::Refused(format!("account {account:?} waits for a repair; use a later snapshot"));
+                || Error::Refused(format!("account {account:?} waits for a repair, or has another owner after a return; use a later snapshot"));
             let balances = Balances::new(account, state.height(), hash, totals.ok_or_else(parked)?);
             // It names the filter, so that a mirror can tell which feed continues these balances.
             serde_json::to_writer(&mut text, &Balances { owner, ..balances }).expect("it has only text keys");

@@ -117,7 +117,10 @@ impl<'a> Filter<'a> {
         {
             return Ok(refusal);
         }
-        let Some(member) = self.owner().filter(|_| !is_warned) else { return Ok(Ok(())) };
+        let Some(member) = self.owner() else { return Ok(Ok(())) };
+        if is_warned {
+            return Ok(self.await_correction(height));
+        }
         let mut is_by_upgrade = false;
         for (account, former) in self.upgrades.moved_in(height) {
             is_by_upgrade = is_by_upgrade || (*former == Some(member)) != self.wants(account)?;
@@ -135,6 +138,19 @@ impl<'a> Filter<'a> {
         })
     }
 
+    /// No correction will stop a reader that is warned, so it must not read by owners that an unfinished one may change.
+    fn await_correction(&self, height: Height) -> Result<(), Problem> {
+        match &self.state.system().v2.correction {
+            Some(correction) if !correction.is_settled() && correction.terms.enactment_height <= height => {
+                Err(Problem::new(
+                    Cause::Parked,
+                    "a correction may yet change who owns an account; wait for its end",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether it would keep a call. That takes far less work than making the call that it narrows.
     pub fn concerns(&mut self, call: &RanCall) -> Result<bool, Fault> {
         if self.is_open() || self.is_signer(call.signer) {
@@ -148,15 +164,15 @@ impl<'a> Filter<'a> {
         Ok(false)
     }
 
-    /// Whether a correction among `calls` changes which accounts it lets through, or may do so.
-    pub fn corrects_owners(&mut self, calls: &[RanCall]) -> Result<bool, Fault> {
+    /// Whether a correction among `calls`, which ran under `code`, changes which accounts it lets through, or may do so.
+    pub fn corrects_owners(&mut self, code: &Hash, calls: &[RanCall]) -> Result<bool, Fault> {
         let member @ Some(_) = self.owner() else { return Ok(false) };
         let corrections = calls.iter().filter(|call| call.origin == CallOrigin::Correction);
         for CorrectedHeader { account, wrong, right } in
             corrections.flat_map(|it| CorrectedHeader::all_in(&it.call))
         {
-            let changes = match self.owners.of_body(&account, &wrong)? == member {
-                true => self.owners.of_body(&account, &right)? != member,
+            let changes = match self.state.owner_in_body(code, &account, &wrong)? == member {
+                true => self.state.owner_in_body(code, &account, &right)? != member,
                 false => self.wants(&account)?,
             };
             if changes {

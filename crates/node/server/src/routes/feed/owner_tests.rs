@@ -11,6 +11,7 @@ use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
     Height, PublicKey,
     api::{Cause, Problem},
+    correction::{Correction, Leaves},
     governance::{Action, Message, Mode, Upgrade},
 };
 use tempfile::TempDir;
@@ -70,6 +71,30 @@ impl Node {
         Ok((page.calls.iter().flat_map(|call| &call.postings).flatten().count(), page.complete_height))
     }
 
+    /// A call of `marrow-v2-correction` that gives one of the bank's accounts this owner.
+    fn giving(&self, account: &str, owner: PublicKey) -> String {
+        let key = account_key(account).0;
+        let stored = self.chain.state.tree().get(Range::Headers, &key).unwrap().unwrap();
+        let wrong = hex::encode(Item::parse(Range::Headers, &key, &stored).unwrap().body);
+        let right = wrong.replace(&bank().to_string(), &owner.to_string());
+        json!({"correct": {"records": [{"account": account, "wrong": wrong, "right": right}]}}).to_string()
+    }
+
+    /// Authorizes a correction of the upgrade to layout 2, whose two calls each give an account this owner.
+    fn correction(&mut self, owner: PublicKey) -> Vec<Message> {
+        let enactment_height = self.enact("marrow-v2-correction", Mode::Final, false);
+        self.chain.sweep();
+        let (calls, mut leaves) =
+            (["a1", "a2"].map(|account| self.giving(account, owner)), Leaves::default());
+        calls.iter().for_each(|call| leaves.push(call));
+        let (tree, code_hash) = (leaves.finish(), self.chain.state.system().code_hash);
+        let terms = Correction { enactment_height, code_hash, root: tree.root(), calls: 2 };
+        assert_eq!(self.chain.decide(Action::Hold(None)), None);
+        assert_eq!(self.chain.decide(Action::Correct(terms)), None);
+        let message = |(index, call)| Message::Correction(tree.prove(index, call));
+        (0..).zip(calls).map(message).collect()
+    }
+
     /// Checks that block `height` has given `a2` from the bank to the heir.
     fn assert_moved(&self, height: Height) {
         for (member, postings) in [(bank(), 2), (heir(), 0)] {
@@ -116,12 +141,7 @@ fn so_does_a_call_on_any_node() {
     let mut node = Node::new();
     node.enact("marrow-v2-correction", Mode::Final, false);
     node.chain.sweep();
-    let key = account_key("a2").0;
-    let stored = node.chain.state.tree().get(Range::Headers, &key).unwrap().unwrap();
-    let wrong = hex::encode(Item::parse(Range::Headers, &key, &stored).unwrap().body);
-    let right = wrong.replace(&bank().to_string(), &heir().to_string());
-    let call = json!({"correct": {"records": [{"account": "a2", "wrong": wrong, "right": right}]}});
-    assert_eq!(node.chain.decide(Action::Call(call.to_string())), None);
+    assert_eq!(node.chain.decide(Action::Call(node.giving("a2", heir()))), None);
     let height = node.chain.state.height();
     node.chain.block(0, &[]);
     node.chain.restart();
@@ -163,4 +183,24 @@ async fn a_return_takes_the_change_of_owner_back_whether_or_not_the_node_has_com
         assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, end));
         assert_eq!(node.page((heir(), None), 1, false).unwrap(), (0, end));
     }
+}
+
+#[test]
+fn a_reader_that_passes_corrections_waits_for_the_end_of_one() {
+    let mut node = Node::new();
+    for call in node.correction(heir()) {
+        let refusal = node.page((heir(), None), node.chain.state.height(), true);
+        assert!(refusal.unwrap_err().is(Cause::Parked));
+        assert_eq!(node.chain.govern(vec![call]), 1);
+    }
+    assert_eq!(node.page((heir(), None), 1, true).unwrap().1, node.chain.state.height());
+}
+
+#[test]
+fn a_correction_that_kept_every_owner_stops_nobody_under_a_later_layout() {
+    let mut node = Node::new();
+    let calls = node.correction(bank());
+    assert_eq!(node.chain.govern(calls), 2);
+    let end = node.enact("marrow-v3", Mode::Final, false);
+    assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, end));
 }

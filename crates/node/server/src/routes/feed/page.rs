@@ -87,7 +87,7 @@ impl Reading<'_> {
             return Err(folded(height));
         }
         self.filter.enter(height, self.past_corrections)?.map_err(End::Refused)?;
-        if !self.past_corrections && self.filter.corrects_owners(&listing.calls)? {
+        if !self.past_corrections && self.filter.corrects_owners(&header.code_hash, &listing.calls)? {
             return Err(corrected_owner(height));
         }
         let first = self.add_conversions(page, &header)?;
