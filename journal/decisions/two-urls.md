@@ -30,4 +30,4 @@ eight pages for each node, so that a slower one can match an earlier answer. A p
 
 **A wrong guess.** At first the Python client asked a frozen node again for every page, at two timeouts each. A node that is found out of service is now left alone for four times as long as finding that took, and 20 s at most.
 
-**Tests.** `test_one_liar_of_two_...`, `test_only_a_success_counts_...` and `test_one_node_cannot_fake_the_feed`, in both `tests/test_paying.py` and `clients/python/tests/test_client.py`.
+**Tests.** `test_one_liar_of_two_...`, `test_only_a_success_counts_...` and `test_one_node_cannot_fake_the_feed`, in both `tests/test_paying.py` and `clients/python/tests`.

@@ -73,6 +73,7 @@ def test_a_planted_bug_is_caught(tmp_path, bug):
     assert file.read_text().count(right) == 1
     file.write_text(file.read_text().replace(right, wrong))
     command = [sys.executable, "-m", "pytest", "-x", "--disable-plugin-autoload", "-k", test]
-    command += ["-o", f"pythonpath=tests {tmp_path / 'src'}", CLIENT / "tests/test_client.py"]
+    command += ["-o", f"pythonpath=tests {tmp_path / 'src'}"]
+    command += [CLIENT / f"tests/test_client_{part}.py" for part in ("payments", "reads", "forks")]
     ended = subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
     assert "1 failed" in ended.stdout, ended.stdout + ended.stderr

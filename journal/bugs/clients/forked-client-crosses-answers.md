@@ -11,4 +11,4 @@
 
 **The first fix could hang.** It emptied the inherited pool, under a lock that a thread of the parent may have held at the fork. A second such model saw that in 32 of 3,165 forks. The child now gets a new pool and lock, and leaves the old alone. None of 3,326 then hung.
 
-**Tests.** `test_a_forked_process_shares_no_connection_with_its_parent` and the three after it, in `clients/python/tests/test_client.py`. Each failed before. The finder's script holds. The mock's false statuses now carry the right id, or the new check alone would have passed their tests.
+**Tests.** `test_a_forked_process_shares_no_connection_with_its_parent` and the three after it, in `clients/python/tests`. Each failed before. The finder's script holds. The mock's false statuses now carry the right id, or the new check alone would have passed their tests.

@@ -9,4 +9,4 @@
 **Fix.** The height lies in shared memory (`seen.py`). Each process writes one of 512 slots, chosen by its id, and a read takes the highest. A lock between processes would stay held if one were killed.
 Two whose ids share a slot, and that write in the same microsecond, can leave the lower of their two heights.
 
-**Test.** `test_a_read_is_no_older_than_a_payment_that_a_forked_process_settled` in `clients/python/tests/test_client.py`.
+**Test.** `test_a_read_is_no_older_than_a_payment_that_a_forked_process_settled` in `clients/python/tests`.

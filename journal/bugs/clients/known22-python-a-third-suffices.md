@@ -6,4 +6,4 @@
 
 **Fix.** It is `n // 3 + 1`. With three URLs, two must now answer.
 
-**Test.** `test_a_third_of_the_nodes_cannot_fake_an_outcome` in `clients/python/tests/test_client.py`.
+**Test.** `test_a_third_of_the_nodes_cannot_fake_an_outcome` in `clients/python/tests`.

@@ -6,4 +6,4 @@
 
 **Fix.** `call` is `None` if it does not parse, also for Python's own limits on depth and digits. The new field `text` has it as signed.
 
-**Test.** `test_the_feed_passes_a_call_that_does_not_parse` in `clients/python/tests/test_client.py`.
+**Test.** `test_the_feed_passes_a_call_that_does_not_parse` in `clients/python/tests`.

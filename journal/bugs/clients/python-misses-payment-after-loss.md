@@ -8,6 +8,6 @@ Found by a model that wrote none of the code. A client paid at height 14 through
 
 **Not chosen.** Keeping the highest height seen under the present nonce tag. Only a status shows the tag, so reads and a `min_height` from an earlier process would have none.
 
-**Tests.** `test_a_client_reads_its_own_payment_after_a_loss_...` and `test_a_loss_does_not_hide_a_payment_...` in `clients/python/tests/test_client.py`, each with a planted bug.
+**Tests.** `test_a_client_reads_its_own_payment_after_a_loss_...` and `test_a_loss_does_not_hide_a_payment_...` in `clients/python/tests`, each with a planted bug.
 
 **Cost.** With a URL that is gone for good, reads wait until the chain has passed the lost heights, or the client is started again.

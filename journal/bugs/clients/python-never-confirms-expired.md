@@ -6,4 +6,4 @@
 
 **Fix.** Each node is asked for the status once. Past the expiry, the blocks decide whatever is not confirmed.
 
-**Test.** `test_the_blocks_confirm_an_expiry_that_one_node_knows_of` in `clients/python/tests/test_client.py`.
+**Test.** `test_the_blocks_confirm_an_expiry_that_one_node_knows_of` in `clients/python/tests`.

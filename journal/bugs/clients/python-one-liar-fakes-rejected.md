@@ -6,6 +6,6 @@
 
 **Fix.** [The rule](../../decisions/paying-once.md). `Rejected` comes only from checks made before the signature leaves. `sign` and `settle` take a height that the witnesses have reached, and one node's height no longer holds `settle` up.
 
-**Test.** `test_a_refusal_of_the_signed_bytes_settles_nothing` and `test_one_liar_of_four_does_not_set_the_expiry` in `clients/python/tests/test_client.py`.
+**Test.** `test_a_refusal_of_the_signed_bytes_settles_nothing` and `test_one_liar_of_four_does_not_set_the_expiry` in `clients/python/tests`.
 
 `test_the_refusal_of_the_only_copy_settles_it` demanded the bug. Its replacement demands the same `Rejected` from the check, and that no signature was sent.

@@ -6,6 +6,6 @@
 
 **Fix.** Every answer names its chain in a header, which the client checks. Without the header it asks for the status after the answer. [The rule](../../decisions/paying-once.md) has the twin in `tx send`.
 
-**Test.** `test_a_url_that_comes_to_serve_another_chain_is_left` in `clients/python/tests/test_client.py`, and `test_a_repeat_is_not_signed_for_another_chain` in `tests/test_paying.py`.
+**Test.** `test_a_url_that_comes_to_serve_another_chain_is_left` in `clients/python/tests`, and `test_a_repeat_is_not_signed_for_another_chain` in `tests/test_paying.py`.
 
 Against nodes of 0.5.0, or through a proxy that drops the header, each request costs a second one.

@@ -6,4 +6,4 @@ Found by a model that wrote none of the code. `settle` said `Unknown` at every t
 
 **Fix.** It first asks each node once for each block, and only then waits for those that too few confirmed.
 
-**Test.** `test_a_node_that_is_down_does_not_stop_a_search_at_a_pruned_block` in `clients/python/tests/test_client.py`.
+**Test.** `test_a_node_that_is_down_does_not_stop_a_search_at_a_pruned_block` in `clients/python/tests`.

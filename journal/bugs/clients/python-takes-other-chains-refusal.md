@@ -8,4 +8,4 @@
 
 **Fix.** A refusal or a 410 gets the same check.
 
-**Test.** `test_another_chains_refusal_does_not_count` in `clients/python/tests/test_client.py`.
+**Test.** `test_another_chains_refusal_does_not_count` in `clients/python/tests`.
