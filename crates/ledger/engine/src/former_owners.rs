@@ -8,7 +8,6 @@ use crate::{
     owners::owner_in,
     records::{self, Changes},
 };
-use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::Range;
 use stepwise_types::{Height, PublicKey};
 use stepwise_vm::Runtime;
@@ -17,7 +16,6 @@ use stepwise_vm::Runtime;
 const AMOUNT_BYTES: usize = 16;
 
 /// An account that may have changed hands, and who had it before.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FormerOwner {
     /// Its id.
     pub account: String,

@@ -13,7 +13,7 @@ use std::{
     },
 };
 use stepwise_chain::{Error, History, read_record, write_record};
-use stepwise_engine::{Ending, Fault, State};
+use stepwise_engine::{Ended, Ending, Fault, State};
 use stepwise_inspect::describe;
 use stepwise_state::OsDisk;
 use stepwise_types::{
@@ -35,7 +35,7 @@ enum Comparison {
     Running,
     /// With the hash of the upgrade's block.
     Done(Hash, Arc<Moved>),
-    /// It found too many accounts, or failed.
+    /// It found too many accounts.
     Abandoned,
     NotEnacted,
 }
@@ -61,27 +61,17 @@ impl Comparisons {
     }
 
     /// Takes the states around the block in which an upgrade was enacted or dropped, before any client can see the second.
-    /// A validator needs its time for the migration, and so compares only what no trial vouches for.
     pub fn begin(self: &Arc<Self>, [parent, state]: [&State; 2], is_validator: bool) {
         let Some(ended) = state.system().ended.clone() else { return };
-        let (number, terms) = (ended.pending.sequence, ended.pending.upgrade);
+        let number = ended.pending.sequence;
         self.known.send_modify(|known| _ = known.insert(number, Comparison::Running));
         let (this, parent, state) = (self.clone(), parent.clone(), state.clone());
         std::thread::spawn(move || {
             stepwise_node::give_way_to_blocks();
-            let found =
-                if ended.ending != Ending::Enacted {
-                    Some(Comparison::NotEnacted)
-                } else if terms.mode == Mode::Return
-                    || is_validator && this.is_vouched(&state, &terms, Some(parent.header())).unwrap_or(false)
-                {
-                    None
-                } else {
-                    let moved = compare([&parent, &state], if is_validator { 1 } else { FOLLOWER_THREADS });
-                    Some(moved.map_or(Comparison::Abandoned, |it| {
-                        Comparison::Done(state.header().hash(), it.into())
-                    }))
-                };
+            let found = this.examine([&parent, &state], &ended, is_validator).unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot compare the owners before and after the upgrade");
+                None
+            });
             if let Some(Err(error)) = found.as_ref().map(|it| this.store(&state, number, it)) {
                 tracing::warn!(%error, "cannot record which accounts the upgrade has moved");
             }
@@ -92,6 +82,27 @@ impl Comparisons {
                 None => _ = known.remove(&number),
             });
         });
+    }
+
+    /// Gives nothing if the trial's word will do. A validator needs its time for the migration, and so takes that word unchecked.
+    fn examine(
+        &self,
+        around @ [parent, state]: [&State; 2],
+        ended: &Ended,
+        is_validator: bool,
+    ) -> Result<Option<Comparison>, Error> {
+        let terms = &ended.pending.upgrade;
+        let is_vouched = self.is_vouched(state, terms, Some(parent.header()))?;
+        if ended.ending != Ending::Enacted {
+            return Ok((!is_vouched).then_some(Comparison::NotEnacted));
+        } else if terms.mode == Mode::Return || is_validator && is_vouched {
+            return Ok(None);
+        }
+        Ok(match compare(around, if is_validator { 1 } else { FOLLOWER_THREADS })? {
+            moved if moved.len() > MOST_MOVED => Some(Comparison::Abandoned),
+            moved if moved.is_empty() && is_vouched => None,
+            moved => Some(Comparison::Done(state.header().hash(), moved.into())),
+        })
     }
 
     /// Waits until none is running, or `deadline` passes.
@@ -194,16 +205,19 @@ fn declares_new_owners(description: &Value) -> bool {
         .any(|part| description["expectations"][part].to_string().contains("owner\""))
 }
 
-fn compare([parent, state]: [&State; 2], threads: usize) -> Option<Moved> {
+/// It ends soon after it has found more than [`MOST_MOVED`].
+fn compare([parent, state]: [&State; 2], threads: usize) -> Result<Moved, Error> {
     let found = AtomicUsize::new(0);
     let part = |byte| {
-        let moved = parent.moved_accounts(state, byte, MOST_MOVED + 1);
-        let moved = moved.inspect_err(|error| tracing::warn!(%error, "cannot compare the owners")).ok()?;
-        (found.fetch_add(moved.len(), Relaxed) + moved.len() <= MOST_MOVED).then_some(moved)
+        let moved =
+            parent.moved_accounts(state, byte, (MOST_MOVED + 1).saturating_sub(found.load(Relaxed)))?;
+        found.fetch_add(moved.len(), Relaxed);
+        Ok(moved)
     };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().ok()?;
-    let parts: Vec<_> = pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Option<_>>())?;
-    Some(parts.into_iter().flatten().map(|it| (it.account, it.owner)).collect())
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(std::io::Error::other)?;
+    let parts =
+        pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Result<Vec<_>, Fault>>())?;
+    Ok(parts.into_iter().flatten().map(|it| (it.account, it.owner)).collect())
 }
 
 #[cfg(test)]

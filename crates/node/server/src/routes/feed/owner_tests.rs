@@ -25,7 +25,11 @@ struct Node {
 
 impl Node {
     fn new() -> Self {
-        let (mut chain, folder) = (Chain::new(&accounts(3, 0)), TempDir::new().unwrap());
+        Self::of(Chain::new(&accounts(3, 0)))
+    }
+
+    fn of(mut chain: Chain) -> Self {
+        let folder = TempDir::new().unwrap();
         chain.block(0, &[transfer("a1", "a2", 7)]);
         Self { chain, comparisons: Comparisons::new(folder.path().into()).into(), folder }
     }
@@ -203,4 +207,15 @@ fn a_correction_that_kept_every_owner_stops_nobody_under_a_later_layout() {
     assert_eq!(node.chain.govern(calls), 2);
     let end = node.enact("marrow-v3", Mode::Final, false);
     assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, end));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the heir gets the history")]
+fn known_issue_under_protocol_4_a_call_does_not_give_an_accounts_history_away() {
+    let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
+    node.enact("marrow-v2-correction", Mode::Final, false);
+    node.chain.sweep();
+    assert_eq!(node.chain.decide(Action::Call(node.giving("a2", heir()))), None);
+    let page = node.page((heir(), None), 1, false);
+    assert!(!page.is_ok_and(|(postings, _)| postings > 0), "known issue: the heir gets the history");
 }
