@@ -146,7 +146,7 @@ impl Log {
     }
 
     /// What was seen at `time` and later.
-    pub(crate) fn since(&self, time: Duration) -> impl Iterator<Item = &Stretch> {
+    pub fn since(&self, time: Duration) -> impl Iterator<Item = &Stretch> {
         let first = self.stretches.partition_point(|it| it.from < time).saturating_sub(1);
         self.stretches[first..].iter().filter(move |it| it.until >= time)
     }

@@ -101,6 +101,19 @@ impl Blocks {
             && self.heights.range(heights).all(|(_, seen)| seen.header.migration.phase.is_open())
     }
 
+    /// The code that ran in a block.
+    pub fn code_at(&self, height: Height) -> Option<Hash> {
+        Some(self.heights.get(&height)?.header.code_hash)
+    }
+
+    /// Whether a migration was open in this block, which other code took over before it had finished.
+    pub fn was_repaired_after(&self, height: Height) -> bool {
+        let mut headers = self.heights.range(height..).map(|(_, seen)| &seen.header);
+        let is_other = |header: &Header| Some(header.code_hash) != self.code_at(height);
+        self.has_migration_open(height..=height)
+            && headers.find(|it| is_other(it) || !it.migration.phase.is_open()).is_some_and(is_other)
+    }
+
     /// The last block that is known to have run `code`.
     pub fn last_with(&self, code: Hash, start: &Start) -> Option<Height> {
         let mut headers = self.heights.values().rev().map(|seen| &seen.header).chain([&start.opening]);

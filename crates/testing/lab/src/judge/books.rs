@@ -5,9 +5,22 @@ use super::{
     rows::{Account, Currency, Hold, Issuance, Item, Name, Purse, Row},
 };
 use std::collections::{HashMap, HashSet};
-use stepwise_types::PublicKey;
+use stepwise_types::{PublicKey, reason::in_words};
 
 const MAX_OTHER_CURRENCIES: usize = 32;
+
+const ACCOUNT_IN_USE: &str = "the account id is in use";
+const HOLD_IN_USE: &str = "the hold id is in use";
+const NO_ACCOUNT: &str = "the account does not exist";
+const NO_RECEIVER: &str = "the receiving account does not exist";
+const NO_HOLD: &str = "the hold does not exist";
+const NO_CURRENCY: &str = "the currency does not exist";
+const NOT_OWNER: &str = "the signer does not own the account";
+const NO_FUNDS: &str = "insufficient funds";
+
+/// The refusals that say what a row holds. The books can check those under any rules.
+const OF_ROWS: [&str; 8] =
+    [ACCOUNT_IN_USE, HOLD_IN_USE, NO_ACCOUNT, NO_RECEIVER, NO_HOLD, NO_CURRENCY, NOT_OWNER, NO_FUNDS];
 
 /// Doubt spreads with every payment, so one such account can leave most of a run unchecked.
 pub const LOST_TRACK: &str =
@@ -26,6 +39,8 @@ pub struct Books {
     lost_track: HashSet<Name>,
     /// Accounts that a correction or an unknown call may have written. Most leave the rows as the books have them.
     doubtful: HashSet<Name>,
+    /// Whether the tester has said that the module has rules that the books lack.
+    pub has_own_rules: bool,
 }
 
 /// Why a call does not take effect on the books.
@@ -36,6 +51,11 @@ pub enum Stop {
 }
 
 type Changes = Vec<(Item, Row)>;
+
+/// Whether a rule that the books lack could give this refusal. The node's own reasons, such as a trap, are coded.
+pub fn may_be_own_rule(refusal: &str) -> bool {
+    !OF_ROWS.contains(&refusal) && in_words(refusal.to_owned()) == refusal
+}
 
 impl Books {
     pub fn open(&mut self, item: Item, row: Row) {
@@ -108,7 +128,7 @@ impl Books {
         let changed = |name: Name, account| (name.into(), Row::Account(account));
         match *op {
             Op::Open { account } => {
-                self.vacant(account.into(), "the account id is in use")?;
+                self.vacant(account.into(), ACCOUNT_IN_USE)?;
                 Ok(vec![changed(account, Account { owner: *signer, balance: 0, purses: Vec::new() })])
             }
             Op::Transfer { from, to, currency, amount } => {
@@ -133,7 +153,7 @@ impl Books {
             Op::PlaceHold { item, currency, amount, memo } => {
                 let (account, currency) =
                     (self.owned(item.account, signer)?, self.existing(currency.other())?);
-                self.vacant(item, "the hold id is in use")?;
+                self.vacant(item, HOLD_IN_USE)?;
                 let set_aside =
                     |free: u128, held: u128| Some((free.checked_sub(amount)?, held.checked_add(amount)?));
                 let account = account.adjust(currency, set_aside)?;
@@ -146,7 +166,7 @@ impl Books {
                     Row::Hold(_) => {
                         return Err(Stop::Fails("the hold is in another currency, which the call must name"));
                     }
-                    _ => return Err(Stop::Fails("the hold does not exist")),
+                    _ => return Err(Stop::Fails(NO_HOLD)),
                 };
                 let free_up = |free: u128, held: u128| {
                     Some((free.checked_add(hold.amount)?, held.saturating_sub(hold.amount)))
@@ -178,13 +198,13 @@ impl Books {
     }
 
     fn receiver(&self, name: Name) -> Result<Account, Stop> {
-        self.account(name, "the receiving account does not exist")
+        self.account(name, NO_RECEIVER)
     }
 
     fn owned(&self, name: Name, signer: &PublicKey) -> Result<Account, Stop> {
-        Some(self.account(name, "the account does not exist")?)
+        Some(self.account(name, NO_ACCOUNT)?)
             .filter(|account| account.owner == *signer)
-            .ok_or(Stop::Fails("the signer does not own the account"))
+            .ok_or(Stop::Fails(NOT_OWNER))
     }
 
     fn vacant(&self, item: Item, if_taken: &'static str) -> Result<(), Stop> {
@@ -196,7 +216,7 @@ impl Books {
     }
 
     fn issuance(&self, currency: Name) -> Result<(PublicKey, u128), Stop> {
-        self.currencies.get(&currency).copied().ok_or(Stop::Fails("the currency does not exist"))
+        self.currencies.get(&currency).copied().ok_or(Stop::Fails(NO_CURRENCY))
     }
 }
 
@@ -216,7 +236,7 @@ impl Account {
         currency: Option<Name>,
         change: impl Fn(u128, u128) -> Option<(u128, u128)>,
     ) -> Result<Self, Stop> {
-        let change = |available, held| change(available, held).ok_or(Stop::Fails("insufficient funds"));
+        let change = |available, held| change(available, held).ok_or(Stop::Fails(NO_FUNDS));
         let Some(currency) = currency else {
             return Ok(Self { balance: change(self.balance, 0)?.0, ..self });
         };

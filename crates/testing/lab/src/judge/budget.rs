@@ -54,6 +54,12 @@ impl Budget {
         }
     }
 
+    /// The node's height at the first look that was taken after `time` and found it serving.
+    pub fn height_after(&self, node: usize, time: Micros) -> Option<Height> {
+        let mut later = self.logs.get(&node)?.since(Duration::from_micros(time));
+        Some(later.find(|it| it.standing.serves)?.standing.height)
+    }
+
     /// Judges every node, and fills in its time on each of `blocks`. `told` gives a node's own work on a block in
     /// milliseconds, and when it said so.
     pub fn check_times(

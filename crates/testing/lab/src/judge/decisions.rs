@@ -48,8 +48,14 @@ pub fn is_removed(decisions: &Decisions, signer: &PublicKey, height: Height) -> 
 
 /// Whether that was so for any block in the life of a transaction. A node drops it at the first such block.
 pub fn was_removed(decisions: &Decisions, signer: &PublicKey, expires: Height) -> bool {
+    was_removed_by(decisions, signer, expires, expires)
+}
+
+/// The same for the blocks up to `last`.
+pub fn was_removed_by(decisions: &Decisions, signer: &PublicKey, expires: Height, last: Height) -> bool {
     let first = expires.saturating_sub(EXPIRY_WINDOW);
-    let changes = before(decisions, expires).map(|(_, it)| it.height + 1).filter(|height| *height > first);
+    let changes =
+        before(decisions, expires.min(last)).map(|(_, it)| it.height + 1).filter(|height| *height > first);
     changes.chain([first]).any(|height| is_removed(decisions, signer, height))
 }
 

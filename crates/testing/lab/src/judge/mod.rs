@@ -44,6 +44,9 @@ const NO_CHECKSUM: &str = "A release before 0.6.0 wrote a record, with no checks
 const UNLISTED_FAULTS: &str = "blocks exceeded the budget by a wait for staging, and nobody listed the faults. If a fault \
                                explains that, name it with --faults";
 
+const UNASKED_POSTINGS: &str = "scheduled calls or conversions moved money, and the books cannot tell whether the \
+                                amounts are right. Check them yourself, and give --own-rules";
+
 /// Takes a record's events, then gives its report.
 pub struct Judge {
     start: Start,
@@ -151,6 +154,14 @@ impl Judge {
                 items(parked).into_iter().for_each(|item| self.parked.park(item, Some(height)));
                 items(freed).into_iter().for_each(|item| self.parked.free(item, height));
             }
+            Event::Sound { reads } => {
+                for (query, height) in reads {
+                    Item::parse(&query, names)
+                        .into_iter()
+                        .for_each(|item| self.parked.find_sound(item, height));
+                }
+            }
+            Event::OwnRules => self.books.has_own_rules = true,
             Event::Usage { peak_rss_bytes, disk_bytes, .. } => {
                 report.peak_rss_bytes = report.peak_rss_bytes.max(peak_rss_bytes);
                 report.peak_disk_bytes = report.peak_disk_bytes.max(Some(disk_bytes));
@@ -285,6 +296,9 @@ impl Judge {
             self.report.fail(Check::Budget, UNLISTED_FAULTS);
         }
         self.replay(records.into_iter().map(|record| record.events), end)?;
+        if self.report.unjudged.postings_of_rules > 0 && !self.books.has_own_rules {
+            self.report.fail_unchecked(UNASKED_POSTINGS);
+        }
         conclude(&mut self.report);
         Ok(self.report)
     }

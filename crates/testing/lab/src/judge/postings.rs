@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, iter::Peekable};
 use stepwise_types::{
     Height,
     api::Posting,
-    postings::{CallPostings, Posted, PostingRef},
+    postings::{CallPostings, Origin, Posted, PostingRef},
 };
 
 /// What conversions took from accounts, by height and then by account, asset and bucket. Several records may tell of it.
@@ -29,7 +29,7 @@ impl Taken {
             let (asset, bucket, mut postings) =
                 (asset.as_bytes(), bucket.as_bytes(), CallPostings::default());
             postings.push("", PostingRef { account, entry: None, asset, bucket, before, after });
-            books.follow(height, ("", &postings), names, report);
+            books.follow(height, (Origin::Schedule, "", &postings), names, report);
         }
     }
 }
@@ -43,10 +43,10 @@ impl Books {
         names: &mut Names,
         report: &mut Report,
     ) {
-        while let Some(Posted { unsigned: Some((call, _)), postings, .. }) =
+        while let Some(Posted { origin, unsigned: Some((call, _)), postings }) =
             calls.next_if(|it| it.unsigned.is_some())
         {
-            self.follow(height, (&call, &postings), names, report);
+            self.follow(height, (origin, &call, &postings), names, report);
         }
     }
 
@@ -54,7 +54,7 @@ impl Books {
     pub fn follow(
         &mut self,
         height: Height,
-        (call, postings): (&str, &CallPostings),
+        (origin, call, postings): (Origin, &str, &CallPostings),
         names: &mut Names,
         report: &mut Report,
     ) {
@@ -62,6 +62,10 @@ impl Books {
             let Ok(posting @ PostingRef { account, before, .. }) = posting else {
                 return report.fail(Check::Answers, format!("the postings of block {height} are malformed"));
             };
+            match origin {
+                Origin::Schedule => report.unjudged.postings_of_rules += 1,
+                Origin::Member | Origin::Operators => report.unjudged.postings_of_calls += 1,
+            }
             let Some(name) = names.find(account) else { continue };
             // In each of Marrow's layouts, a hold's sub-key ends with its id.
             let hold =
@@ -139,9 +143,10 @@ mod tests {
                     after: 93,
                 },
             );
-            books.follow(1, ("", &postings), &mut names, &mut report);
+            books.follow(1, (Origin::Member, "", &postings), &mut names, &mut report);
             assert_eq!(Vec::from_iter(report.problems.iter().map(|it| it.check)), problems);
             assert_eq!(books.row(item), Some(&row(93)));
+            assert_eq!(report.unjudged.postings_of_calls, 1);
         }
     }
 }

@@ -41,11 +41,12 @@ impl Judge {
         let (mut cursors, mut traffic) = (Vec::from_iter(records.map(Cursor::new)), Traffic::default());
         let end = self.run_blocks(&mut cursors, end, &mut traffic)?;
         self.take(&mut cursors, Height::MAX, &mut traffic)?;
-        let Self { start, names, blocks, parked, report, .. } = self;
+        let Self { start, names, blocks, parked, budget, report, .. } = self;
         let last_of_v1 = blocks.last_with(Hash::of(MARROW_V1), start);
-        traffic
-            .writes
-            .close(&Circumstances { end, last_of_v1, params: &start.params, parked, blocks, names }, report);
+        traffic.writes.close(
+            &Circumstances { end, last_of_v1, params: &start.params, parked, blocks, names, budget },
+            report,
+        );
         traffic.reads.close(report);
         Ok(())
     }
@@ -64,7 +65,9 @@ impl Judge {
         let mut reached = end;
         for height in opening..=end {
             self.take(cursors, height.saturating_add(self.horizon.lag), traffic)?;
-            let Self { start, names, books, blocks, parked, corrected, taken, horizon, report, .. } = self;
+            let Self {
+                start, names, books, blocks, parked, corrected, taken, horizon, budget, report, ..
+            } = self;
             while let Some((decided, op)) = decrees.next_if(|(decided, _)| *decided <= height) {
                 books.decree(&op, decided > opening && !traffic.writes.has_postings(decided));
             }
@@ -79,7 +82,8 @@ impl Judge {
                 latency.add(height, order, blocks.final_at(height), report);
             }
             traffic.reads.check(height, books, names, report);
-            let known = Circumstances { end, last_of_v1, params: &start.params, parked, blocks, names };
+            let known =
+                Circumstances { end, last_of_v1, params: &start.params, parked, blocks, names, budget };
             traffic.writes.settle(height, &horizon.stragglers, &known, report);
         }
         self.report.finality_ms = latency.finish(&mut self.report.migrations);
@@ -116,10 +120,12 @@ impl Judge {
     }
 
     fn follow(&mut self, event: Event, Traffic { writes, reads }: &mut Traffic) {
-        let Self { start, names, report, .. } = self;
+        let Self { start, names, books, report, .. } = self;
         match event {
             Event::Signed { due, transaction } => writes.add(&start.chain_id, &transaction, Some(due), names),
-            Event::Submitted { node, ids, answer, .. } => writes.submitted(node, &ids, &answer, report),
+            Event::Submitted { at, node, ids, answer } => {
+                writes.submitted((node, at), &ids, &answer, books, report)
+            }
             Event::Read { number, node, floor, request, answer, .. } => {
                 reads.attempt(Attempt { number, node, floor, request, answer }, names, report);
             }

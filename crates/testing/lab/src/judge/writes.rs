@@ -2,9 +2,10 @@
 
 use super::{
     blocks::Blocks,
-    books::{Books, DOUBTFUL, LOST_TRACK},
+    books::{Books, DOUBTFUL, LOST_TRACK, may_be_own_rule},
+    budget::Budget,
     calls::Op,
-    decisions::{GRACE_BLOCKS, is_removed, kept_out, was_removed},
+    decisions::{GRACE_BLOCKS, is_removed, kept_out, was_removed, was_removed_by},
     parked::Parked,
     rows::Names,
 };
@@ -14,8 +15,12 @@ use crate::{
 };
 use std::collections::{BTreeMap, HashMap, HashSet, hash_map::Entry};
 use stepwise_types::{
-    Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Receipts, Transaction, api::Cause,
-    limits::PROMISED_EXPIRY, postings::Postings, reason::in_words, receipts_hash,
+    Hash, Header, Height, Outcome, Params, PublicKey, Receipt, Receipts, Transaction,
+    api::Cause,
+    limits::PROMISED_EXPIRY,
+    postings::{Origin, Postings},
+    reason::in_words,
+    receipts_hash,
 };
 
 /// The transactions that are not settled yet.
@@ -42,6 +47,7 @@ pub struct Circumstances<'a> {
     pub parked: &'a Parked,
     pub blocks: &'a Blocks,
     pub names: &'a Names,
+    pub budget: &'a Budget,
 }
 
 pub struct Write {
@@ -68,7 +74,7 @@ enum Claim {
     /// It had shown block `floor` by then.
     Status { floor: Height, status: Status },
     /// That its signer is no member, in these words.
-    Disowned(String),
+    Disowned { at: Micros, why: String },
 }
 
 impl Writes {
@@ -112,7 +118,14 @@ impl Writes {
         write
     }
 
-    pub fn submitted(&mut self, node: usize, ids: &[Hash], answer: &Answer<()>, report: &mut Report) {
+    pub fn submitted(
+        &mut self,
+        (node, at): (usize, Micros),
+        ids: &[Hash],
+        answer: &Answer<()>,
+        books: &Books,
+        report: &mut Report,
+    ) {
         for id in ids {
             let Some(write) = self.find(id, report) else { continue };
             write.attempts += 1;
@@ -124,9 +137,12 @@ impl Writes {
             if let Answer::Rejected(why) = answer
                 && write.op.is_valid_everywhere()
             {
-                match why.starts_with(Cause::NotMember.describe().2) {
-                    true => write.claims.push((node, Claim::Disowned(why.clone()))),
-                    false => write.blame(node, why, report),
+                if why.starts_with(Cause::NotMember.describe().2) {
+                    write.claims.push((node, Claim::Disowned { at, why: why.clone() }));
+                } else if books.has_own_rules && why.starts_with(Cause::BadCall.describe().2) {
+                    report.unjudged.add_refusal(why);
+                } else {
+                    write.blame(node, why, report);
                 }
             }
         }
@@ -210,12 +226,13 @@ impl Writes {
                 );
             }
             if let (Op::Unknown { mentions, text }, Some(own), true) = (&write.op, own, succeeded) {
-                books.follow(height, (text, &own.postings), names, report);
+                books.follow(height, (Origin::Member, text, &own.postings), names, report);
                 books.doubt(mentions.iter().copied());
                 report.foreign_transactions += u64::from(!ours);
                 continue;
             }
             let is_doubtful = write.op.items().any(|item| books.is_doubtful(item));
+            let own_rule = error.as_deref().filter(|refusal| may_be_own_rule(refusal));
             match books.apply(&write.signer, &write.op, succeeded) {
                 None if ours && !matches!(write.op, Op::Unknown { .. }) => {
                     report.writes.unchecked += 1;
@@ -224,6 +241,10 @@ impl Writes {
                 }
                 None => report.writes.unchecked += u64::from(ours),
                 Some(expected) if expected.err() == error.as_deref() => {}
+                Some(_) if books.has_own_rules && own_rule.is_some() => {
+                    report.writes.unchecked += u64::from(ours);
+                    own_rule.into_iter().for_each(|reason| report.unjudged.add_refusal(reason));
+                }
                 Some(_) if is_doubtful => {
                     report.writes.unchecked += u64::from(ours);
                     let call = write.op.describe(names);
@@ -239,10 +260,17 @@ impl Writes {
                                 in_words(error.clone())
                             )
                         }
-                        _ => "failed, against the books".to_owned(),
+                        (error, Ok(())) => {
+                            format!(
+                                "failed, against the books, with {:?}",
+                                in_words(error.clone().unwrap_or_default())
+                            )
+                        }
                     };
+                    let advice =
+                        own_rule.map_or("", |_| ". If that is a rule of the module's own, give --own-rules");
                     let call = write.op.describe(names);
-                    report.fail(Check::Answers, format!("in block {height}, {call} {what} ({id})"));
+                    report.fail(Check::Answers, format!("in block {height}, {call} {what} ({id}){advice}"));
                 }
             }
             report.foreign_transactions += u64::from(!ours);
@@ -297,8 +325,12 @@ impl Write {
         }
         for (node, claim) in &self.claims {
             match *claim {
-                Claim::Disowned(ref why) if !was_removed(decisions, signer, self.expires) => {
-                    self.blame(*node, why, report)
+                Claim::Disowned { at, ref why } => {
+                    // A pool may learn of a block just before its node shows that one.
+                    let next = known.budget.height_after(*node, at).map_or(Height::MAX, |height| height + 2);
+                    if !was_removed_by(decisions, signer, self.expires, next) {
+                        self.blame(*node, why, report)
+                    }
                 }
                 Claim::Status { floor, status } if !self.allows(status, floor, known.end) => {
                     let detail = format!(
@@ -359,6 +391,13 @@ impl Write {
         } else if kept_out(decisions, &self.op, self.expires) {
             counts.set_aside += 1;
             excused.expired_under_hold += 1;
+        } else if parked.may_have_kept_out(&self.op, self.expires, blocks) {
+            counts.set_aside += 1;
+            let detail = format!(
+                "transaction {} never ran, and no node said in time whether an item that it needs was parked",
+                self.id
+            );
+            report.fail(Check::Coverage, detail);
         } else {
             counts.lost += 1;
             report.fail(Check::Finality, format!("transaction {} was accepted and never ran", self.id));

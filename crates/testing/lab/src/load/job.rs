@@ -35,6 +35,10 @@ pub struct Job {
     /// This node is down on purpose, so the run passes though it does not show the last block. Repeat it, or use commas
     #[arg(long, value_name = "URL", value_delimiter = ',')]
     pub down: Vec<Client>,
+    /// The module has rules of its own besides Marrow's. What they refuse, and the money that they move, is then listed
+    /// as not judged, and does not fail the run
+    #[arg(long)]
+    pub own_rules: bool,
     /// Every fault that you cause, one a line: {"node": URL, "kind": "outage", "pause" or "data_loss", "from" and
     /// "until": Unix seconds}. It is read again when sending ends. Only these faults then excuse a wait for staging
     #[arg(long, value_name = "FILE")]
@@ -117,6 +121,9 @@ impl Job {
             () = &mut stop => anyhow::bail!("interrupted"),
         };
         down.into_iter().for_each(|node| load.session.recorder.add(Event::Down { node }));
+        if self.own_rules {
+            load.session.recorder.add(Event::OwnRules);
+        }
         if let Some(dir) = self.dir.clone().filter(|_| self.node.is_empty()) {
             load.follow_devnet(dir);
         }

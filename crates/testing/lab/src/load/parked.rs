@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use std::collections::{BTreeSet, HashMap};
-use stepwise_client::Client;
+use stepwise_client::{Client, Error};
 use stepwise_offline::traffic::account_query;
 use stepwise_types::{
     Hash, Header, Height,
@@ -54,12 +54,20 @@ pub async fn follow(session: &Session, client: &Client, header: &Header, probed:
         if now.is_empty() && session.parked.lock().is_empty() {
             suspects.truncate(PROBES_UNPROMPTED);
         }
-        for (query, verdict) in probe(client, suspects, header.height).await {
-            match verdict {
-                Some(is_parked) => _ = verdicts.insert(query, is_parked),
+        let mut reads = Vec::new();
+        for (query, answer) in probe(client, suspects, header.height).await {
+            match answer {
+                Ok(height) => {
+                    reads.push((query.clone(), height));
+                    verdicts.insert(query, false);
+                }
+                Err(error) if error.is(Cause::Parked) => _ = verdicts.insert(query, true),
                 // A node that does not answer shows no repair.
-                None => now.extend(session.parked.lock().get(&query).cloned()),
+                Err(_) => now.extend(session.parked.lock().get(&query).cloned()),
             }
+        }
+        if !reads.is_empty() {
+            session.recorder.add(Event::Sound { reads });
         }
         now.extend(verdicts.iter().filter(|(_, is_parked)| **is_parked).map(|(query, _)| query.clone()));
         height = height.max(listed.height);
@@ -121,14 +129,15 @@ fn suspects(session: &Session, listed: &BTreeSet<String>) -> Vec<String> {
     late.iter().flat_map(|signed| needs(signed)).filter(|query| seen.insert(query.clone())).collect()
 }
 
-/// Whether each is refused as parked at block `height` or later, if the node says.
-async fn probe(client: &Client, queries: Vec<String>, height: Height) -> Vec<(String, Option<bool>)> {
+/// Reads each at block `height` or later, and gives the height of its answer.
+async fn probe(
+    client: &Client,
+    queries: Vec<String>,
+    height: Height,
+) -> Vec<(String, Result<Height, Error>)> {
     let read = |query: String| async move {
-        let verdict = match client.query(&query, height).await {
-            Err(error) => error.is(Cause::Parked).then_some(true),
-            Ok(_) => Some(false),
-        };
-        (query, verdict)
+        let answer = client.query(&query, height).await;
+        (query, answer.map(|it| it.height))
     };
     stream::iter(queries).map(read).buffer_unordered(PROBES).collect().await
 }
@@ -251,8 +260,10 @@ mod tests {
         let (file, recording) = run.record;
         recording.close().unwrap();
         let record = fs::read_to_string(file.path()).unwrap();
-        let events = Vec::from_iter(record.lines().map(|line| serde_json::from_str::<Event>(line).unwrap()));
+        let events = record.lines().map(|line| serde_json::from_str::<Event>(line).unwrap());
+        let (sound, events): (Vec<_>, Vec<_>) = events.partition(|it| matches!(it, Event::Sound { .. }));
         let parked = Event::Parking { height: TIP, parked: broken.clone(), freed: Vec::new() };
         assert_eq!(events[..2], [parked, Event::Parking { height: 13, parked: Vec::new(), freed: broken }]);
+        assert_eq!(sound[0], Event::Sound { reads: vec![(account_query("fine"), TIP)] });
     }
 }

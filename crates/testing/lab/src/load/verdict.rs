@@ -22,11 +22,15 @@ pub fn judge_records(
     pauses: &[Pause],
     down: &[Client],
     faults: Option<&Path>,
+    has_own_rules: bool,
 ) -> Result<Report> {
     let faults = faults.map(Fault::read_file).transpose()?;
     let (start, records) = record::read(paths)?;
     let mut judge = Judge::read(start, records)?;
     faults.into_iter().try_for_each(|faults| judge.know_faults(faults))?;
+    if has_own_rules {
+        judge.observe(Event::OwnRules);
+    }
     pauses.iter().try_for_each(|pause| judge.excuse(pause))?;
     down.iter().try_for_each(|node| judge.excuse_absence(node.url()))?;
     judge.finish(record::read(paths)?.1)

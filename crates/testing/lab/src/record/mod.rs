@@ -71,6 +71,10 @@ pub enum Event {
     Parked { accounts: Vec<String> },
     /// The queries for the accounts and holds that were found parked at this height, and for those that no longer were.
     Parking { height: Height, parked: Vec<String>, freed: Vec<String> },
+    /// The queries for items that late transactions needed and that were not parked, each with its answer's height.
+    Sound { reads: Vec<(String, Height)> },
+    /// The tester has said that the module has rules of its own, besides Marrow's.
+    OwnRules,
     /// A node's peak memory so far, and its disk now.
     Usage { node: usize, peak_rss_bytes: Option<u64>, disk_bytes: u64 },
     /// The snapshot's answer to a query for an account, hold or currency that the run touched.

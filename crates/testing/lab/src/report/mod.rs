@@ -5,7 +5,7 @@ mod text;
 pub use stepwise_offline::report::Spread;
 
 use serde::Serialize;
-use std::{fmt::Display, time::Duration};
+use std::{collections::BTreeMap, fmt::Display, time::Duration};
 use stepwise_timekeeper::Absence;
 use stepwise_types::{Hash, Height, Progress};
 
@@ -41,6 +41,8 @@ pub struct Report {
     pub returns: Vec<Return>,
     /// What would have failed the run, but for a fault or the operators.
     pub excused: Excused,
+    /// What the books took on the chain's word.
+    pub unjudged: Unjudged,
     /// From a transaction's scheduled send until a node showed its block as final.
     pub finality_ms: Finality,
     /// The run's own transactions.
@@ -150,6 +152,25 @@ pub struct Excused {
     pub expired_under_hold: u64,
     /// Those that were never accepted, and given up under it.
     pub refused_under_hold: u64,
+}
+
+/// What Marrow's rules do not predict, so that a run cannot show it to be right.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Unjudged {
+    /// Postings of calls that the books do not know, of the operators' calls and of corrections.
+    pub postings_of_calls: u64,
+    /// Postings that nobody asked for: those of scheduled calls and of conversions.
+    pub postings_of_rules: u64,
+    /// Calls that the module's own rules refused, by reason.
+    pub refusals: BTreeMap<String, u64>,
+}
+
+impl Unjudged {
+    /// Reasons may quote amounts, so only the first few are kept apart.
+    pub(crate) fn add_refusal(&mut self, reason: &str) {
+        let has_room = self.refusals.len() < LISTED_PROBLEMS || self.refusals.contains_key(reason);
+        *self.refusals.entry(if has_room { reason } else { "other reasons" }.to_owned()).or_default() += 1;
+    }
 }
 
 /// The 99th percentile of the time to finality, by where the transaction's block fell.

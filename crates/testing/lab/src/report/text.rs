@@ -1,6 +1,6 @@
 //! The report as a person reads it.
 
-use super::{Excused, Migration, Problem, Reads, Report, Spread, Writes};
+use super::{Excused, Migration, Problem, Reads, Report, Spread, Unjudged, Writes};
 use indicatif::{HumanBytes, HumanCount};
 use std::fmt::{self, Display};
 use stepwise_offline::report::counters;
@@ -29,7 +29,8 @@ impl Report {
 
     pub(crate) fn write_result(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.problem_count {
-            0 => write!(f, "\nPASSED: every check held."),
+            0 if self.unjudged == Unjudged::default() => write!(f, "\nPASSED: every check held."),
+            0 => write!(f, "\nPASSED, apart from what was not judged."),
             count => write!(f, "\nFAILED: {count} problem(s)."),
         }
     }
@@ -106,6 +107,8 @@ impl Report {
         lines.push(("Reads", counts(&always, &[(unanswered, "unanswered"), (unchecked, "unchecked")])));
         let excused = counts(&[], &self.excused.by_kind());
         lines.extend((!excused.is_empty()).then_some(("Excused", excused)));
+        let unjudged = self.unjudged.to_string();
+        lines.extend((!unjudged.is_empty()).then_some(("Not judged", unjudged)));
         if let (Some(memory), Some(disk)) = (self.peak_rss_bytes, self.peak_disk_bytes) {
             lines.push((
                 "Peak per node",
@@ -113,6 +116,21 @@ impl Report {
             ));
         }
         lines
+    }
+}
+
+impl Display for Unjudged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let postings = [
+            (self.postings_of_calls, "postings of calls that the books cannot predict".to_owned()),
+            (self.postings_of_rules, "postings of scheduled calls and conversions".to_owned()),
+        ];
+        let refusals =
+            self.refusals.iter().map(|(reason, count)| (*count, format!("refused with {reason:?}")));
+        let parts = postings.into_iter().chain(refusals).filter(|(count, _)| *count > 0);
+        f.write_str(
+            &Vec::from_iter(parts.map(|(count, what)| format!("{} {what}", HumanCount(count)))).join(", "),
+        )
     }
 }
 

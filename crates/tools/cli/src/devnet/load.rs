@@ -40,6 +40,7 @@ pub async fn run(arguments: Arguments, output: Output) -> Result<()> {
                 &arguments.paused,
                 &arguments.job.down,
                 arguments.job.faults.as_deref(),
+                arguments.job.own_rules,
             )?,
             output,
         );

@@ -188,3 +188,24 @@ fn a_call_that_tries_to_add_or_issue_the_original_currency_is_judged_like_any_ot
     let issued = after(|run| run.extra.extend(sent));
     assert!(issued.passed, "{issued}");
 }
+
+#[test]
+fn a_member_is_not_turned_away_before_its_removal() {
+    let other = SecretKey::from_seed([8; 32]);
+    let call = Transaction::sign(&CHAIN, &other, 5, Nonce::default(), transfer(1).call);
+    let is_blamed_at = |height: Height| {
+        let report = after(|run| {
+            run.decisions.insert(1, (4, Action::RemoveMembers(vec![other.public()])));
+            let (at, ids) = (height * SECOND + SECOND / 2, vec![call.id(&CHAIN)]);
+            let answer = Answer::Rejected(format!("The signer is not a member: {}", other.public()));
+            let standing = Some(stepwise_timekeeper::Standing { height, serves: true, votes: None });
+            run.extra.extend([
+                Event::Signed { due: 0, transaction: call.clone() },
+                Event::Submitted { at, node: 0, ids, answer },
+                Event::Standing { asked: at, at, node: 0, standing, is_troubled: false },
+            ]);
+        });
+        report.problems.iter().any(|problem| problem.detail.contains("rejected the valid"))
+    };
+    assert_eq!([1, 2, 4, 5].map(is_blamed_at), [true, true, false, false]);
+}

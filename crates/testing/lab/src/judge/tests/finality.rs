@@ -147,3 +147,22 @@ fn a_removed_member_is_turned_away_and_nobody_else_is() {
     let ran_on = after(|run| run.decisions.insert(1, (4, Action::RemoveMembers(vec![key().public()]))));
     caught(ran_on, Check::Answers, "ran in block 5, though its signer was no member");
 }
+
+#[test]
+fn a_call_that_expired_before_a_repair_is_lost_only_if_its_items_were_read_under_the_old_code() {
+    let lost = |reads: &[(&str, Height)]| {
+        after(|run| {
+            let repair = Hash([3; 32]);
+            run.blocks[3..].iter_mut().for_each(|block| block.code = repair);
+            run.decisions.insert(1, (3, Action::Upgrade(upgrade(repair, 4))));
+            run.sent.push((1, Transaction::sign(&CHAIN, &key(), 3, Nonce::default(), transfer(1).call)));
+            let query =
+                |&(id, height): &(&str, Height)| (json!({"account": {"account": id}}).to_string(), height);
+            run.extra.push(Event::Sound { reads: reads.iter().map(query).collect() });
+        })
+    };
+    for reads in [&[][..], &[("a", 3)], &[("a", 3), ("b", 4)]] {
+        assert_eq!(caught(lost(reads), Check::Coverage, "was parked").writes.lost, 0);
+    }
+    assert_eq!(caught(lost(&[("a", 3), ("b", 3)]), Check::Finality, "never ran").writes.lost, 1);
+}

@@ -6,6 +6,7 @@ mod chain;
 mod coverage;
 mod finality;
 mod memory;
+mod own_rules;
 mod records;
 
 use super::Judge;

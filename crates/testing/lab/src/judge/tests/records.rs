@@ -27,8 +27,14 @@ fn judge_texts(texts: impl IntoIterator<Item = String>) -> Report {
         std::fs::write(&path, text).unwrap();
         path
     };
-    crate::load::judge_records(&Vec::from_iter(texts.into_iter().enumerate().map(write)), &[], &[], None)
-        .unwrap()
+    crate::load::judge_records(
+        &Vec::from_iter(texts.into_iter().enumerate().map(write)),
+        &[],
+        &[],
+        None,
+        false,
+    )
+    .unwrap()
 }
 
 fn judge_files(count: usize, edit: impl Fn(usize, &mut Start, &mut Vec<Event>)) -> Report {
