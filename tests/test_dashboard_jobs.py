@@ -261,6 +261,7 @@ def finds(page, text, *wanted):
 def finds_the_banks_payments(net, page):
     finds(page, net.paid["id"].upper(), "succeeded", net.bank, "ours: -34 MRW available")
     finds(page, " ours ", "Balance1200", "ours: -34 MRW", "ours: +1,234 MRW", net.paid["id"])
+    finds(page, "ours", "Failed payments are left out")
 
 
 def test_a_members_certificate_shows_the_chain_and_its_own_payments_alone(net):

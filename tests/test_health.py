@@ -6,6 +6,7 @@ import resource
 import time
 from contextlib import ExitStack, closing
 
+import pytest
 import urllib3
 from harness import PROGRAM, Devnet, attempt, eventually, fetch, frozen, plant_disagreement, running, stop
 from mock_chain import MockNode, problem
@@ -163,3 +164,20 @@ def test_names_come_from_the_home_and_a_bad_one_is_refused(devnet):
     names.write_text(names.read_text().replace("<b>", "Bänk & Co."), encoding="utf-8-sig", newline="\r\n")
     devnet.run("devnet", "up", "--dir=net")
     assert json.loads(fetch(f"{devnet.apis[0]}/v1/node"))["name"] == "Bänk & Co."
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 200, "validators": 7}], indirect=True)
+def test_no_more_may_fail_than_a_pending_roster_can_spare(devnet):
+    def spare(roster_is_pending):
+        def is_wanted(status):
+            all_vote = (status["node"]["voters"] or {}).get("voting") == 7
+            return all_vote and bool(status["roster_change"]) == roster_is_pending
+
+        height = devnet.status_when("all to vote", is_wanted)["height"]
+        status = devnet.status_when("a block", lambda it: is_wanted(it) and it["height"] > height)
+        return status["node"]["voters"]["spare"]
+
+    assert spare(False) == 2
+    leaver = devnet.status_when("a status", lambda _: True, node=6)["node"]["identity"]
+    devnet.run("upgrade", "roster", f"--remove-validator={leaver}", "--height=100000", "--key=net/operators")
+    assert spare(True) == 1

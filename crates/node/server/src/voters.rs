@@ -4,7 +4,7 @@ use crate::{App, views::named};
 use std::{collections::BTreeSet, time::Duration};
 use stepwise_node::{Health, Staying, Unavailable};
 use stepwise_types::{
-    PublicKey,
+    Epoch, PublicKey,
     api::{Leave, Voters},
     quorum,
 };
@@ -60,6 +60,12 @@ pub fn is_in_question(app: &App, health: &Health, absent: &Absent) -> bool {
     absent.is_known() || matches!(health.unavailable, Some(Unavailable::Halted(_))) || app.node.lacks_seat()
 }
 
+/// How many more of a pending roster may fail. Its newcomers count as voting, since it lapses unless they are ready.
+fn spare_of(coming: &Epoch, absent: &[PublicKey]) -> usize {
+    let voting = coming.validators.iter().filter(|it| !absent.contains(&it.identity)).count();
+    voting.saturating_sub(quorum(coming.validators.len()))
+}
+
 /// Who votes, and the verdict of `staying` with its reason.
 pub fn with_verdict(
     app: &App,
@@ -68,11 +74,14 @@ pub fn with_verdict(
     staying: Staying,
 ) -> (Option<Voters>, Leave) {
     let Staying { voters, may_stop, reason } = staying;
+    let coming = app.node.serving().ok().and_then(|state| state.system().proposed_epoch());
     let count = |may_stop, is_absent: &dyn Fn(&PublicKey) -> bool| {
         let validators = health.epoch.validators.len();
         let absent = Vec::from_iter(health.epoch.validators.iter().map(|it| it.identity).filter(is_absent));
         let (quorum, voting) = (quorum(validators), validators - absent.len());
-        let (spare, not_voting) = (voting.saturating_sub(quorum), named(app, absent.into_iter()));
+        let spare =
+            coming.iter().map(|it| spare_of(it, &absent)).fold(voting.saturating_sub(quorum), usize::min);
+        let not_voting = named(app, absent.into_iter());
         Voters { validators, quorum, voting, spare, may_stop, not_voting }
     };
     let present = count(false, &|key| absent.has(key));

@@ -41,7 +41,7 @@ pub struct Voters {
     pub quorum: usize,
     /// Those that vote, this one included.
     pub voting: usize,
-    /// How many more may fail before the chain stops.
+    /// How many more may fail before the chain stops, now or under a pending roster.
     pub spare: usize,
     /// The same as `leave.may_stop`.
     pub may_stop: bool,
@@ -49,10 +49,21 @@ pub struct Voters {
     pub not_voting: Vec<Named>,
 }
 
+impl Voters {
+    /// Whether a pending roster can spare fewer validators than the present one.
+    pub fn is_bound_by_next_roster(&self) -> bool {
+        self.spare < self.voting.saturating_sub(self.quorum)
+    }
+}
+
 impl fmt::Display for Voters {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { validators, quorum, voting, spare, not_voting, .. } = self;
-        write!(f, "{voting} of {validators} validators vote and {quorum} must, so {spare} more may fail")?;
+        let link = if self.is_bound_by_next_roster() { "but with the pending roster" } else { "so" };
+        write!(
+            f,
+            "{voting} of {validators} validators vote and {quorum} must, {link} {spare} more may fail"
+        )?;
         let absent = Vec::from_iter(not_voting.iter().map(|it| &*it.name));
         if absent.is_empty() { Ok(()) } else { write!(f, "; not voting: {}", absent.join(", ")) }
     }

@@ -34,7 +34,7 @@ export function showMigration({ migration }) {
     ["Remaining", count(remaining)],
     ["Sweep and calls, a block", migration.items_per_block !== null && several(migration.items_per_block, "items")],
     ["Ceiling of the sweep", limits.map(([unit, limit]) => several(limit, unit)).join(", ") || null],
-    ["Large accounts", ceiling?.items ? "A fold converts one over many blocks, and counts all its items in the last" : null],
+    ["Large accounts", ceiling?.items ? "A fold converts one over many blocks, and counts all its items in the last. A small one counts once against the ceiling" : null],
     ["Pace limited by", migration.held_by_name ?? migration.limited_by],
     ["Cursor", hash(migration.cursor?.slice(0, 20))],
   ]));

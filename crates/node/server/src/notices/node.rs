@@ -53,6 +53,7 @@ fn condition(node: &NodeStatus) -> Option<Finding> {
 fn margin(voters: &Voters) -> Option<Finding> {
     let Voters { validators, quorum, voting, spare, not_voting, .. } = voters;
     let count = format!("This node sees {voting} of {validators} validators vote, and {quorum} must");
+    let when = if voters.is_bound_by_next_roster() { " under the pending roster" } else { "" };
     let absent = words::names(not_voting.iter().map(|it| &it.name), validators - voting);
     Some(match spare {
         _ if voting == validators => return None,
@@ -60,10 +61,10 @@ fn margin(voters: &Voters) -> Option<Finding> {
             .because(format!("{count}. Not voting: {absent}."))
             .then("If only this node says so, check its network. Otherwise bring those validators back."),
         0 => Kind::NoMargin
-            .because(format!("{count}: one more failure stops the chain. Not voting: {absent}."))
+            .because(format!("{count}: one more failure stops the chain{when}. Not voting: {absent}."))
             .then("Stop no validator until one of those is back."),
         _ => Kind::ValidatorsAway
-            .because(format!("{count}: {spare} more may fail. Not voting: {absent}."))
+            .because(format!("{count}: {spare} more may fail{when}. Not voting: {absent}."))
             .then("Call their operators, unless the absence is planned."),
     })
 }
