@@ -209,3 +209,25 @@ fn discard(path: &Path, existed: bool, keeps_notes: bool) {
         note(format_args!("could not remove {}: {error}", path.display()));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::{thread, time::Duration};
+
+    #[test]
+    fn no_folder_is_made_while_an_interruption_holds_the_list() {
+        let parent = tempfile::tempdir().unwrap();
+        let count = || fs::read_dir(parent.path()).unwrap().count();
+        thread::scope(|scope| {
+            let interruption = UNFINISHED.lock();
+            let output = scope.spawn(|| Folder::output(&parent.path().join("out")).unwrap());
+            let scratch = scope.spawn(|| Folder::scratch(parent.path(), 0).unwrap());
+            thread::sleep(Duration::from_millis(300));
+            assert_eq!(count(), 0);
+            drop(interruption);
+            let _folders = [output.join().unwrap(), scratch.join().unwrap()];
+            assert_eq!(count(), 2);
+        });
+    }
+}

@@ -519,3 +519,42 @@ fn blocks_that_came_before_the_state_give_way_as_it_fills_the_disk() {
         assert_eq!(data.history().first() > Some(1), is_filling);
     }
 }
+
+/// A peer that turns slow after a quarter of the state, and counts the answers that it still owes.
+struct Tiring {
+    host: Host,
+    peer: Arc<dyn Source>,
+    sent: Arc<AtomicU64>,
+    owed: AtomicU64,
+}
+
+impl Source for Tiring {
+    fn ask(&self, request: Request) -> BoxFuture<'_, Result<Response, SourceError>> {
+        Box::pin(async move {
+            self.owed.fetch_add(1, Relaxed);
+            let answer = self.peer.ask(request).await;
+            if self.sent.load(Relaxed) > STATE_BYTES / 4 {
+                self.host.sleep(Duration::from_secs(6)).await;
+            }
+            self.owed.fetch_sub(1, Relaxed);
+            answer
+        })
+    }
+
+    fn name(&self) -> String {
+        self.peer.name()
+    }
+}
+
+#[test]
+fn a_sample_of_the_state_leaves_no_request_open() {
+    let (source, data) = (Machine::at(4).open().unwrap(), Machine::at(0).open().unwrap());
+    simulate(0, async |host| {
+        let (peer, sent) = metered(host, &source, u64::MAX);
+        let peer = Arc::new(Tiring { host: host.clone(), peer, sent, owed: AtomicU64::new(0) });
+        let began = host.elapsed();
+        peers(host, [peer.clone() as _]).time_sync(&data).await.unwrap();
+        assert!(host.elapsed() - began >= Duration::from_secs(4), "the sample was not cut short");
+        assert_eq!(peer.owed.load(Relaxed), 0);
+    });
+}
