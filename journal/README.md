@@ -181,6 +181,10 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-clocks-and-history.md](decisions/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
 | [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
 | [changed-tests-tests.md](decisions/changed-tests-tests.md) | Changes to the simulator's tests and checkers |
+| [contradictions-in-the-manual.md](decisions/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |
+| [forced-triggers.md](decisions/forced-triggers.md) | Tests for triggers that no test forced (K166) |
+| [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
+| [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
 
 ## Bugs
 
@@ -310,6 +314,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k115-next-layout-in-block-f.md](bugs/checks/k115-next-layout-in-block-f.md) | `verify` failed a chain whose next layout was uploaded in block F (K115) |
 | [k116-schedule-signs-members-calls.md](bugs/checks/k116-schedule-signs-members-calls.md) | The checks failed a module that drops a schedule (K116) |
 | [k99-seen-once.md](bugs/checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
+| [k157-load-and-a-modules-own-rules.md](bugs/checks/k157-load-and-a-modules-own-rules.md) | `load` failed a module's own refusals, and passed any levy (K157) |
+| [k158-load-guesses.md](bugs/checks/k158-load-guesses.md) | `load` called a parked payment lost, and passed a member's early rejection (K158) |
+| [k160-ten-blocks-sweep-nothing.md](bugs/checks/k160-ten-blocks-sweep-nothing.md) | Ten blocks swept nothing in a flood (K160) |
+| [k165-unpinned-paths.md](bugs/checks/k165-unpinned-paths.md) | The pinned chains missed most places where protocols differ (K165) |
 
 ### Clients
 
@@ -652,6 +660,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [witness-forgets-its-wards.md](bugs/operations/witness-forgets-its-wards.md) | A witness forgot its wards in a stall |
 | [may-stop-forgets-wards.md](bugs/operations/may-stop-forgets-wards.md) | The ward of a stopped witness still counted |
 | [readmitting-last-certificate-bars-all.md](bugs/operations/readmitting-last-certificate-bars-all.md) | Readmitting the last certificate barred everybody |
+| [k159-spare-ignores-pending-roster.md](bugs/operations/k159-spare-ignores-pending-roster.md) | A node counted on validators that were about to leave (K159) |
 
 ### Pool
 

@@ -9,7 +9,19 @@ from contextlib import nullcontext
 
 import pytest
 import urllib3
-from harness import PROGRAM, ROOT, attempt, eventually, fetch, follower, frozen, own_ports, running, stepwise
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    ROOT,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    frozen,
+    own_ports,
+    running,
+    stepwise,
+)
 
 # No test may use the credentials of whoever runs it.
 BARE = {name: value for name, value in os.environ.items() if not re.match("AWS_|.*_PROXY", name.upper())}
@@ -52,9 +64,12 @@ class Bucket:
     def read(self, name):
         return urllib3.request("GET", f"{self.files}/{name}").data
 
+    def put(self, name, content):
+        return urllib3.request("PUT", f"{self.files}/{name}", body=content, timeout=HANG_SECONDS)
+
     def write(self, name, content):
-        url = f"{self.files}/{name}"
-        eventually("a write", lambda: urllib3.request("PUT", url, body=content, timeout=60).status == 201)
+        answer = self.put(name, content)
+        assert answer.status == 201, answer.data
 
     def remove(self, name):
         urllib3.request("DELETE", f"{self.files}/{name}")
@@ -92,7 +107,7 @@ def archive(request, tmp_path):
     with running(command, tmp_path / "weed.log", signal.SIGKILL, cwd=tmp_path / "weed", env=BARE) as server:
         bucket = Bucket(server, ports["s3.port"], ports["filer.port"])
         eventually("S3", lambda: fetch(f"{bucket.env['AWS_ENDPOINT_URL']}/status") is not None)
-        bucket.write("README", b"Other files do no harm.")
+        eventually("its first volume", lambda: bucket.put("README", b"Other files do no harm.").status == 201)
         yield bucket
 
 
@@ -141,7 +156,7 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         original = archive.read(name)
         middle = 44 + int.from_bytes(original[8:12], "little") + 9
         archive.write(name, original[:middle] + bytes([original[middle] ^ 1]) + original[middle + 1 :])
-        eventually("the server to give the damaged file", lambda: name in tool(*check).stderr)
+        assert name in tool(*check).stderr
         status, problem = feed(api)
         assert status == 503 and name in problem["detail"] and fetch(f"{api}/readyz")
     all_fail_with(name)

@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+import pytest
 from harness import HANG_SECONDS, RUNTIMES, Devnet, eventually
 from stepwise_client import Client, Expired, Failed, Key, Rejected, Succeeded, Unknown, calls
 
@@ -116,7 +117,7 @@ def paused(pid):
 
 
 def upgrade_twice(devnet, bank, go_on):
-    """Node 0 stays up for the operators. The bank knows only nodes 1 and 2, and loses each in turn."""
+    """Node 0 stays up for the operators. The bank does not know it, and loses nodes 1 and 2 in turn."""
 
     def upgrade(code, layout):
         devnet.lock_in(f"--code={RUNTIMES / code}", "--items-per-block=5")
@@ -147,14 +148,16 @@ def upgrade_twice(devnet, bank, go_on):
     go_on()
 
 
-def test_every_payment_runs_once_through_two_upgrades_and_the_feed_reconciles(tmp_path):
+# With only two nodes, the default would have a failed payment wait for the second.
+@pytest.mark.parametrize(("nodes", "witnesses"), [(2, 1), (3, None)])
+def test_every_payment_runs_once_through_two_upgrades_and_the_feed_reconciles(tmp_path, nodes, witnesses):
     with (
         Devnet(tmp_path, accounts=30_000) as devnet,
         ThreadPoolExecutor(len(PAYERS)) as pool,
     ):
         chain_id = devnet.run("status")["chain_id"]
-        # By default a failure would wait for the second node.
-        client = Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2, witnesses=1)
+        urls = devnet.apis[1 : 1 + nodes]
+        client = Client(urls, chain_id, timeout=HANG_SECONDS, patience=2, witnesses=witnesses)
         owner = client.account(GIANT).value.owner
         keys = map(Key.load, (tmp_path / "net/keys").glob("*.key"))
         bank, books = Bank(client, next(key for key in keys if key.public == owner)), Books(client)
@@ -169,9 +172,7 @@ def test_every_payment_runs_once_through_two_upgrades_and_the_feed_reconciles(tm
             enough = len(bank.outcomes) + 16
             eventually("payments", lambda: len(bank.outcomes) >= enough or any(t.done() for t in traders))
             assert not [trader.result() for trader in traders if trader.done()]
-            books.catch_up(
-                Client(devnet.apis[1:3], chain_id, timeout=HANG_SECONDS, patience=2, trust_either=True)
-            )
+            books.catch_up(Client(urls, chain_id, timeout=HANG_SECONDS, patience=2, trust_either=nodes == 2))
 
         try:
             upgrade_twice(devnet, bank, go_on)
