@@ -19,6 +19,8 @@ const KEEP_BLOCKS: (u64, u64) = (8, 64);
 pub struct Progress {
     certificates: Mutex<Certificates>,
     applied: watch::Sender<Height>,
+    /// Whether the node gets the library's blocks. Those from before a start may have been given up since.
+    delivers: watch::Sender<bool>,
     pacer: Arc<Pacer>,
     /// The library's queue of certificates, and our own name in it.
     inbox: (Inbox, Peer),
@@ -26,7 +28,17 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(pacer: Arc<Pacer>, certificates: Certificates, applied: Height, inbox: (Inbox, Peer)) -> Self {
-        Self { certificates: Mutex::new(certificates), applied: watch::Sender::new(applied), pacer, inbox }
+        let (applied, delivers) = (watch::Sender::new(applied), watch::Sender::new(false));
+        Self { certificates: Mutex::new(certificates), applied, delivers, pacer, inbox }
+    }
+
+    /// Lets the node have the library's blocks, and says whether they were held back until now.
+    pub fn begin_delivery(&self) -> bool {
+        !self.delivers.send_replace(true)
+    }
+
+    pub async fn delivery_begun(&self) {
+        let _ = self.delivers.subscribe().wait_for(|delivers| *delivers).await;
     }
 
     pub fn certificates(&self) -> MutexGuard<'_, Certificates> {

@@ -262,10 +262,12 @@ impl Network {
         let Ok((marshal, start)) = marshal.await else { return std::future::pending().await };
         let post = Post { host, committee, index, link, gate, pacer, progress, attendance };
         let roll_call = RollCall::start(post.clone(), record);
-        let mut findings = roll_call.findings.clone();
-        // Before that, views would only time out.
+        let (mut findings, progress) = (roll_call.findings.clone(), post.progress.clone());
+        // Before that, views would only time out, and a recovery may have ended the term.
         self.host.spawn("simplex start", async move {
-            findings.wait_for(|findings| findings.is_answered).await.is_ok().then(|| start.send(()))
+            findings.wait_for(|findings| findings.is_answered).await.ok()?;
+            progress.begin_delivery();
+            start.send(()).ok()
         });
         Ok(Some(self.terms.lock().present.insert(Voter::new(post, roll_call, marshal, engine)).clone()))
     }

@@ -5,7 +5,7 @@ use crate::{
     roll_call::{Post, RollCall, diagnose},
     wait::Wait,
 };
-use commonware_consensus::{Reporter, Viewable, simplex::types::Activity};
+use commonware_consensus::{Reporter, Viewable, marshal::Identifier, simplex::types::Activity};
 use commonware_runtime::Handle;
 use std::{collections::BTreeSet, sync::Arc};
 use stepwise_signer::{Signer, Standing};
@@ -124,6 +124,7 @@ impl Voter {
         if let Some(finalization) = self.post.committee.open(header, seal)
             && finalization.proposal.payload == voted.payload
         {
+            self.post.progress.begin_delivery();
             self.marshal.clone().report(Activity::Finalization(finalization));
         }
     }
@@ -192,7 +193,20 @@ impl Voter {
     pub async fn testify(&self) -> Votes {
         self.post.gate.update(Signer::testify);
         self.roll_call.wake();
+        self.deliver_stored().await;
         self.votes().await
+    }
+
+    /// A recovery must see every final block, even if no peer has answered.
+    async fn deliver_stored(&self) {
+        let Post { host, committee, pacer, progress, .. } = &*self.post;
+        if progress.begin_delivery()
+            && let Some((last, _)) = self.marshal.get_info(Identifier::Latest).await
+        {
+            let (mut applied, last) = (progress.watch_applied(), committee.base() + last.get());
+            let has_all = async { applied.wait_for(|applied| *applied >= last).await.is_ok() };
+            host.timeout(pacer.timeouts().view(), has_all).await;
+        }
     }
 
     /// What it knows of its votes in this term.

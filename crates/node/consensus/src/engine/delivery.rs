@@ -46,6 +46,7 @@ impl Delivery {
     }
 
     pub async fn run(self, app: Arc<dyn App>, marshal: Marshal) {
+        self.progress.delivery_begun().await;
         let processed = marshal.get_processed().await.map_or(0, |processed| processed.height().get());
         self.deliver_archived(self.base + processed, &*app, &marshal).await;
         loop {

@@ -320,8 +320,7 @@ fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_bl
 }
 
 #[test]
-#[should_panic(expected = "known issue: it applied a given-up block")]
-fn known_issue_a_validator_applies_no_given_up_block_from_its_consensus_data() {
+fn a_validator_applies_no_given_up_block_from_its_consensus_data() {
     each_way(async |cluster, _, _| {
         cluster.crash_all(FOUNDERS).await;
         let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
@@ -338,7 +337,9 @@ fn known_issue_a_validator_applies_no_given_up_block_from_its_consensus_data() {
         cluster.split(&[&[0, 1, 2], &[3]]);
         cluster.start(3).await;
         cluster.pass(20 * BLOCK_TIME).await;
-        assert!(cluster.held(3) < lost, "known issue: it applied a given-up block");
+        assert!(cluster.held(3) < lost, "it applied a given-up block");
+        cluster.sim.heal();
+        cluster.all_vote(FOUNDERS).await;
     });
 }
 
