@@ -105,6 +105,8 @@ pub struct Rules {
     pub lists_past_code: bool,
     /// The state lists each account that a call gives to another member.
     pub lists_changes_of_owner: bool,
+    /// Voters demand the nonce's tag for good after any accepted loss, also one that 0.5.0 or 0.6.0 signed.
+    pub tags_after_any_loss: bool,
 }
 
 impl Rules {
@@ -167,6 +169,7 @@ const PROTOCOL_1: Rules = Rules {
     retries_first: false,
     lists_past_code: false,
     lists_changes_of_owner: false,
+    tags_after_any_loss: false,
 };
 
 /// Released with 0.5.0.

@@ -4,20 +4,15 @@ use crate::health::Unavailable;
 use std::sync::OnceLock;
 use stepwise_chain::{Data, Epochs, Handover, History, Server, Tenure};
 use stepwise_engine::State;
-use stepwise_types::{Block, Genesis, Hash, Header, Height, Void};
+use stepwise_types::{Block, Hash, Header, Height, Rules, Void};
 
 /// A node's data, once it has been opened.
+#[derive(Default)]
 pub struct Chain {
-    /// The founding block time. Only a loss that 0.6.0 signed goes by it, and that came before any change.
-    block_time_ms: u64,
     opened: OnceLock<(Data, Server)>,
 }
 
 impl Chain {
-    pub fn new(genesis: &Genesis) -> Self {
-        Self { block_time_ms: genesis.params.block_time_ms, opened: OnceLock::new() }
-    }
-
     /// Keeps the data for the rest of the run.
     pub fn keep(&self, data: Data) -> &Data {
         &self.opened.get_or_init(|| (data.clone(), Server::new(data))).0
@@ -55,15 +50,15 @@ impl Chain {
         bound_branch(&self.epochs().ok()?, parent)
     }
 
-    /// The transactions that an accepted loss keeps out of the block with this height and stamp.
-    pub fn void_at(&self, height: Height, time_ms: u64) -> Option<Void> {
-        self.epochs().ok()?.void_at(height, time_ms, self.block_time_ms)
+    /// The transactions that an accepted loss keeps out of the block with this height and these rules.
+    pub fn void_at(&self, height: Height, rules: &Rules) -> Option<Void> {
+        self.epochs().ok()?.void_at(height, rules)
     }
 
     /// Those that it keeps out of every block after this one.
     pub fn void_after(&self, header: &Header) -> Option<Void> {
-        let height = header.height.max(self.epochs().ok()?.branch()?.end()) + 1;
-        self.void_at(height, header.time_ms.saturating_add(self.block_time_ms))
+        let height = header.height.max(self.epochs().ok()?.losses().pop()?.end()) + 1;
+        self.void_at(height, self.data()?.state()?.rules())
     }
 }
 
@@ -90,8 +85,7 @@ pub fn check_votable(epochs: &Epochs, parent: &State, block: &Block) -> Result<(
 
 /// The last of those rules.
 pub fn check_void(epochs: &Epochs, parent: &State, block: &Block) -> Result<(), &'static str> {
-    let Header { height, time_ms, .. } = block.header;
-    let void = epochs.void_at(height, time_ms, parent.genesis_document().params.block_time_ms);
+    let void = epochs.invalid_in(&block.header, parent.rules(), parent.genesis_document().params.block_time_ms);
     if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
         return Err("it has a transaction that an accepted loss made void");
     }

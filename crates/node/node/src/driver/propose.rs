@@ -84,7 +84,7 @@ impl Leader {
             .read(parent.header().time_ms)
             .for_blocks_of(parent.params().block_time_ms)
             .stamp(parent.rules().stamps_return);
-        let void = self.chain.void_at(parent.height() + 1, time_ms);
+        let void = self.chain.void_at(parent.height() + 1, parent.rules());
         // A quarter more calls are asked for than fit, so that the producer can tell when the block is full.
         let cursor = Cursor::new(parent.clone(), void, self.jobs.most_calls() * 5 / 4);
         let (asked_at, waiting) = (self.env.host.elapsed(), self.pool.waiting());

@@ -63,7 +63,7 @@ pub struct Parts {
 impl Parts {
     pub fn new(env: Env) -> Self {
         let env = Arc::new(env);
-        let chain = Arc::new(Chain::new(&env.genesis));
+        let chain = Arc::new(Chain::default());
         let leaps = part!(Leaps::new(env));
         let life = part!(Life::new(env, chain, leaps));
         let voting = part!(Voting::new(env, life));

@@ -5,7 +5,7 @@
 
 use super::Epochs;
 use crate::{Cut, Outline, Recovery, Relation, Sealed, compare, legacy};
-use stepwise_types::{Hash, Height, NonceTag, Void};
+use stepwise_types::{Hash, Header, Height, NonceTag, Rules, Void};
 
 /// A height that no chain reaches, and that every reader of JSON holds exactly.
 const FOR_GOOD: Height = (1 << 53) - 1;
@@ -52,14 +52,20 @@ impl Epochs {
         self.branch().filter(|loss| loss.is_bound() && loss.end() < height).map(Recovery::hash)
     }
 
-    /// The transactions that the block at `height` must leave out. The times count only after a loss that 0.6.0 signed.
-    /// The validators of one that 0.5.0 signed knew no such rule.
-    pub fn void_at(&self, height: Height, time_ms: u64, block_time_ms: u64) -> Option<Void> {
-        let latest = self.branch().filter(|loss| loss.end() < height)?;
-        let through = match latest.is_bound() {
-            true => FOR_GOOD,
-            false => legacy::void_through(self, height, time_ms, block_time_ms),
-        };
-        Some(Void { through, nonce_tag: NonceTag(latest.hash().0.as_chunks().0[0]) })
+    /// The transactions that nodes keep out of the block at `height`, which has these rules. After a loss that 0.5.0
+    /// signed, validators of the earlier protocols know no tag, so none may call a transaction void.
+    pub fn void_at(&self, height: Height, rules: &Rules) -> Option<Void> {
+        let latest = if rules.tags_after_any_loss { self.losses().pop() } else { self.branch() };
+        let nonce_tag = NonceTag(latest.filter(|loss| loss.end() < height)?.hash().0.as_chunks().0[0]);
+        Some(Void { through: FOR_GOOD, nonce_tag })
+    }
+
+    /// Those of them that make the block invalid. Under the earlier protocols they are fewer if 0.6.0 signed the loss.
+    pub fn invalid_in(&self, header: &Header, rules: &Rules, block_time_ms: u64) -> Option<Void> {
+        let void = self.void_at(header.height, rules)?;
+        if rules.tags_after_any_loss || self.bound_branch(header.height).is_some() {
+            return Some(void);
+        }
+        Some(Void { through: legacy::void_through(self, header.height, header.time_ms, block_time_ms), ..void })
     }
 }

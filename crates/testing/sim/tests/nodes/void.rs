@@ -73,15 +73,23 @@ async fn accept_the_loss(cluster: &Cluster) {
     accept_amended(cluster, |_| ()).await;
 }
 
-/// Such a recovery holds the time, and requires the tag only for a while.
+/// Such a recovery holds the time, by which voters below protocol 5 require the tag only for a while.
 async fn accept_the_loss_as_0_6_0(cluster: &Cluster) {
     accept_amended(cluster, |it| (it.is_bound, it.time_ms) = (false, cluster.host().now_ms())).await;
 }
 
+async fn accept_the_loss_as_0_5_0(cluster: &Cluster) {
+    accept_with(cluster, |recovery| recovery.occasion = None).await;
+}
+
 async fn accept_amended(cluster: &Cluster, amend: impl FnOnce(&mut stepwise_trust::Occasion)) {
+    accept_with(cluster, |recovery| amend(recovery.occasion.as_mut().unwrap())).await;
+}
+
+async fn accept_with(cluster: &Cluster, amend: impl FnOnce(&mut stepwise_trust::Recovery)) {
     cluster.start_all(ALL).await;
     let mut file = cluster.draft(ALL).await;
-    amend(file.signed.recovery.occasion.as_mut().unwrap());
+    amend(&mut file.signed.recovery);
     operators().iter().for_each(|key| file.approve(key));
     assert!(file.loss().is_some_and(|loss| !loss.is_certain()));
     for &index in ALL {
@@ -112,12 +120,8 @@ fn nothing_that_was_signed_for_the_lost_blocks_runs_and_new_payments_do() {
             cluster.traffic(3, ALL).await;
             cluster.settle(ALL).await;
             replay(cluster, &old).await;
-
-            let payment = untagged(cluster, cluster.held(0) + 50, "a4");
-            let id = cluster.node(0).submit(vec![payment]).await.remove(0).unwrap();
-            let has_run =
-                || matches!(cluster.node(0).transaction(&id), Ok(TransactionStatus::Succeeded { .. }));
-            cluster.until("an unchanged client pays again", has_run).await;
+            let verdict = cluster.node(0).submit(vec![untagged(cluster, cluster.held(0) + 50, "a4")]).await;
+            assert!(matches!(verdict[..], [Err(Refused::Void(_))]), "{verdict:?}");
         });
     }
 }
@@ -170,6 +174,22 @@ fn a_second_and_shorter_loss_does_not_bring_back_what_the_first_made_void() {
 
 #[test]
 fn a_lying_leader_cannot_run_what_was_signed_for_the_lost_blocks() {
+    replay_as_leader(accept_the_loss);
+}
+
+#[test]
+fn the_newest_protocol_brings_nothing_back_after_a_loss_that_0_5_0_signed() {
+    replay_as_leader(accept_the_loss_as_0_5_0);
+    simulate_on(Protocol::newest(), 4, 1, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        accept_the_loss_as_0_5_0(cluster).await;
+        replay(cluster, &old).await;
+        cluster.traffic(3, ALL).await;
+        cluster.settle(ALL).await;
+    });
+}
+
+fn replay_as_leader(accept: impl AsyncFn(&Cluster) + Sync) {
     simulate_on(Protocol::newest(), 4, 3, async |cluster| {
         let [_, expired] = lose_blocks(cluster, 30).await;
         let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
@@ -178,7 +198,7 @@ fn a_lying_leader_cannot_run_what_was_signed_for_the_lost_blocks() {
             let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
             Arc::new(Replayer { node, app, messages, transactions, attempts: counted.clone() })
         }));
-        accept_the_loss(cluster).await;
+        accept(cluster).await;
         cluster.reach(expires, ALL).await;
         assert!(*attempts.lock() > 0);
         assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
@@ -245,21 +265,24 @@ fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
 
 #[test]
 fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
-    simulate_on(Protocol::newest(), 4, 4, async |cluster| {
+    simulate_on(Protocol::numbered(4).unwrap(), 4, 4, async |cluster| {
         lose_blocks(cluster, 3).await;
-        accept_the_loss_as_0_6_0(cluster).await;
-        cluster.reach(cluster.held(0) + 60, ALL).await;
+        accept_the_loss_as_0_5_0(cluster).await;
+        let change = cluster.held(0) + 60;
+        cluster.reach(change - 50, ALL).await;
+        cluster.schedule_protocol(change, false).await;
+        cluster.reach(change - 2, ALL).await;
+        // The last block before the change is built by now.
+        cluster.pass(BLOCK_TIME * 3 / 4).await;
         cluster.split(&[&[0, 1], &[2, 3]]);
-        cluster.pass(2 * BLOCK_TIME).await;
-        let through =
-            cluster.node(0).void_after(cluster.node(0).serving().unwrap().header()).unwrap().through;
-        let payment = untagged(cluster, through + 1, "a3");
+        let payment = untagged(cluster, change + 50, "a3");
         for index in ALL {
             cluster.node(*index).submit(vec![payment.clone()]).await.remove(0).unwrap();
         }
         cluster.pass(10 * BLOCK_TIME).await;
         cluster.sim.heal();
         cluster.reach(cluster.held(0) + 10, ALL).await;
+        assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
     });
 }
 
@@ -268,10 +291,7 @@ fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
     simulate_on(Protocol::newest(), 4, 5, async |cluster| {
         lose_blocks(cluster, 3).await;
         accept_the_loss_as_0_6_0(cluster).await;
-        let node = cluster.node(0);
-        let void = || node.void_after(node.serving().unwrap().header());
-        cluster.reach(void().unwrap().through + 20, ALL).await;
-        assert!(void().is_some_and(|void| void.through < cluster.held(0)));
+        cluster.reach(cluster.held(0) + 2 * EXPIRY_WINDOW, ALL).await;
         pay_in_an_outage(cluster).await;
     });
     simulate_on(Protocol::newest(), 4, 5, async |cluster| {
@@ -327,8 +347,7 @@ fn no_recovery_keeps_a_liars_block_with_a_void_payment_or_a_future_stamp() {
 }
 
 #[test]
-#[should_panic(expected = "an old transaction was taken")]
-fn known_issue_a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back() {
+fn a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back() {
     simulate_on(Protocol::numbered(3).unwrap(), 4, 1, async |cluster| {
         let old = lose_blocks(cluster, 60).await;
         cluster.accept_clocks(ALL, -60 * BLOCK_TIME.as_millis() as i64);
