@@ -59,7 +59,7 @@ impl Keeper {
 
     async fn run(self: Arc<Self>) {
         let mut read_at = self.host.elapsed();
-        while self.read(|signer| signer.trouble() != Some(&Trouble::Superseded)) {
+        while !self.read(|signer| signer.trouble().is_some_and(Trouble::ends_run)) {
             let write = self.signer.lock().next_write(|| self.token());
             let idle = read_at.saturating_sub(self.host.elapsed());
             match write {
@@ -85,7 +85,7 @@ impl Keeper {
     async fn write(&self, write: Write) {
         match self.ask(|| self.witness.swap(write.expected.as_ref(), Some(&write.new))).await {
             Ok(()) => self.signer.lock().written(write),
-            Err(WitnessError::Replaced) => self.signer.lock().refused(),
+            Err(WitnessError::Lost) => self.signer.lock().refused(),
             Err(_) => {
                 self.host.sleep(RETRY_PAUSE).await;
                 self.fetch().await;

@@ -25,6 +25,8 @@ pub enum Wait {
     Unwitnessed(BTreeSet<PublicKey>),
     /// Another process has used its mark, so this run must end.
     Superseded,
+    /// Its witness has lost its mark, so this run must end.
+    MarkLost,
     /// It is not a validator of the present epoch.
     NoSeat,
 }
@@ -40,6 +42,7 @@ impl From<&Trouble> for Wait {
     fn from(trouble: &Trouble) -> Self {
         match trouble {
             Trouble::Superseded => Self::Superseded,
+            Trouble::Lost => Self::MarkLost,
             Trouble::Unreachable(reason) => Self::Witness(reason.clone()),
         }
     }
@@ -124,6 +127,11 @@ impl Wait {
                 f,
                 "another process has used this validator's mark: this one was resumed from a snapshot, or the \
                  validator runs twice"
+            ),
+            Self::MarkLost => write!(
+                f,
+                "its witness has lost its mark, as in a reboot, and cannot say whether another process has used that. \
+                 The validator must rejoin"
             ),
             Self::NoSeat => {
                 write!(f, "its key is not a validator's in the present epoch, so it only keeps up")

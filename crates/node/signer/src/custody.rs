@@ -17,8 +17,17 @@ pub struct Write {
 pub enum Trouble {
     /// It does not answer, for this reason.
     Unreachable(String),
-    /// Another process has written to it, so this one's run must end.
+    /// Another process has written to it.
     Superseded,
+    /// It has lost the mark on which this process relied.
+    Lost,
+}
+
+impl Trouble {
+    /// Whether the run must end, so that no vote leaves which the witness has not stored.
+    pub fn ends_run(&self) -> bool {
+        !matches!(self, Self::Unreachable(_))
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -59,6 +68,10 @@ impl Custody {
         self.trouble.as_ref()
     }
 
+    fn has_ended(&self) -> bool {
+        self.trouble().is_some_and(Trouble::ends_run)
+    }
+
     pub fn wanted(&self) -> Option<&Mark> {
         self.wanted.as_ref()
     }
@@ -97,7 +110,7 @@ impl Custody {
     }
 
     pub fn next_write(&mut self, complete: impl FnOnce(Mark) -> Mark) -> Option<Write> {
-        let is_due = self.stored < self.revision && self.trouble != Some(Trouble::Superseded);
+        let is_due = self.stored < self.revision && !self.has_ended();
         let new = complete(self.wanted.as_ref().filter(|_| is_due)?.clone());
         let earlier = self.attempted.unwrap_or(new.token);
         let new = new.written_by(&earlier);
@@ -116,7 +129,7 @@ impl Custody {
     }
 
     pub fn written(&mut self, write: Write) {
-        assert!(self.trouble != Some(Trouble::Superseded) && write.revision > self.stored);
+        assert!(!self.has_ended() && write.revision > self.stored);
         if let Some(Mark { past: Past::In(old), number, .. }) = &self.held
             && let Past::In(new) = write.new.past
             && (old.term, *number) == (new.term, write.new.number)
@@ -128,16 +141,16 @@ impl Custody {
     }
 
     pub fn unreachable(&mut self, reason: String) {
-        if self.trouble != Some(Trouble::Superseded) {
+        if !self.has_ended() {
             self.trouble = Some(Trouble::Unreachable(reason));
         }
     }
 
-    /// Notes that the witness is empty, and that its last writer was another process.
+    /// Notes that the witness is empty, and does not take the mark back.
     pub fn refused(&mut self) {
         self.found(None);
         if self.relies_on_claim() {
-            self.trouble = Some(Trouble::Superseded);
+            self.trouble = Some(Trouble::Lost);
         }
     }
 
@@ -147,7 +160,7 @@ impl Custody {
     }
 
     pub fn found(&mut self, found: Option<Mark>) {
-        if self.trouble == Some(Trouble::Superseded) {
+        if self.has_ended() {
             return;
         }
         self.trouble = None;
@@ -160,7 +173,7 @@ impl Custody {
             return;
         }
         let Some(found) = found else {
-            // The witness has rebooted. It takes the mark back only if no other process has written since.
+            // The next write shows whether the witness takes the mark back.
             self.touch();
             return;
         };

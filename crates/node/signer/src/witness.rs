@@ -1,6 +1,6 @@
 //! The keeper of a mark, and what operators do with one.
 
-use crate::{Mark, Past, Writer};
+use crate::{Mark, Past};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -14,9 +14,9 @@ pub enum WitnessError {
     /// It holds another mark than the caller expected.
     #[error("the witness holds another mark for this key")]
     Conflict,
-    /// It is empty, and does not know the caller as the last process that wrote to it.
-    #[error("the witness has lost its mark, and another process may have written since this one")]
-    Replaced,
+    /// It has lost the mark that the caller expected, and cannot rule out that another process wrote before that.
+    #[error("the witness has lost its mark, as it does in a reboot")]
+    Lost,
 }
 
 /// Holds one validator's mark on one chain, in memory that no reboot and no disk image preserves.
@@ -24,8 +24,8 @@ pub trait Witness: Send + Sync {
     /// The mark. `None` means that nothing is known of the key's votes.
     fn read(&self) -> BoxFuture<'_, Result<Option<Mark>, WitnessError>>;
 
-    /// Atomically stores `new` if the witness holds `expected`, or has lost a mark of the same [`Writer`]. It also
-    /// succeeds if it holds `new`, so that a call may be repeated.
+    /// Atomically stores `new` if the witness holds `expected`. It also succeeds if it holds `new`, so that a call may
+    /// be repeated, and if its memory shows that the mark which it has lost was of the same [`crate::Writer`].
     fn swap<'a>(
         &'a self,
         expected: Option<&'a Mark>,
@@ -55,13 +55,12 @@ pub async fn vouch(witness: &dyn Witness) -> Result<(), WitnessError> {
 #[derive(Clone, Debug, Default)]
 pub struct MemoryWitness {
     held: Arc<Mutex<Option<Mark>>>,
-    last_writer: Arc<Mutex<Writer>>,
 }
 
 impl MemoryWitness {
     /// The witness of a key that has just been made.
     pub fn with_first_mark() -> Self {
-        Self { held: Arc::new(Mutex::new(Some(Mark::first()))), ..Self::default() }
+        Self { held: Arc::new(Mutex::new(Some(Mark::first()))) }
     }
 
     /// What it holds.
@@ -86,14 +85,14 @@ impl Witness for MemoryWitness {
         new: Option<&'a Mark>,
     ) -> BoxFuture<'a, Result<(), WitnessError>> {
         Box::pin(async move {
-            let (mut held, writer) = (self.held.lock(), new.and_then(Mark::writer));
+            let mut held = self.held.lock();
             if ![None, expected, new].contains(&held.as_ref()) {
                 return Err(WitnessError::Conflict);
             }
-            if held.is_none() && expected.is_some() && *self.last_writer.lock() != writer {
-                return Err(WitnessError::Replaced);
+            if held.is_none() && expected.is_some() {
+                return Err(WitnessError::Lost);
             }
-            (*held, *self.last_writer.lock()) = (new.cloned(), writer);
+            *held = new.cloned();
             Ok(())
         })
     }

@@ -341,14 +341,7 @@ impl Witness for Custody {
                 self.settle(state)?;
             }
             let is_vouched = |mark: Option<&Mark>| mark.is_some_and(|it| it.is_vouched);
-            let swap = Swap::new(expected, new);
-            match &mut state.remote {
-                // A command that was held up must not bring an old mark to a witness that has rebooted.
-                Some(remote) if !self.is_node && is_vouched(expected) != is_vouched(new) => {
-                    remote.swap_once(&swap).await?
-                }
-                _ => self.store(state, &swap).await?,
-            }
+            self.store(state, &Swap::new(expected, new)).await?;
             // A write that failed must not void the mark that stays.
             if let Some(number) = number(new)
                 && state.trail.as_ref().is_some_and(|trail| trail.number != number)

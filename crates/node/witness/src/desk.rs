@@ -2,7 +2,7 @@
 
 use crate::{
     Custody, Memory, Wards,
-    slot::{Owner, Slot, Swap},
+    slot::{Owner, Slot},
     wire::{Answer, Ask, Claim, Keep, Outcome, Reply, Request},
 };
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
-use stepwise_signer::{Mark, WitnessError};
+use stepwise_signer::Mark;
 use stepwise_types::{
     Hash, PublicKey, SecretKey,
     api::{Cause, Problem},
@@ -124,14 +124,15 @@ impl Desk {
         }
         let (held, mut challenge) =
             keeper.marks.get(&name).cloned().unwrap_or((None, keeper.first_challenge));
-        let check = |swap: &Swap| swap.check(&held, || wards.last_writer(keep.owner)?);
-        let outcome = match keep.swap.as_ref().map(|swap| (swap, check(swap))) {
+        let outcome = match &keep.swap {
             None => Outcome::Holds(held),
             Some(_) if keep.challenge != challenge => Outcome::Outdated,
-            Some((_, Err(WitnessError::Replaced))) => Outcome::Replaced,
-            Some((_, Err(_))) => Outcome::Conflict,
-            Some((swap, Ok(()))) => {
-                wards.note_writer(keep.owner, swap.writer()).map_err(failure)?;
+            // A validator of 0.7.0 writes its mark back after a reboot, and would never stop trying.
+            Some(swap) if held.is_some() && !swap.fits(&held) => Outcome::Conflict,
+            Some(swap) => {
+                if challenge == keeper.first_challenge {
+                    wards.note_served(keep.owner).map_err(failure)?;
+                }
                 if let Err(error) = self.slot(&name).put(swap.new.as_ref())
                     && !matches!(self.memory.path().try_exists(), Ok(false))
                 {

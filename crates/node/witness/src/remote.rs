@@ -20,12 +20,15 @@ pub struct Remote {
     pub is_peer: bool,
     owner: Owner,
     identity: SecretKey,
+    /// It serves for one write, and only while the witness holds what it held when it gave it.
     challenge: Hash,
+    /// Whether that was nothing.
+    is_empty: bool,
 }
 
 impl Remote {
     pub fn new(client: Box<dyn Line>, key: Option<PublicKey>, owner: Owner, identity: SecretKey) -> Self {
-        Self { client, key, is_peer: false, owner, identity, challenge: Hash::default() }
+        Self { client, key, is_peer: false, owner, identity, challenge: Hash::default(), is_empty: false }
     }
 
     pub async fn read(&mut self) -> Result<Option<Mark>, WitnessError> {
@@ -35,14 +38,19 @@ impl Remote {
         }
     }
 
-    /// It takes one round trip, or two if the witness has restarted or a reply was lost.
+    /// It takes one round trip, or three if the witness has restarted or a reply was lost.
+    ///
+    /// A witness that has lost the mark never gets it back. Another process may have taken over meanwhile, and only
+    /// a disk could tell, which may be an old image. See `journal/decisions/what-no-node-can-tell.md`.
     pub async fn swap(&mut self, swap: &Swap) -> Result<(), WitnessError> {
         for _ in 0..2 {
+            if self.is_empty && !swap.fits(&None) {
+                return Err(WitnessError::Lost);
+            }
             match self.ask(Some(swap.clone())).await? {
                 Outcome::Swapped => return Ok(()),
                 Outcome::Conflict => return Err(WitnessError::Conflict),
-                Outcome::Replaced => return Err(WitnessError::Replaced),
-                Outcome::Outdated => {}
+                Outcome::Outdated => drop(self.read().await?),
                 Outcome::Holds(_) => return Err(wire::improper(&*self.client)),
             }
         }
@@ -78,7 +86,10 @@ impl Remote {
                 self.client.url()
             )));
         }
-        (self.challenge, self.is_peer) = (challenge, is_peer);
+        self.is_peer = is_peer;
+        if let Outcome::Holds(_) | Outcome::Swapped = outcome {
+            (self.challenge, self.is_empty) = (challenge, matches!(outcome, Outcome::Holds(None)));
+        }
         Ok(outcome)
     }
 }

@@ -39,22 +39,13 @@ impl Swap {
         Self { expected: Hash::of(&encode(&expected)), new: new.cloned() }
     }
 
-    pub fn writer(&self) -> Writer {
+    fn writer(&self) -> Writer {
         self.new.as_ref()?.writer()
     }
 
-    /// Whether a witness may make it. Only the last process that wrote knows all that a lost mark held.
-    pub fn check(
-        &self,
-        held: &Option<Mark>,
-        last_writer: impl FnOnce() -> Writer,
-    ) -> Result<(), WitnessError> {
-        match held {
-            _ if *held == self.new || Hash::of(&encode(held)) == self.expected => Ok(()),
-            Some(_) => Err(WitnessError::Conflict),
-            None if last_writer() == self.writer() => Ok(()),
-            None => Err(WitnessError::Replaced),
-        }
+    /// Whether a witness that holds this may make it.
+    pub fn fits(&self, held: &Option<Mark>) -> bool {
+        *held == self.new || Hash::of(&encode(held)) == self.expected
     }
 }
 
@@ -112,17 +103,20 @@ impl Slot {
         self.memory.with(|folder| self.read_in(folder)).map_err(unusable)
     }
 
+    /// If the folder was cleared, only the last process that wrote knows all that the mark held, and may put it back.
     pub(crate) fn swap(&self, swap: &Swap) -> Result<(), WitnessError> {
         let make = |folder: &Folder| {
             let held = self.read_in(folder)?;
-            let verdict = swap.check(&held, || self.last_writer());
-            if verdict.is_ok() {
-                if held.is_none_or(|held| held.writer() != swap.writer()) {
-                    self.note_writer(folder, swap.writer())?;
-                }
-                self.put_in(folder, swap.new.as_ref())?;
+            match held {
+                _ if swap.fits(&held) => {}
+                Some(_) => return Ok(Err(WitnessError::Conflict)),
+                None if self.last_writer() == swap.writer() => {}
+                None => return Ok(Err(WitnessError::Lost)),
             }
-            Ok(verdict)
+            if held.is_none_or(|held| held.writer() != swap.writer()) {
+                self.note_writer(folder, swap.writer())?;
+            }
+            self.put_in(folder, swap.new.as_ref()).map(Ok)
         };
         self.memory.locked(&self.name, make).map_err(unusable)?
     }

@@ -173,7 +173,8 @@ async fn a_mark_moves_to_a_remote_witness_and_outlasts_the_validators_reboot() {
     let far = Machine::new();
     address.lock().desk = far.desk(&folder);
     assert!(lacks_mark(&machine.run(&home)).await);
-    running.swap(Some(&mark(3)), Some(&mark(4))).await.unwrap();
+    assert_eq!(running.swap(Some(&mark(3)), Some(&mark(4))).await, Err(WitnessError::Lost));
+    advance(&running, 4).await;
 
     let back = machine.run(&plain);
     assert!(back.check_released(None).await.unwrap_err().to_string().contains("node release"));
@@ -509,7 +510,7 @@ impl Process {
         let write = self.0.next_write(rand::random).unwrap();
         match self.1.swap(write.expected.as_ref(), Some(&write.new)).await {
             Ok(()) => self.0.written(write),
-            Err(WitnessError::Replaced) => self.0.refused(),
+            Err(WitnessError::Lost) => self.0.refused(),
             Err(error) => panic!("{error}"),
         }
         self.0.has_stored(revision)
@@ -529,20 +530,13 @@ async fn a_process_that_was_replaced_while_cut_off_does_not_refill_a_rebooted_wi
         address.lock().desk = rebooted.desk(&folder);
         fs::remove_dir_all(machine.memory().path()).unwrap();
         assert!(!old.writes().await && lacks_mark(&machine.run(&home)).await);
-        assert_eq!(old.0.trouble(), Some(&Trouble::Superseded));
-        assert!(new.writes().await && !lacks_mark(&machine.run(&home)).await);
+        assert_eq!(old.0.trouble(), Some(&Trouble::Lost));
+        assert_eq!((new.writes().await, lacks_mark(&machine.run(&home)).await), (!is_remote, is_remote));
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a replaced process brings back its old mark")]
-async fn known_issue_a_replaced_process_does_not_refill_a_witness_that_boots_an_image_of_its_time() {
-    let [is_taken, _] = refills_after_an_older_image().await;
-    assert!(!is_taken, "known issue: a replaced process brings back its old mark");
-}
-
-/// Whether a witness that boots an image of the first of two processes takes the mark of each. The second asks first.
-async fn refills_after_an_older_image() -> [bool; 2] {
+async fn a_replaced_process_does_not_refill_a_witness_that_boots_an_image_of_its_time() {
     let (machine, far, rebooted, folder) =
         (Machine::new(), Machine::new(), Machine::new(), tempdir().unwrap());
     let (client, address) = serve(far.desk(&folder)).await;
@@ -550,11 +544,10 @@ async fn refills_after_an_older_image() -> [bool; 2] {
     let mut old = Process::start(&machine, &home).await;
     let record = fs::read_dir(folder.path().join("wards")).unwrap().next().unwrap().unwrap().path();
     let image = fs::read(&record).unwrap();
-    let mut new = Process::start(&machine, &home).await;
+    Process::start(&machine, &home).await;
     fs::write(record, image).unwrap();
     address.lock().desk = rebooted.desk(&folder);
-    let takes_new = new.writes().await;
-    [old.writes().await, takes_new]
+    assert!(!old.writes().await && lacks_mark(&machine.run(&home)).await);
 }
 
 #[tokio::test]
@@ -577,11 +570,4 @@ async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_
     advance(&machine.run(&home), 2).await;
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: an old image refuses the only process")]
-async fn known_issue_the_only_process_refills_a_witness_that_boots_an_older_image() {
-    let [_, is_taken] = refills_after_an_older_image().await;
-    assert!(is_taken, "known issue: an old image refuses the only process");
 }

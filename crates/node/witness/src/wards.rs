@@ -1,6 +1,4 @@
-//! `wards/` in a witness's home: the validators that it serves, and the process that last wrote each mark.
-//!
-//! It holds no mark. It only keeps a process that was replaced from filling the witness again after a reboot.
+//! `wards/` in a witness's home: the validators that it serves. It holds no mark.
 
 use crate::slot::Owner;
 use std::{
@@ -9,9 +7,8 @@ use std::{
     os::unix::fs::{MetadataExt, lchown},
     path::{Path, PathBuf},
 };
-use stepwise_signer::Writer;
 use stepwise_state::{Disk, OsDisk};
-use stepwise_types::{Hash, PublicKey, encode};
+use stepwise_types::{Hash, PublicKey};
 
 /// The validators whose witness a node is.
 #[derive(Clone)]
@@ -28,7 +25,7 @@ impl Wards {
 
     /// Has the node serve this validator, at once if it runs.
     pub fn admit(&self, identity: PublicKey) -> io::Result<()> {
-        self.write(&identity.to_string(), &[])
+        self.write(&identity.to_string())
     }
 
     /// Whether it has been given any validator, or has served one.
@@ -47,22 +44,16 @@ impl Wards {
         [owner.identity.to_string(), owner.to_string()].iter().any(|name| self.folder.join(name).exists())
     }
 
-    /// `None` means that the record is missing or damaged.
-    pub(crate) fn last_writer(&self, owner: Owner) -> Option<Writer> {
-        borsh::from_slice(&fs::read(self.folder.join(owner.to_string())).ok()?).ok()
+    pub(crate) fn note_served(&self, owner: Owner) -> io::Result<()> {
+        self.write(&owner.to_string())
     }
 
-    /// Returns once the disk has it.
-    pub(crate) fn note_writer(&self, owner: Owner, writer: Writer) -> io::Result<()> {
-        if self.last_writer(owner) == Some(writer) {
+    fn write(&self, name: &str) -> io::Result<()> {
+        if self.folder.join(name).exists() {
             return Ok(());
         }
-        self.write(&owner.to_string(), &encode(&writer))
-    }
-
-    fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         self.make_folder()
-            .and_then(|()| OsDisk::new(&self.folder).replace(name, bytes))
+            .and_then(|()| OsDisk::new(&self.folder).replace(name, &[]))
             .map_err(|error| io::Error::other(format!("{}: {error}", self.folder.display())))
     }
 

@@ -71,8 +71,6 @@ pub enum Outcome {
     Conflict,
     /// The challenge is not the current one.
     Outdated,
-    /// See [`WitnessError::Replaced`].
-    Replaced,
 }
 
 /// Everything that is signed.

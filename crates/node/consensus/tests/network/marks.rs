@@ -87,14 +87,17 @@ fn a_validator_abstains_while_its_witness_is_down_and_says_so() {
 }
 
 #[test]
-fn running_validators_refill_witnesses_that_rebooted_even_on_a_stalled_chain() {
+fn running_validators_notice_that_witnesses_rebooted_even_on_a_stalled_chain() {
     run_started(1, 4, async |cluster| {
         cluster.crash([2, 3]).await;
         cluster.sleep(MINUTE).await;
         cluster.nodes[..2].iter().for_each(|node| node.witness.set(None));
         cluster.sleep(2 * SECOND).await;
+        assert!(cluster.nodes[..2].iter().all(|node| node.status().unwrap().wait == Some(Wait::MarkLost)));
         cluster.crash([0, 1]).await;
         cluster.start(0..3);
+        cluster.stays_silent(MINUTE).await;
+        cluster.vouch([0, 1]).await;
         cluster.advance(2).await;
     });
 }

@@ -9,6 +9,7 @@ use crate::{
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
+use stepwise_consensus::Wait;
 use stepwise_signer::Mark;
 use stepwise_types::quorum;
 
@@ -60,8 +61,13 @@ impl Operator {
     }
 }
 
-fn start_stopped(cluster: &Cluster, mut is_wanted: impl FnMut() -> bool) {
+/// A node ends its run once it finds its witness empty.
+async fn start_stopped(cluster: &Cluster, mut is_wanted: impl FnMut() -> bool) {
     for (index, node) in cluster.nodes.iter().enumerate().filter(|_| is_wanted()) {
+        let has_ended = node.status().is_some_and(|status| status.wait == Some(Wait::MarkLost));
+        if has_ended && node.machine.is_running() {
+            cluster.crash([index]).await;
+        }
         node.behaviour.lock().is_witness_down = false;
         cluster.start((!node.machine.is_running()).then_some(index));
     }
@@ -84,7 +90,7 @@ fn random_images_moves_and_reboots_cause_no_fork_and_no_double_vote() {
             }
             let (mut operators, mut finals) = (vec![Operator::default(); size], Vec::new());
             for _ in 0..30 {
-                start_stopped(cluster, || random.random_bool(0.9));
+                start_stopped(cluster, || random.random_bool(0.9)).await;
                 let votes = Vec::from_iter((0..size).map(|index| cluster.votes_of(index).len()));
                 let longest_ms = [100, 2000, 8000][random.random_range(0..3)];
                 cluster.sleep(Duration::from_millis(random.random_range(0..longest_ms))).await;
@@ -105,8 +111,10 @@ fn random_images_moves_and_reboots_cause_no_fork_and_no_double_vote() {
                 }
             }
             cluster.sim.heal();
-            start_stopped(cluster, || true);
-            cluster.sleep(20 * SECOND).await;
+            for _ in 0..2 {
+                start_stopped(cluster, || true).await;
+                cluster.sleep(10 * SECOND).await;
+            }
             // A quorum of latest homes needs no recovery.
             if operators.iter().filter(|it| it.is_old).count() <= members.len() - quorum(members.len()) {
                 for (index, operator) in operators.iter_mut().enumerate() {

@@ -79,7 +79,7 @@ impl Seating {
                 seated.as_ref().is_some_and(|(it, _)| !matches!(it.wait, Some(Wait::Witness(_))));
             is_seated.send_if_modified(|was| std::mem::replace(was, gets_blocks) != *was);
             if let Some((status, voter)) = seated {
-                if let Some(wait @ Wait::Superseded) = status.wait {
+                if let Some(wait @ (Wait::Superseded | Wait::MarkLost)) = status.wait {
                     return Err(Error::Fault(wait.to_string()));
                 }
                 if first_tip.is_none_or(|(_, was_current)| !was_current && status.is_current) {

@@ -157,7 +157,7 @@ impl Signer {
         self.custody.written(write);
     }
 
-    /// Notes [`crate::WitnessError::Replaced`].
+    /// Notes [`crate::WitnessError::Lost`].
     pub fn refused(&mut self) {
         self.custody.refused();
     }
