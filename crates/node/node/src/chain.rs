@@ -85,7 +85,8 @@ pub fn check_votable(epochs: &Epochs, parent: &State, block: &Block) -> Result<(
 
 /// The last of those rules.
 pub fn check_void(epochs: &Epochs, parent: &State, block: &Block) -> Result<(), &'static str> {
-    let void = epochs.invalid_in(&block.header, parent.rules(), parent.genesis_document().params.block_time_ms);
+    let void =
+        epochs.invalid_in(&block.header, parent.rules(), parent.genesis_document().params.block_time_ms);
     if void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it))) {
         return Err("it has a transaction that an accepted loss made void");
     }

@@ -66,6 +66,9 @@ impl Epochs {
         if rules.tags_after_any_loss || self.bound_branch(header.height).is_some() {
             return Some(void);
         }
-        Some(Void { through: legacy::void_through(self, header.height, header.time_ms, block_time_ms), ..void })
+        Some(Void {
+            through: legacy::void_through(self, header.height, header.time_ms, block_time_ms),
+            ..void
+        })
     }
 }
