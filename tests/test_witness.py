@@ -94,13 +94,27 @@ def test_with_remote_witnesses_a_power_cut_needs_no_person_though_one_stays_off(
     witnesses = [
         Path(it["home"]) for it in json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"]
     ]
-    # Running validators fill witnesses that have come back empty.
     machines.cut_power(*witnesses)
     machines.start(*witnesses)
+    for home, api in zip(devnet.homes, devnet.apis):
+        eventually("its end", lambda home=home: "has lost its mark" in (home / "node.log").read_text())
+        waits(api, "stepwise node vouch")
+    assert all(machines.node("vouch", home).returncode == 0 for home in devnet.homes[:3])
     height = goes_on(devnet.apis)
     machines.cut_power(*devnet.homes)
     machines.start(*devnet.homes[:3])
     goes_on(devnet.apis[:3], height)
+
+
+@pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--witnesses"]}], indirect=True)
+def test_witnesses_that_reboot_one_at_a_time_need_no_person(devnet, machines):
+    height = goes_on(devnet.apis)
+    witnesses = json.loads((devnet.folder / "net/devnet.json").read_text())["witnesses"]
+    for home, witness in zip(devnet.homes[:2], witnesses):
+        machines.cut_power(Path(witness["home"]))
+        machines.start(Path(witness["home"]))
+        eventually("a new mark", lambda home=home: "made a new mark" in (home / "node.log").read_text())
+        height = goes_on(devnet.apis, height)
 
 
 @pytest.mark.parametrize("devnet", [{"accounts": 50}], indirect=True)

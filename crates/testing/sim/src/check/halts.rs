@@ -1,14 +1,16 @@
-//! A node halts only when its own disk has failed, and finds damage only where a byte was flipped.
+//! A node halts only when its own disk has failed or its mark is lost, and finds damage only where a byte was flipped.
 
 use crate::Record;
 use anyhow::{Result, ensure};
+use stepwise_consensus::Wait;
 use stepwise_node::Halt;
 
 pub fn check(record: &Record) -> Result<()> {
     for stop in &record.stops {
-        let has_cause = match stop.halt {
+        let has_cause = match &stop.halt {
             Halt::Disagreement { .. } => false,
             Halt::Fault { damaged: true, .. } => stop.had_damage,
+            Halt::Fault { reason, .. } if reason.contains(&Wait::MarkLost.to_string()) => stop.is_impaired,
             Halt::Fault { damaged: false, .. } => stop.had_failing_disk,
         };
         ensure!(has_cause, "a node halted without cause: {stop:?}");

@@ -24,7 +24,7 @@ const MOST_UNDAMAGED_PANICS: u32 = 3;
 const BLOCKS_TO_MEND: Height = 2;
 
 /// An idle validator reads its witness once a second.
-const REFILL_TIME: Duration = Duration::from_secs(3);
+const NOTICE_TIME: Duration = Duration::from_secs(3);
 
 /// The file that marks a node's disks as holding no state.
 pub const INSTALLING: &str = "installing";
@@ -66,8 +66,8 @@ pub struct Watch {
     pub is_impaired: bool,
     /// The chain's height at this process's first vote since it started or was impaired.
     voting_from: Option<Height>,
-    /// When its witness must hold a mark again, if it is empty.
-    refill_by: Duration,
+    /// When it must have stopped voting, if its witness is empty.
+    notice_by: Duration,
     /// How many votes its key has cast, and how many it had when this home last cast one. A restored home has cast none.
     votes: usize,
     home_votes: Option<usize>,
@@ -214,17 +214,17 @@ impl Run {
         }
         if self.watches[number].character.is_honest_validator() {
             self.note_standing(number, has_voted);
-            self.watch_refill(number);
+            self.watch_empty_witness(number);
         }
     }
 
-    fn watch_refill(&mut self, number: usize) {
+    fn watch_empty_witness(&mut self, number: usize) {
         let is_hindered = self.is_under(Effect::Paused(number)) || self.is_under(Effect::WitnessDown(number));
         let (site, watch, now) = (&self.cluster.sites[number], &mut self.watches[number], self.world.now());
-        let knows_mark = watch.voting_from.is_some() && site.machine.is_running();
-        if is_hindered || !knows_mark || site.witness().get().is_some() {
-            watch.refill_by = now + REFILL_TIME;
-        } else if now > watch.refill_by {
+        let is_voting = watch.health.as_ref().is_some_and(|it| it.voting) && site.machine.is_running();
+        if is_hindered || !is_voting || site.witness().get().is_some() {
+            watch.notice_by = now + NOTICE_TIME;
+        } else if now > watch.notice_by {
             self.world.record.lock().empty_witnesses.push(number);
         }
     }
@@ -253,7 +253,7 @@ impl Watch {
             command: None,
             is_impaired: false,
             voting_from: None,
-            refill_by: REFILL_TIME,
+            notice_by: NOTICE_TIME,
             votes: 0,
             home_votes: Some(0),
             has_failing_disk: false,
@@ -319,9 +319,8 @@ impl Watch {
         self.left_homes.retain(|home| home.image.height <= base);
     }
 
-    /// A process that has voted refills a witness that has come back empty. Any other has lost its mark then.
     fn check_mark(&mut self, site: &Site) {
-        if !self.is_impaired && self.voting_from.is_none() && !site.has_mark() {
+        if !self.is_impaired && !site.has_mark() {
             self.impair();
         }
     }
@@ -366,9 +365,15 @@ impl Watch {
                 self.height = 0;
                 self.impair();
             }
-            let Self { number: site, had_failing_disk, had_damage, .. } = *self;
+            let Self { number: site, had_failing_disk, had_damage, is_impaired, .. } = *self;
             world.count("halts");
-            world.record.lock().stops.push(Stop { site, halt: halt.clone(), had_failing_disk, had_damage });
+            world.record.lock().stops.push(Stop {
+                site,
+                halt: halt.clone(),
+                had_failing_disk,
+                had_damage,
+                is_impaired,
+            });
         }
         Some(health)
     }

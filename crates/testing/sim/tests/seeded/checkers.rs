@@ -228,7 +228,13 @@ fn counters_that_do_not_close() {
 fn a_halt_without_cause_and_a_stall() {
     catches("halts", |record| {
         let halt = Halt::Fault { height: 3, reason: String::new(), damaged: true, unlinked: false };
-        record.stops.push(Stop { site: 1, halt, had_failing_disk: true, had_damage: false });
+        record.stops.push(Stop {
+            site: 1,
+            halt,
+            had_failing_disk: true,
+            had_damage: false,
+            is_impaired: false,
+        });
     });
     catches("progress", |record| record.stall = Some("no block".to_owned()));
 }
