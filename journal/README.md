@@ -185,6 +185,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [forced-triggers.md](decisions/forced-triggers.md) | Tests for triggers that no test forced (K166) |
 | [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
 | [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
+| [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
 
 ## Bugs
 
@@ -661,6 +662,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [may-stop-forgets-wards.md](bugs/operations/may-stop-forgets-wards.md) | The ward of a stopped witness still counted |
 | [readmitting-last-certificate-bars-all.md](bugs/operations/readmitting-last-certificate-bars-all.md) | Readmitting the last certificate barred everybody |
 | [k159-spare-ignores-pending-roster.md](bugs/operations/k159-spare-ignores-pending-roster.md) | A node counted on validators that were about to leave (K159) |
+| [busy-peer-denies-its-blocks.md](bugs/operations/busy-peer-denies-its-blocks.md) | A busy peer's refusal counted as its word that it had run no later block |
+| [leave-lapses-while-asked-for.md](bugs/operations/leave-lapses-while-asked-for.md) | A validator stopped counting as leaving while it still asked for leave |
+| [late-view-lowers-height-run.md](bugs/operations/late-view-lowers-height-run.md) | A late verdict made a validator understate the blocks that it had run |
+| [word-for-a-node-of-0.7.0.md](bugs/operations/word-for-a-node-of-0.7.0.md) | A word for a running node of 0.7.0 failed with an obscure error |
 
 ### Pool
 
@@ -756,6 +761,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k38-waits-for-a-lost-height.md](bugs/recovery/k38-waits-for-a-lost-height.md) | A node that learnt of a loss and a later term at once waited for a lost height (K38) |
 | [guide-restore-gaps-every-feed.md](bugs/recovery/guide-restore-gaps-every-feed.md) | A restore by the recovery guide took the last payments out of other nodes' feeds |
 | [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
+| [k30-loss-of-an-early-release.md](bugs/recovery/k30-loss-of-an-early-release.md) | Lost payments ran again after a loss that 0.5.0 or 0.6.0 signed (K30) |
+| [k147-given-up-block-in-consensus-storage.md](bugs/recovery/k147-given-up-block-in-consensus-storage.md) | A returning validator applied a given-up block from its consensus storage (K147) |
 
 ### Restarts
 
@@ -815,6 +822,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [updated-witness-refuses-its-validator.md](bugs/restarts/updated-witness-refuses-its-validator.md) | An updated witness refused its validator, and called itself ready |
 | [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark (open) |
 | [true-word-refused-in-passing.md](bugs/restarts/true-word-refused-in-passing.md) | `node vouch` refused a true word while the node applied its last block |
+| [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark |
 
 ### Storage
 

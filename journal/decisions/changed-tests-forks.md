@@ -27,9 +27,36 @@
 | `strangers_get_bounded_room_and_cannot_keep_out_a_validator` | Replaced by `a_witness_serves_only_its_chains_validators_...` | Strangers get no room |
 | Tests that set `STEPWISE_MEMORY_DIR`, and the fuzz target | Use a folder in `/dev/shm` | Same assertions |
 | The expected failure on a replaced process | Moved from the signer to real witnesses | The signer alone cannot tell. It demands that the witness stays empty and the run ends. The case of an old image stays an expected failure |
-| The expected failure on K26 | Replaced by `a_named_memory_folder_must_be_on_a_tmpfs` | **It is narrower.** The old one put files back into any folder. On a tmpfs that is an image of memory, which no node can detect |
+| The expected failure on K26 | It was dropped for the narrower `a_named_memory_folder_must_be_on_a_tmpfs`, and then put back | It now passes with its old body |
 | The expected failure on K9 | Another user's folder takes the name, or a link without root | The old stand-in was the user's own open folder, which another test demands be refused |
 | The expected failure on K24 | Its witness says that no word was given, as a real one does | It also covers a newcomer |
 | The expected failures on K18, K35, K43 and K77 | Now pass | K18's also demands the reason, and K77's became three tests |
 | `a_quorums_false_word_that_the_old_witnesses_are_gone_forks_the_chain` | Has the prefix `known_issue_` again | Its body is unchanged |
 | `a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks` | Shares its body with K31's expected failure | Same steps and assertion |
+
+## With no refill of a remote witness, and the tag after any loss
+
+The first six demanded [the refill that forks](what-no-node-can-tell.md#a-witness-comes-back-empty). **They now demand less availability,** and more safety.
+
+| Test | Change |
+|---|---|
+| `running_validators_refill_witnesses_...` | Is `running_validators_notice_that_witnesses_rebooted_...`. After the same faults it demands the end of both runs, silence, and progress after a word |
+| `test_with_remote_witnesses_a_power_cut_...` | Vouches after the power cut on all witnesses. The one on all validators still needs no person |
+| `a_mark_moves_to_a_remote_witness_...`, `a_process_that_was_replaced_while_cut_off_...` | Demand that the remote witness stays empty for the last process too |
+| `random_images_moves_and_reboots_...` | Restarts a run that has ended, as a node does. Same seeds and faults |
+| The simulator's judge `marks` | A validator must stop voting within the 3 s in which it had to refill. It counts as impaired from its witness's reboot on |
+| The simulator's judge `halts` | Allows the halt for a lost mark, if the mark was lost |
+| The expected failure on the only process and an older image | Removed: it demands the opposite of the test on a replaced process, in a case that looks the same |
+| `nothing_that_was_signed_for_the_lost_blocks_runs_...` | Demanded that an untagged payment runs again after 0.6.0's loss, which is K30. It demands the refusal |
+| `a_payment_that_becomes_void_in_the_pool_stops_no_block` | The bound no longer rises, so the start of protocol 5 voids the payment. It also demands that the payment does not run |
+| `a_payment_that_is_signed_as_nodes_say_...` | Waits 140 blocks, where it waited for that bound to pass |
+| The expected failures on a replaced process, K30 and K147 | Now pass. K34's also demands that the follower does not serve |
+
+## Four earlier changes, checked again
+
+| Change | Verdict |
+|---|---|
+| Homes left behind, in `out_of_sight.rs` | Restored. The form that forks is an expected failure again, and takes a false word. The two ways without one are closed, and their scripts hold |
+| The simulated operators emptied validators that were off | Reverted, with K147's fix |
+| The check of early votes excuses one block that few hold | Confirmed. A validator cannot know whether a holder is up, and `a_true_word_counts_although_the_only_holder_of_the_last_block_is_off` needs that vote. The judge of answers excuses nothing. It would miss a vote one block early after a holder has answered |
+| `node ready` says that a power cut "may need" operators | Confirmed. K43 fixed the count of those that run. A validator that is off may have a remote witness, so "would" could be false |

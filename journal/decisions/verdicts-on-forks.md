@@ -5,19 +5,17 @@ The README's known issues describe each open one, and name its test.
 | Rows | Verdict |
 |---|---|
 | K3, K9, K16, K20 to K22, K24 to K29, K35, K38, K41, K43, K77 | Fixed. Each has an entry in `bugs/` |
-| K17, K18, an exact clone | No node can tell. With no later block in reach, a false word looks exactly like a true one after a power cut. `node vouch` could only ask for `--last-witness-is-gone` every time, which adds no knowledge |
-| K19 | No node can tell. The seal looks exactly like the forgery in `a_former_quorums_seal_stops_nobody_...`, so counting it would let former keys halt any chain |
+| K17, K18, an exact clone, K19, K33, K34 | [No node can tell](what-no-node-can-tell.md) |
 | K23 | [No rule can find the hidden block](what-a-draft-can-prove.md). Signing now needs `--accept-loss` |
-| K30, K31 | Open, and reproduced. The rule of a signed loss decides which blocks are valid, so it cannot change afterwards. No fix was tried |
+| K30, K31 | [Fixed from protocol 5 on](../bugs/recovery/k30-loss-of-an-early-release.md), and K31 from protocol 4. The frozen protocols [cannot change](what-no-node-can-tell.md) |
 | K32 | See `bugs/clocks/` |
-| K33, K34 | No node can tell, since it sees one history that verifies from the chain id. The test shows K34 |
 | K36 | Did not happen. `a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself` covers the first case. A restored home that a loss did not name halted with its remedy in one scripted run, without a change of roster |
 | K37 | Did not happen in `a_true_word_counts_although_the_only_holder_of_the_last_block_is_off`. That shows the last block. The one before it was not tried |
 | K39 | It is the fix of K30's kind, which `the_tag_is_required_for_good_...` demands: a payment with no tag may be a lost one. The false tag was not tried |
 | K40 | No node can tell. A key whose machine has rebooted may have voted, and `test_slips_in_a_founding_...` demands the refusal |
 | K42 | Did not happen in `a_follower_that_has_halted_a_fork_halts_too` |
 | K146 | Its traced cause is removed, but [no test fails without that](../bugs/restarts/k146-votes-before-catching-up.md) |
-| K147 | Open, and reproduced. No fix was tried. Holding back those blocks until peers answer would keep them from a recovery's draft too. The simulated operators still empty such homes |
+| K147 | [Fixed](../bugs/recovery/k147-given-up-block-in-consensus-storage.md) |
 
 ## The simulator's witness
 

@@ -5,4 +5,4 @@
 - **Fix.** There is no bound. A recovery that accepts a loss has the flag `is_bound`, and every later nonce must end in its tag. Testimonies no longer hold a time.
 - **Test.** `the_tag_is_required_for_good_even_if_no_clock_shows_that_time_was_lost`.
 - **Cost.** A client that knows no tag is refused for good, where it was refused for a while. 0.6.0's manual already told clients to keep to the tag.
-- **Losses that were signed earlier** keep their rule, which is in `trust/src/legacy.rs`. It decides which blocks are valid, so it cannot change beside validators of 0.6.0. Their old transactions expire once the chain is 100 blocks past the lost ones.
+- **Losses that were signed earlier** got [the same rule later](k30-loss-of-an-early-release.md).

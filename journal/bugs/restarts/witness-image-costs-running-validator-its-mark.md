@@ -1,4 +1,4 @@
-# A witness that boots an older image costs its validator the mark (open)
+# A witness that boots an older image costs its validator the mark
 
 **Found by** a model that tested [the fix of a fork](superseded-process-refills-witness.md). 0.7.0 does not have it.
 
@@ -6,6 +6,8 @@ A witness boots a disk image from before its validator's last restart. It refuse
 
 **Cause.** The witness cannot tell an earlier writer from a later one.
 
-The fix stays, since the fork was worse. **To try:** a writer names its predecessors.
+**Verdict.** [The wait cannot go without the fork coming back](../../decisions/what-no-node-can-tell.md#a-witness-comes-back-empty). It now follows every reboot of a witness, and the log gives the true reason.
 
-**Test.** `known_issue_the_only_process_refills_a_witness_that_boots_an_older_image`.
+**Wrong guess.** That a writer could name its predecessors. A replaced process can do that too.
+
+**Test.** `running_validators_notice_that_witnesses_rebooted_even_on_a_stalled_chain`.

@@ -5,7 +5,8 @@
 //! It may lack the recovery. And timestamps rise along a chain, while its last block is older than any that was sealed
 //! in its place.
 //!
-//! **A loss that 0.6.0 signed** requires the nonce's tag only up to a height that follows from timestamps.
+//! **A loss that 0.6.0 signed** makes a block without the nonce's tag invalid only up to a height that follows from
+//! timestamps, below protocol 5.
 
 use crate::{Epochs, Handover, Recovery, Relation, Side};
 use stepwise_types::{Header, Height, faults, limits::EXPIRY_WINDOW};
