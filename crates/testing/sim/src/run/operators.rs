@@ -204,10 +204,7 @@ impl Run {
         self.past.clear();
         self.world.least.lock().iter_mut().for_each(|least| *least = base.min(*least));
         for site in 0..self.watches.len() {
-            // A validator that is off may hold its last blocks only in consensus's storage.
-            let is_unheard = self.watches[site].health.is_none() && self.watches[site].has_voted;
-            let unapplied = if is_unheard && self.world.latest().height() > base { 2 } else { 0 };
-            if self.stored_height(site).is_some_and(|height| height + unapplied > base) {
+            if self.stored_height(site).is_some_and(|height| height > base) {
                 self.cut_power(site).await;
                 self.restore(site, &Backup::default());
             }
