@@ -1,7 +1,10 @@
 //! The block that the next one will probably extend.
 
 use crate::{env::Env, life::Life};
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
+};
 use stepwise_engine::State;
 use stepwise_types::{Hash, Height, Params};
 use tokio::sync::watch;
@@ -31,11 +34,13 @@ impl Head {
 pub struct Heads {
     life: Arc<Life>,
     head: watch::Sender<Option<Head>>,
+    /// The highest that the head has been. A view that is judged late moves the head back.
+    highest: AtomicU64,
 }
 
 impl Heads {
     pub fn new(life: Arc<Life>) -> Self {
-        Self { life, head: watch::Sender::new(None) }
+        Self { life, head: watch::Sender::new(None), highest: AtomicU64::new(0) }
     }
 
     pub fn get(&self) -> Option<Head> {
@@ -44,7 +49,7 @@ impl Heads {
 
     /// No block that this process has voted to finalize is higher.
     pub fn height(&self) -> Height {
-        self.head.borrow().as_ref().map_or(0, |head| head.state.height()).max(self.life.height())
+        self.highest.load(SeqCst).max(self.life.height())
     }
 
     /// The terms by which consensus waits for the next block. Around a change it goes by the longer block time, since
@@ -69,6 +74,7 @@ impl Heads {
 
     /// Turns the sweep and the forwarding to a new head, unless a later block is committed already.
     pub fn follow(&self, new: Head) {
+        self.highest.fetch_max(new.state.height(), SeqCst);
         self.head.send_if_modified(|head| {
             let is_new = head.as_ref().is_some_and(|head| head.hash != new.hash)
                 && new.state.height() >= self.life.height();

@@ -7,7 +7,7 @@ use stepwise_types::{BlockTimeChange, Height, Protocol, governance::Action};
 const ALL: [usize; 4] = [0, 1, 2, 3];
 
 /// Gives the first block of the new time, once node 0 has it.
-async fn change(cluster: &Cluster, block_time_ms: u64) -> Height {
+pub async fn change(cluster: &Cluster, block_time_ms: u64) -> Height {
     let state = cluster.node(0).serving().unwrap();
     let height = state.height() + state.notice_blocks(false) + 4;
     cluster.decide(Action::BlockTime(BlockTimeChange { block_time_ms, height })).await;

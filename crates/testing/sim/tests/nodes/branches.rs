@@ -315,6 +315,7 @@ fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_bl
         cluster.split(&[FOUNDERS, &[old, new]]);
         cluster.start_all(&[old, new]).await;
         cluster.pass(60 * BLOCK_TIME).await;
+        assert_eq!(cluster.height(new), None, "it serves an abandoned branch that stands still");
         assert!(cluster.held(new) < length, "known issue: it took a given-up block");
     });
 }

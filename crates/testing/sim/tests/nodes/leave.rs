@@ -2,6 +2,7 @@
 
 use futures::future::join_all;
 use std::time::Duration;
+use stepwise_chain::{Request, Response};
 use stepwise_sim::cluster::{BLOCK_TIME, Cluster, simulate, simulate_on, simulate_with};
 use stepwise_types::{
     Protocol, RosterChange, SecretKey, api::LEAVE_SECONDS, governance::Action, limits::ROLL_CALL_BLOCKS,
@@ -227,5 +228,32 @@ fn one_that_has_left_may_stop_once_the_new_roster_has_made_a_block() {
             cluster.reach(last + later, &[0]).await;
             assert!(may_stop(cluster, 3).await && !cluster.node(4).lacks_seat());
         }
+    });
+}
+
+/// Each of two rounds waits five blocks for a peer that has just stopped applying them.
+#[test]
+fn a_validator_counts_as_leaving_for_as_long_as_it_asks() {
+    simulate_with(7, 18, async |cluster| {
+        let block_time = Duration::from_secs(60);
+        crate::block_times::change(cluster, block_time.as_millis() as u64).await;
+        cluster.node(6).model_costs(move |_| 100 * block_time);
+        cluster.pass(block_time).await;
+        let watch = async {
+            for second in 0.. {
+                cluster.pass(Duration::from_secs(1)).await;
+                if second == 240 {
+                    cluster.node(5).model_costs(move |_| 100 * block_time);
+                }
+                let answer = cluster.node(0).answer(Request::Stays).await;
+                assert!(
+                    matches!(answer, Response::Stays(links) if links.is_empty()),
+                    "it stays after {second} s"
+                );
+            }
+        };
+        let began = cluster.host().elapsed();
+        futures::future::select(Box::pin(may_stop(cluster, 0)), Box::pin(watch)).await;
+        assert!(cluster.host().elapsed() > began + 10 * block_time, "a round ended early");
     });
 }

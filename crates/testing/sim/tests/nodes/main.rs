@@ -13,6 +13,7 @@ mod followers;
 mod home;
 mod kept_blocks;
 mod keys;
+mod late_views;
 mod leave;
 mod lost_seals;
 mod motions;

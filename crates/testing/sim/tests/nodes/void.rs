@@ -3,6 +3,7 @@
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use stepwise_chain::{Request, Response};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Node, Refused, TransactionStatus};
 use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, member, operators, simulate_on, transfer};
@@ -272,8 +273,10 @@ fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
         cluster.reach(change - 50, ALL).await;
         cluster.schedule_protocol(change, false).await;
         cluster.reach(change - 2, ALL).await;
-        // The last block before the change is built by now.
-        cluster.pass(BLOCK_TIME * 3 / 4).await;
+        // The last block before the change is then built, and not yet final.
+        while !matches!(cluster.node(0).answer(Request::Ran).await, Response::Ran(ran) if ran == change - 1) {
+            cluster.pass(BLOCK_TIME / 1000).await;
+        }
         cluster.split(&[&[0, 1], &[2, 3]]);
         let payment = untagged(cluster, change + 50, "a3");
         for index in ALL {
@@ -291,7 +294,7 @@ fn a_payment_that_is_signed_as_nodes_say_runs_through_a_later_outage() {
     simulate_on(Protocol::newest(), 4, 5, async |cluster| {
         lose_blocks(cluster, 3).await;
         accept_the_loss_as_0_6_0(cluster).await;
-        cluster.reach(cluster.held(0) + 2 * EXPIRY_WINDOW, ALL).await;
+        cluster.reach(cluster.held(0) + EXPIRY_WINDOW + 40, ALL).await;
         pay_in_an_outage(cluster).await;
     });
     simulate_on(Protocol::newest(), 4, 5, async |cluster| {
