@@ -5,6 +5,7 @@ use futures::future::BoxFuture;
 use std::time::Duration;
 use stepwise_client::Client;
 use stepwise_signer::WitnessError;
+use stepwise_types::api::Cause;
 
 /// Enough to connect across the world, with TLS.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,6 +41,13 @@ impl Line for Client {
     }
 
     fn post(&self, body: Vec<u8>) -> BoxFuture<'_, Result<Vec<u8>, WitnessError>> {
-        Box::pin(async { self.witness(body).await.map(Vec::from).map_err(unusable) })
+        let explain = |error: stepwise_client::Error| match error.is(Cause::Malformed) {
+            true => unusable(format_args!(
+                "{} cannot read the request, so it runs an earlier release. Restart it with this one",
+                self.url()
+            )),
+            false => unusable(error),
+        };
+        Box::pin(async move { self.witness(body).await.map(Vec::from).map_err(explain) })
     }
 }

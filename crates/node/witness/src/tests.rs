@@ -91,10 +91,14 @@ async fn serve(desk: Desk) -> (Client, Arc<Mutex<Address>>) {
         address.seen.push((body, reply.clone()));
         Ok::<_, StatusCode>(address.forged.take().unwrap_or(reply))
     };
+    (listen(post(answer)).await, address)
+}
+
+async fn listen(route: axum::routing::MethodRouter) -> Client {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let client = Client::new(&listener.local_addr().unwrap().to_string()).unwrap();
-    tokio::spawn(axum::serve(listener, axum::Router::new().route("/v1/witness", post(answer))).into_future());
-    (client, address)
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/v1/witness", route)).into_future());
+    client
 }
 
 fn key_of(witness: impl AsRef<Path>) -> PublicKey {
@@ -569,4 +573,17 @@ async fn a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
     advance(&machine.run(&home), 2).await;
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     assert!(lacks_mark(&machine.run(&home)).await, "a restored folder brings back an old mark");
+}
+
+#[tokio::test]
+async fn a_word_for_a_node_that_cannot_read_it_names_the_remedy() {
+    use stepwise_types::api::{Cause, Problem};
+
+    let problem =
+        serde_json::to_string(&Problem::new(Cause::Malformed, "Unexpected variant tag: 3")).unwrap();
+    let refuse =
+        async move || (StatusCode::BAD_REQUEST, [("content-type", "application/problem+json")], problem);
+    let (machine, api) = (Machine::new(), listen(post(refuse)).await);
+    let error = machine.run(&machine.found()).tell(Saying::Released, &api).await.unwrap_err();
+    assert!(error.to_string().contains("Restart it with this one"), "{error}");
 }

@@ -26,6 +26,7 @@ impl Run {
 
     /// Notes how a node stands. It counts as voting if it `has_voted` since the last look, whatever it says.
     pub(super) fn note_standing(&mut self, number: usize, has_voted: bool) {
+        let has_witness = !self.is_under(crate::faults::Effect::WitnessDown(number));
         let (world, watch, now) = (&self.world, &mut self.watches[number], self.world.now());
         // Giving up a view helps no block, so a validator may do that while it is behind.
         let has_backed = has_voted && {
@@ -42,7 +43,9 @@ impl Run {
             Some(Unavailable::Waiting(Wait::NoSeat, _)) => !has_seat && holds_tip,
             ref unavailable => unavailable.is_none(),
         };
-        let standing = Standing { height, serves, votes: has_seat.then_some(health.voting || has_backed) };
+        // It must serve while its witness is down, but need not vote.
+        let votes = has_seat.then_some(health.voting || has_backed).filter(|votes| *votes || has_witness);
+        let standing = Standing { height, serves, votes };
         if watch.standing.replace(standing) != Some(standing) {
             tracing::debug!(n = number, ?standing, why = ?health.unavailable);
         }
