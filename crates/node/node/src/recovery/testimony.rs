@@ -15,7 +15,7 @@ use std::sync::{
 };
 use stepwise_chain::{Data, Sealed, Tenure};
 use stepwise_consensus::{Voter, Votes, Wait};
-use stepwise_trust::{NextRoster, Recovery, Testimony};
+use stepwise_trust::{Heard, NextRoster, Recovery, Testimony};
 use stepwise_types::{Block, Hash, Header, lag::stale_after};
 
 /// What a node holds above its last block. The fields are those of a [`Testimony`].
@@ -101,11 +101,16 @@ impl Testifier {
         {
             return Err(Unavailable::Syncing);
         }
+        let begun = data.epochs().without_proposals(sealed.as_ref()).term();
+        let unsealed =
+            if begun < committee.term() { committee.term().recoveries - begun.recoveries } else { 0 };
         let sealed_view = sealed.and_then(|Sealed { header, seal }| committee.sealed_view(&header, &seal));
         let (of, above, own) = (tenure.clone(), last.clone(), votes.clone());
-        let Branch { view, held_view, blocks, lacks_kept } = self
+        let (Branch { view, held_view, blocks, lacks_kept }, is_renewed) = self
             .env
-            .blocking(self, move |this| this.branch(&of, &above, sealed_view.unwrap_or(0), own))
+            .blocking(self, move |this| {
+                (this.branch(&of, &above, sealed_view.unwrap_or(0), own), this.is_renewed(&of, unsealed))
+            })
             .await;
 
         let final_view = votes.as_ref().filter(|it| it.final_view > 0);
@@ -134,6 +139,7 @@ impl Testifier {
             is_intact: votes.as_ref().is_some_and(|votes| votes.is_intact)
                 && view <= held_view
                 && !lacks_kept,
+            is_renewed,
             join: Some(votes.as_ref().map_or(0, |votes| votes.join)),
             joins: votes.iter().flat_map(|votes| votes.joins.iter().copied()).collect(),
             view,
@@ -217,6 +223,13 @@ impl Testifier {
             Some(blocks) => Branch { held_view: branch.held_view.max(kept_view), blocks, ..branch },
             None => Branch { held_view: sealed_view, blocks: Vec::new(), lacks_kept: true, ..branch },
         }
+    }
+
+    /// See [`Testimony::is_renewed`]. Of several `unsealed` recoveries in a row, only the last one's basis is at hand.
+    fn is_renewed(&self, tenure: &Tenure, unsealed: u8) -> bool {
+        let was_lost = |heard: &Heard| Some(heard.identity) == self.env.identity && !heard.is_intact;
+        unsealed > 1
+            || unsealed == 1 && self.files.basis(tenure).is_none_or(|basis| basis.heard.iter().any(was_lost))
     }
 
     /// Whether the recovery that begins a term was drafted on the word of this very process.

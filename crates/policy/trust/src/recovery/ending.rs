@@ -147,7 +147,8 @@ impl<'a> Ending<'a> {
             block.header.height <= self.last.height || self.blocks.iter().any(|it| it.header == block.header)
         };
         let backs = |identity: &&PublicKey| {
-            self.intact.contains(identity) && self.validators[identity].blocks.iter().all(is_kept)
+            let word = self.validators.get(identity).filter(|_| self.intact.contains(identity));
+            word.is_some_and(|word| !word.is_renewed && word.blocks.iter().all(is_kept))
         };
         let of = |members: &[PublicKey], size| Assurance {
             records: members.iter().filter(backs).count(),

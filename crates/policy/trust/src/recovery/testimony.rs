@@ -53,6 +53,10 @@ pub struct Testimony {
     /// Whether `blocks` has every block above `last` that may be final by its votes, or that a recovery keeps.
     /// Only the mark in its witness can show that.
     pub is_intact: bool,
+    /// Whether it may have got that mark from a recovery that has sealed no block. The record then says nothing of the
+    /// blocks before that recovery.
+    #[serde(default)]
+    pub is_renewed: bool,
     /// The join number of that mark, or zero if it has none. A node of 0.6.0 knows of no marks.
     pub join: Option<u32>,
     /// The highest join number that it knows of each validator.

@@ -360,3 +360,19 @@ fn validators_whose_consensus_keeps_failing_testify_from_their_records_and_lose_
         goes_on_with(cluster, &last, ALL).await;
     });
 }
+
+#[test]
+fn drafting_again_proves_no_more_than_the_first_draft_did() {
+    simulate(1, async |cluster| {
+        let lost = lose_a_block_that_one_survivor_voted_for(cluster).await;
+        for _ in 0..3 {
+            let file = cluster.draft(ALL).await;
+            assert_eq!(file.verdict().name(), "unproven");
+            cluster.split(&[&[0, 1], &[2, 3]]);
+            apply(cluster, &file, ALL).await;
+            cluster.until("all have marks", || cluster.sites.iter().all(|site| site.has_mark())).await;
+        }
+        cluster.sim.heal();
+        goes_on_with(cluster, &lost, ALL).await;
+    });
+}
