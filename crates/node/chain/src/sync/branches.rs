@@ -5,7 +5,7 @@
 //! of the node's own validators too.
 
 use super::{Peers, Request, Response, Sealed, peers::Peer};
-use crate::{Epochs, Error, Result};
+use crate::{Epochs, Error, Handover, Result};
 use futures::future::join_all;
 use stepwise_trust::{Relation, Side, Term};
 
@@ -52,10 +52,20 @@ impl Peers {
     /// The terms that the node keeps whatever its peers say, if it knows others too.
     async fn binding_terms(&self) -> Option<Epochs> {
         let data = self.data()?.clone();
-        let kept = self.blocking(move |peers| match peers.are_named() {
-            // Upstream nodes may all lie, and have a former epoch's keys. So a follower goes back to no earlier epoch.
-            true => peers.epochs().without_proposals(data.sealed().as_ref()),
-            false => peers.epochs().reached_at(data.bound_through()),
+        let kept = self.blocking(move |peers| {
+            let height = data.bound_through();
+            let reached = match peers.are_named() {
+                // Upstream nodes may all lie, and have a former epoch's keys. So a follower goes back to no earlier epoch.
+                true => peers.epochs().without_proposals(data.sealed().as_ref()),
+                false => peers.epochs().reached_at(height),
+            };
+            match &reached.latest().handover {
+                // But a loss may keep an epoch's last block, and then begins the next epoch anew.
+                Some(Handover::Epoch { last, .. }) if last.header.height == height => {
+                    reached.reached_at(height.saturating_sub(1))
+                }
+                _ => reached,
+            }
         });
         Some(kept.await).filter(|kept| kept.term() < self.epochs().term())
     }

@@ -69,8 +69,10 @@ impl Seating {
             }
             let height = self.life.state().map(|state| state.height());
             let tenure = height.map(|height| data.epochs().after(height).clone());
-            if let Some(tenure) = tenure.filter(|tenure| Some(tenure.committee.term()) > joined) {
-                (joined, first_tip) = (Some(tenure.committee.term()), None);
+            // Another branch uses the same numbers.
+            let is_new = |it: &Committee| joined.is_none_or(|(term, id)| it.term() >= term && it.id() != id);
+            if let Some(tenure) = tenure.filter(|tenure| is_new(&tenure.committee)) {
+                (joined, first_tip) = (Some((tenure.committee.term(), tenure.committee.id())), None);
                 self.join(network, data, &tenure).await?;
             }
             let seated = self.voting.voter().map(|voter| (voter.status(), voter));

@@ -102,3 +102,30 @@ fn a_newcomer_that_is_made_again_earns_no_record_from_backups_of_the_old_epoch()
         }
     });
 }
+
+#[test]
+fn the_holders_of_an_epochs_last_block_go_on_after_a_loss_that_kept_it() {
+    simulate(6, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await;
+        let last = cluster.schedule(0, &new, &[3]).await;
+        cluster.lock_in(0, last).await;
+        crash(cluster, &[1, 4]).await;
+        cluster.crash_after_voting(&[0]).await;
+        cluster.until("it is final", || cluster.held(2) == last).await;
+        let block = tip(cluster, 2);
+        crash(cluster, &[2, 3]).await;
+        let follower = cluster.add(cluster.sites[2].folders.copy());
+        cluster.sites[follower].settings.upstream = vec![0, 1];
+        cluster.remake(3, &[0, 1, 2, 3, 4]);
+        start(cluster, &[0, 1, 3, 4]).await;
+        let mut file = cluster.draft(&[0, 1, 3]).await;
+        assert_eq!(file.signed.recovery.kept, [block.hash()]);
+        file.signed.recovery.may_lose_payments = true;
+        stepwise_sim::cluster::operators().iter().for_each(|key| file.approve(key));
+        apply(cluster, &file, &[0, 1, 3]).await;
+        cluster.reach(last + 2, &[0, 1, 4]).await;
+        start(cluster, &[2, follower]).await;
+        cluster.reach(last + 4, &[2, follower]).await;
+        cluster.all_vote(&[0, 1, 2, 4]).await;
+    });
+}
