@@ -763,6 +763,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
 | [k30-loss-of-an-early-release.md](bugs/recovery/k30-loss-of-an-early-release.md) | Lost payments ran again after a loss that 0.5.0 or 0.6.0 signed (K30) |
 | [k147-given-up-block-in-consensus-storage.md](bugs/recovery/k147-given-up-block-in-consensus-storage.md) | A returning validator applied a given-up block from its consensus storage (K147) |
+| [redraft-calls-unproven-end-safe.md](bugs/recovery/redraft-calls-unproven-end-safe.md) | A second draft called an end safe that the first could not prove |
+| [kept-last-block-of-epoch-called-left-out.md](bugs/recovery/kept-last-block-of-epoch-called-left-out.md) | A node halted over an epoch's last block, although a loss had kept it |
 
 ### Restarts
 

@@ -51,3 +51,8 @@ After a loss that 0.5.0 or 0.6.0 signed, a block has an approval without the bra
 - **Harmful:** a lying leader took it from the lost blocks.
 
 Signatures are deterministic, so the blocks are equal. Validators of 0.7.0 call that block valid, and consensus needs the same verdict from all. Only a new protocol can change it, which protocols 4 and 5 do.
+
+## Two refusals that must stay (K39, K40)
+
+After a loss, a new payment without the right tag has the same bytes as a replay of a lost one.
+After a reboot, a new key's disk has the same bytes as an image from before that key founded the chain.
