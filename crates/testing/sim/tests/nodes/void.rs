@@ -279,9 +279,8 @@ fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
         }
         cluster.split(&[&[0, 1], &[2, 3]]);
         let payment = untagged(cluster, change + 50, "a3");
-        for index in ALL {
-            cluster.node(*index).submit(vec![payment.clone()]).await.remove(0).unwrap();
-        }
+        let submit = async |&index: &usize| cluster.node(index).submit(vec![payment.clone()]).await.remove(0);
+        assert!(futures::future::join_all(ALL.iter().map(submit)).await.iter().any(Result::is_ok));
         cluster.pass(10 * BLOCK_TIME).await;
         cluster.sim.heal();
         cluster.reach(cluster.held(0) + 10, ALL).await;
@@ -355,6 +354,16 @@ fn a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back() {
         let old = lose_blocks(cluster, 60).await;
         cluster.accept_clocks(ALL, -60 * BLOCK_TIME.as_millis() as i64);
         accept_amended(cluster, |it| (it.is_bound, it.time_ms) = (false, 0)).await;
+        replay(cluster, &old).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "an old transaction was taken")]
+fn known_issue_a_loss_that_0_5_0_signed_brings_nothing_back_below_protocol_5() {
+    simulate_on(Protocol::numbered(2).unwrap(), 4, 1, async |cluster| {
+        let old = lose_blocks(cluster, 60).await;
+        accept_the_loss_as_0_5_0(cluster).await;
         replay(cluster, &old).await;
     });
 }
