@@ -3,7 +3,6 @@
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use stepwise_chain::{Request, Response};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_node::{Node, Refused, TransactionStatus};
 use stepwise_sim::cluster::{BALANCE, BLOCK_TIME, Cluster, member, operators, simulate_on, transfer};
@@ -22,12 +21,18 @@ struct Replayer {
     messages: Vec<Message>,
     transactions: Vec<Transaction>,
     attempts: Arc<Mutex<u32>>,
+    /// Its other blocks are honest.
+    heights: std::ops::Range<Height>,
 }
 
 impl App for Replayer {
     fn propose(&self, ancestors: Ancestors, parent: Hash) -> BoxFuture<'_, Option<Block>> {
         async move {
-            let time_ms = self.app.propose(ancestors, parent).await?.header.time_ms;
+            let honest = self.app.propose(ancestors, parent).await?;
+            if !self.heights.contains(&honest.header.height) {
+                return Some(honest);
+            }
+            let time_ms = honest.header.time_ms;
             let state = self.node.serving().ok().filter(|state| state.header().hash() == parent)?;
             let (messages, offered) = (self.messages.clone(), self.transactions.clone());
             let block =
@@ -197,7 +202,14 @@ fn replay_as_leader(accept: impl AsyncFn(&Cluster) + Sync) {
         let counted = attempts.clone();
         cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
             let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
-            Arc::new(Replayer { node, app, messages, transactions, attempts: counted.clone() })
+            Arc::new(Replayer {
+                node,
+                app,
+                messages,
+                transactions,
+                attempts: counted.clone(),
+                heights: 0..Height::MAX,
+            })
         }));
         accept(cluster).await;
         cluster.reach(expires, ALL).await;
@@ -255,6 +267,7 @@ fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
                 messages: old.clone(),
                 transactions: Vec::new(),
                 attempts: Arc::default(),
+                heights: 0..Height::MAX,
             })
         }));
         accept(cluster).await;
@@ -268,22 +281,30 @@ fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
 fn a_payment_that_becomes_void_in_the_pool_stops_no_block() {
     simulate_on(Protocol::numbered(4).unwrap(), 4, 4, async |cluster| {
         lose_blocks(cluster, 3).await;
+        // The blocks before the change of protocol stay empty.
+        let change = 60;
+        for site in &mut cluster.sites {
+            site.wrap = Some(Arc::new(move |node, app| {
+                let (messages, transactions, attempts) = Default::default();
+                Arc::new(Replayer {
+                    node,
+                    app,
+                    messages,
+                    transactions,
+                    attempts,
+                    heights: change - 3..change,
+                })
+            }));
+        }
         accept_the_loss_as_0_5_0(cluster).await;
-        let change = cluster.held(0) + 60;
         cluster.reach(change - 50, ALL).await;
         cluster.schedule_protocol(change, false).await;
-        cluster.reach(change - 2, ALL).await;
-        // The last block before the change is then built, and not yet final.
-        while !matches!(cluster.node(0).answer(Request::Ran).await, Response::Ran(ran) if ran == change - 1) {
-            cluster.pass(BLOCK_TIME / 1000).await;
-        }
-        cluster.split(&[&[0, 1], &[2, 3]]);
+        cluster.reach(change - 3, ALL).await;
         let payment = untagged(cluster, change + 50, "a3");
-        let submit = async |&index: &usize| cluster.node(index).submit(vec![payment.clone()]).await.remove(0);
-        assert!(futures::future::join_all(ALL.iter().map(submit)).await.iter().any(Result::is_ok));
-        cluster.pass(10 * BLOCK_TIME).await;
-        cluster.sim.heal();
-        cluster.reach(cluster.held(0) + 10, ALL).await;
+        for index in ALL {
+            cluster.node(*index).submit(vec![payment.clone()]).await.remove(0).unwrap();
+        }
+        cluster.reach(change + 10, ALL).await;
         assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
     });
 }
