@@ -236,7 +236,7 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "e519da6b5694674bc1f64c025b96f5f0cfc10103154814adcce2fbcb437504c1",
+    fingerprint: "d7dc7d199bc4d6accb87057d423efa723fa35c1e41550f2cdf0b6fc56864fae3",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
@@ -244,6 +244,7 @@ const PROTOCOL_5: Rules = Rules {
     retries_first: true,
     lists_past_code: true,
     lists_changes_of_owner: true,
+    tags_after_any_loss: true,
     ..PROTOCOL_4
 };
 
