@@ -27,7 +27,7 @@
 | `strangers_get_bounded_room_and_cannot_keep_out_a_validator` | Replaced by `a_witness_serves_only_its_chains_validators_...` | Strangers get no room |
 | Tests that set `STEPWISE_MEMORY_DIR`, and the fuzz target | Use a folder in `/dev/shm` | Same assertions |
 | The expected failure on a replaced process | Moved from the signer to real witnesses | The signer alone cannot tell. It demands that the witness stays empty and the run ends. The case of an old image stays an expected failure |
-| The expected failure on K26 | It was dropped for the narrower `a_named_memory_folder_must_be_on_a_tmpfs`, and then put back | It now passes with its old body |
+| The expected failure on K26 | It was dropped for the narrower `a_named_memory_folder_must_be_on_a_tmpfs`, and then put back | It is an expected failure again, with its old body |
 | The expected failure on K9 | Another user's folder takes the name, or a link without root | The old stand-in was the user's own open folder, which another test demands be refused |
 | The expected failure on K24 | Its witness says that no word was given, as a real one does | It also covers a newcomer |
 | The expected failures on K18, K35, K43 and K77 | Now pass | K18's also demands the reason, and K77's became three tests |

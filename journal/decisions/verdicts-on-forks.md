@@ -4,9 +4,10 @@ The README's known issues describe each open one, and name its test.
 
 | Rows | Verdict |
 |---|---|
-| K3, K9, K16, K20 to K22, K24 to K29, K35, K38, K41, K43, K77 | Fixed. Each has an entry in `bugs/` |
+| K3, K9, K16, K20 to K22, K24, K25, K27 to K29, K35, K38, K41, K43, K77 | Fixed. Each has an entry in `bugs/` |
 | K17, K18, an exact clone, K19, K33, K34 | [No node can tell](what-no-node-can-tell.md) |
 | K23 | [No rule can find the hidden block](what-a-draft-can-prove.md). Signing now needs `--accept-loss` |
+| K26 | [A disk is refused](../bugs/restarts/k26-memory-folder.md). Files that are copied back into memory stay open |
 | K30, K31 | [Fixed from protocol 5 on](../bugs/recovery/k30-loss-of-an-early-release.md), and K31 from protocol 4. The frozen protocols [cannot change](what-no-node-can-tell.md) |
 | K32 | See `bugs/clocks/` |
 | K36 | Did not happen. `a_validator_that_alone_took_a_stale_recovery_comes_back_by_itself` covers the first case. A restored home that a loss did not name halted with its remedy in one scripted run, without a change of roster |

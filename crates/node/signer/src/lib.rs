@@ -14,7 +14,7 @@ pub use answers::{Answer, Standing};
 pub use custody::{Trouble, Write};
 pub use joins::{Join, Joins};
 pub use keys::Keys;
-pub use mark::{Mark, NAMES_WRITER, Past, Place, Writer};
+pub use mark::{Mark, Past, Place, Writer};
 pub use record::{Recorded, Refusal};
 pub use signer::{Sight, Signer};
 pub use witness::{MemoryWitness, Witness, WitnessError, vouch};

@@ -6,10 +6,10 @@ use stepwise_trust::{Committee, Term};
 use stepwise_types::{Hash, Height};
 
 /// How a token begins whose next bytes are a [`Writer`].
-pub const NAMES_WRITER: [u8; 8] = *b"process:";
+const NAMES_WRITER: [u8; 4] = *b"run:";
 
 /// Names the process that wrote a mark. Commands and 0.7.0 have no name.
-pub type Writer = Option<[u8; 4]>;
+pub type Writer = Option<[u8; 6]>;
 
 /// A bound on everything that a key has signed. It lives in memory only, so no disk image holds an old one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -72,8 +72,8 @@ impl Mark {
 
     /// Makes its fresh token name the process that wrote the token `earlier`.
     pub(crate) fn written_by(mut self, earlier: &[u8; 16]) -> Self {
-        self.token[..8].copy_from_slice(&NAMES_WRITER);
-        self.token[8..12].copy_from_slice(&earlier[8..12]);
+        self.token[..4].copy_from_slice(&NAMES_WRITER);
+        self.token[4..10].copy_from_slice(&earlier[4..10]);
         self
     }
 

@@ -16,7 +16,6 @@ mod memory;
 mod parts;
 mod remote;
 mod slot;
-mod stamp;
 mod trail;
 mod wards;
 mod wire;

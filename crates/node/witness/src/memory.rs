@@ -153,32 +153,18 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        Ok(self.read_with_inode(name)?.map(|(bytes, _)| bytes))
-    }
-
-    pub fn read_with_inode(&self, name: &str) -> io::Result<Option<(Vec<u8>, u64)>> {
         let mut bytes = Vec::new();
         match self.open(name, OFlags::RDONLY) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => {
-                let mut file = file?;
-                file.read_to_end(&mut bytes)?;
-                Ok(Some((bytes, file.metadata()?.ino())))
-            }
+            file => file?.read_to_end(&mut bytes).map(|_| Some(bytes)),
         }
     }
 
     /// Replaces a file in one step.
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        self.write_with_inode(name, |_| bytes.to_vec())
-    }
-
-    /// The same with bytes that depend on the new file's inode number.
-    pub fn write_with_inode(&self, name: &str, bytes: impl FnOnce(u64) -> Vec<u8>) -> io::Result<()> {
         let new = format!("{name}.new");
         self.remove(&new)?;
-        let mut file = self.create(&new)?;
-        file.write_all(&bytes(file.metadata()?.ino()))?;
+        self.create(&new)?.write_all(bytes)?;
         Ok(raw::renameat(&self.dir, new, &self.dir, name)?)
     }
 

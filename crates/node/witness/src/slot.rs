@@ -1,6 +1,6 @@
 //! One mark in a machine's memory.
 
-use crate::{Memory, memory::Folder, stamp, unusable};
+use crate::{Memory, memory::Folder, unusable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{
@@ -151,12 +151,10 @@ impl Slot {
     }
 
     fn put_in(&self, folder: &Folder, mark: Option<&Mark>) -> io::Result<()> {
-        let Some(mark) = mark else { return folder.remove(&self.name) };
-        folder.write_with_inode(&self.name, |inode| encode(&stamp::stamped(mark.clone(), inode)))
+        mark.map_or_else(|| folder.remove(&self.name), |mark| folder.write(&self.name, &encode(mark)))
     }
 
     fn read_in(&self, folder: &Folder) -> io::Result<Option<Mark>> {
-        let Some((bytes, inode)) = folder.read_with_inode(&self.name)? else { return Ok(None) };
-        Ok(stamp::original(borsh::from_slice(&bytes)?, inode))
+        folder.read(&self.name)?.map(|bytes| borsh::from_slice(&bytes)).transpose()
     }
 }
