@@ -186,6 +186,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
 | [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
 | [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
+| [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
 
 ## Bugs
 
