@@ -17,3 +17,5 @@
 | `test_one_liar_of_two_cannot_fake_an_outcome` in `test_paying.py` | Its nonce names its chain and member | The command now refuses the old nonce with so late an expiry, and would never meet the liar |
 | `a_member_does_not_wait_for_the_repair_of_anothers_account` | It also reads with `owner` | The old case stays |
 | `a_statements_index_counts_no_conversion_that_its_reader_cannot_see` | It passes the accounts' owner, which is nobody as before | `Numbering` now takes owners from its caller |
+| `an_upgrade_that_moves_an_account_stops_both_members_and_its_history_stays_with_the_first` | Its case of an upgrade that passed the trial is now a known issue | Followers compared at every upgrade for that case, which a reviewer found too costly in plain use |
+| `test_client.py`, `statements.rs` | Split into three files each | No test changed, and the planted bugs run against all three |

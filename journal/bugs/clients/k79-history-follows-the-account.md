@@ -12,23 +12,24 @@ A model found it by reading. A wrong conversion then showed it: the bank's mirro
 | An upgrade | A node that ran its block, since it compares every owner before and after. It keeps the list in `owners/` |
 | A correction or a return | It takes a change back, so the history goes back too |
 
-A validator compares only at a repair, and at an upgrade that skipped the trial or declares a new `owner`. A node that missed such an upgrade refuses members the blocks up to it.
+A node compares only at a repair, and at an upgrade that skipped the trial or declares a new `owner`. A node that missed such an upgrade refuses members the blocks up to it.
 
 **Designs that lost.**
 
 - An owner in each posting costs an export for each account of each payment, and still tells nobody that a quiet account has gone.
 - Recording conversions in the state needs two exports for each header, in the sweep's budget.
+- To compare at every upgrade would stall members' feeds and keep a second state in plain use.
 - A table of all owners in the index of statements leaves out every node without one.
 
 **Tests.** Those in `server/src/routes/feed/owner_tests.rs`, and `test_a_member_is_told_when_an_upgrade_gives_its_account_away`.
 
-**Cost.** After an upgrade, members' feeds and statements wait on a follower until it has compared, and it keeps the old state that long. A payment compares the bytes of each header that it writes.
+**Cost.** After such an upgrade, members' feeds and statements wait until the node has compared, and it keeps the old state that long. A validator gives up after two minutes, and then refuses. No large ledger was timed. A payment compares the bytes of each header that it writes.
 
 **What remains.**
 
 - Protocol 4 is frozen, so it records no call that changes an owner. No shipped module has such a call.
 - A call that moves money is examined only if it changes over 16 bytes of the header. It could hide a change of owner in a flag that chooses between two keys.
-- A conversion may pass the trial and still move an account that was written later. Followers that ran its block notice that, and validators do not.
-- A reader that passes a fold before a very large account is converted is not told if that account moves. Its history stays private.
+- A conversion may pass the trial and still move an account that was written later.
+- A reader that passes an untried fold before a very large account is converted is not told if that account moves. Its history stays private.
 
 **A twin.** A follower kept a member's numbering of an upgrade's block after a return or a correction had changed its accounts. It now counts again, which `a_members_numbering_is_counted_again_after_a_return` checks.

@@ -11,13 +11,14 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::Duration,
 };
 use stepwise_chain::{Error, History, read_record, write_record};
 use stepwise_engine::{Ended, Ending, Fault, State};
 use stepwise_inspect::describe;
 use stepwise_state::OsDisk;
 use stepwise_types::{
-    Hash, Header, Phase,
+    Hash, Header, Height, Phase,
     governance::{Action, Mode, Upgrade},
 };
 use tokio::{
@@ -30,9 +31,13 @@ const MOST_MOVED: usize = 1_000_000;
 
 const FOLLOWER_THREADS: usize = 4;
 
+/// A validator gives up after this long, since the old state that it keeps meanwhile takes room on its disk.
+const VALIDATOR_PATIENCE: Duration = Duration::from_secs(120);
+
 #[derive(Clone)]
 enum Comparison {
-    Running,
+    /// With the height of the upgrade.
+    Running(Height),
     /// With the hash of the upgrade's block.
     Done(Hash, Arc<Moved>),
     /// It found too many accounts.
@@ -64,7 +69,7 @@ impl Comparisons {
     pub fn begin(self: &Arc<Self>, [parent, state]: [&State; 2], is_validator: bool) {
         let Some(ended) = state.system().ended.clone() else { return };
         let number = ended.pending.sequence;
-        self.known.send_modify(|known| _ = known.insert(number, Comparison::Running));
+        self.known.send_modify(|known| _ = known.insert(number, Comparison::Running(ended.height)));
         let (this, parent, state) = (self.clone(), parent.clone(), state.clone());
         std::thread::spawn(move || {
             stepwise_node::give_way_to_blocks();
@@ -84,7 +89,7 @@ impl Comparisons {
         });
     }
 
-    /// Gives nothing if the trial's word will do. A validator needs its time for the migration, and so takes that word unchecked.
+    /// Gives nothing if the trial's word will do. To check it would hold up members' feeds, and keep the old state, at every upgrade.
     fn examine(
         &self,
         around @ [parent, state]: [&State; 2],
@@ -95,20 +100,19 @@ impl Comparisons {
         let is_vouched = self.is_vouched(state, terms, Some(parent.header()))?;
         if ended.ending != Ending::Enacted {
             return Ok((!is_vouched).then_some(Comparison::NotEnacted));
-        } else if terms.mode == Mode::Return || is_validator && is_vouched {
+        } else if terms.mode == Mode::Return || is_vouched {
             return Ok(None);
         }
-        Ok(match compare(around, if is_validator { 1 } else { FOLLOWER_THREADS })? {
+        Ok(match compare(around, is_validator)? {
             moved if moved.len() > MOST_MOVED => Some(Comparison::Abandoned),
-            moved if moved.is_empty() && is_vouched => None,
             moved => Some(Comparison::Done(state.header().hash(), moved.into())),
         })
     }
 
-    /// Waits until none is running, or `deadline` passes.
-    pub async fn settle(&self, deadline: Instant) {
+    /// Waits until none is running that the blocks from `first` on need, or `deadline` passes.
+    pub async fn settle(&self, first: Height, deadline: Instant) {
         let mut known = self.known.subscribe();
-        let is_running = |it: &Comparison| matches!(it, Comparison::Running);
+        let is_running = |it: &Comparison| matches!(it, Comparison::Running(height) if first <= *height);
         _ = timeout_at(deadline, known.wait_for(|known| !known.values().any(is_running))).await;
     }
 
@@ -141,7 +145,7 @@ impl Comparisons {
             match self.comparison(state, number) {
                 Some(Comparison::NotEnacted) => {}
                 _ if terms.mode == Mode::Return => unknown.retain(|undone| undone.layout <= terms.layout),
-                Some(Comparison::Running) => upgrades.comparing = Some(height),
+                Some(Comparison::Running(_)) => upgrades.comparing = Some(height),
                 // A recovery may have given the compared block up.
                 Some(Comparison::Done(block, moved)) if header.is_none_or(|it| it.hash() == block) => {
                     upgrades.compared.insert(height, moved);
@@ -206,9 +210,13 @@ fn declares_new_owners(description: &Value) -> bool {
 }
 
 /// It ends soon after it has found more than [`MOST_MOVED`].
-fn compare([parent, state]: [&State; 2], threads: usize) -> Result<Moved, Error> {
-    let found = AtomicUsize::new(0);
+fn compare([parent, state]: [&State; 2], is_validator: bool) -> Result<Moved, Error> {
+    let (found, began) = (AtomicUsize::new(0), Instant::now());
+    let threads = if is_validator { 1 } else { FOLLOWER_THREADS };
     let part = |byte| {
+        if is_validator && began.elapsed() > VALIDATOR_PATIENCE {
+            return Err(Error::Refused("it takes too long for a validator".to_owned()));
+        }
         let moved =
             parent.moved_accounts(state, byte, (MOST_MOVED + 1).saturating_sub(found.load(Relaxed)))?;
         found.fetch_add(moved.len(), Relaxed);
@@ -216,7 +224,7 @@ fn compare([parent, state]: [&State; 2], threads: usize) -> Result<Moved, Error>
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(std::io::Error::other)?;
     let parts =
-        pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Result<Vec<_>, Fault>>())?;
+        pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Result<Vec<_>, Error>>())?;
     Ok(parts.into_iter().flatten().map(|it| (it.account, it.owner)).collect())
 }
 

@@ -99,8 +99,8 @@ async fn ask<T: Send + 'static>(
     question: impl FnOnce(&Index, &NodeChain, &mut Filter<'_>) -> Result<T, Error> + Clone + Send + 'static,
 ) -> Result<Json<T>, Refusal> {
     let account = about.as_ref().map(|it| it.account.clone());
-    let subject = Subject { account, owner: None, reader: viewer.member() };
-    let (shared, asked) = (app.clone(), subject.clone());
+    let asked = Subject { account, owner: None, reader: viewer.member() };
+    let shared = app.clone();
     let answer = move |index: Index, chain: NodeChain| {
         let is_absent =
             asked.account.as_ref().map(|it| chain.state.has_account(it)).transpose()? == Some(false);
@@ -128,7 +128,6 @@ async fn ask<T: Send + 'static>(
     let (mut steps, deadline) = (app.indexing.steps(), NEXT_BLOCK_WAIT.deadline());
     loop {
         let (index, chain, read) = (app.indexing.index()?, indexing::chain(&app.node)?, read.clone());
-        subject.await_owners(&app).await;
         let answer = app.statements.read(&app.node, move || read(index, chain)).await?;
         let is_early =
             answer.as_ref().is_err_and(|problem| problem.is(Cause::NotYet)) && deadline.elapsed().is_zero();

@@ -28,10 +28,10 @@ impl Subject {
         self.reader.or(self.owner).is_some()
     }
 
-    /// Gives the node a moment to compare the owners around an upgrade.
-    pub async fn await_owners(&self, app: &App) {
+    /// Gives the node a moment to compare the owners around an upgrade in block `first` or later.
+    pub async fn await_owners(&self, app: &App, first: Height) {
         if self.goes_by_owners() {
-            app.owners.settle(NEXT_BLOCK_WAIT.deadline()).await;
+            app.owners.settle(first, NEXT_BLOCK_WAIT.deadline()).await;
         }
     }
 

@@ -101,7 +101,7 @@ pub async fn feed(
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
     let (subject, shared) = (Subject { account, owner, reader: viewer.member() }, app.clone());
     let turns = app.turns_for(&app.feed, &history, from.height);
-    subject.await_owners(&app).await;
+    subject.await_owners(&app, from.height).await;
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
         let upgrades = subject.upgrades(&shared, state, history)?;

@@ -48,7 +48,7 @@ impl Node {
     /// Lets the node see the states around the latest block.
     async fn compare(&self, is_validator: bool) {
         self.comparisons.begin([&self.chain.history.last().unwrap().2, &self.chain.state], is_validator);
-        self.comparisons.settle(tokio::time::Instant::now() + Duration::from_secs(600)).await;
+        self.comparisons.settle(0, tokio::time::Instant::now() + Duration::from_secs(600)).await;
     }
 
     fn restart(&mut self) {
@@ -99,6 +99,11 @@ impl Node {
         (0..).zip(calls).map(message).collect()
     }
 
+    fn assert_heir_gets_no_history(&self) {
+        let page = self.page((heir(), None), 1, false);
+        assert!(!page.is_ok_and(|(postings, _)| postings > 0), "known issue: the heir gets the history");
+    }
+
     /// Checks that block `height` has given `a2` from the bank to the heir.
     fn assert_moved(&self, height: Height) {
         for (member, postings) in [(bank(), 2), (heir(), 0)] {
@@ -129,9 +134,9 @@ fn bystander() -> PublicKey {
 
 #[tokio::test]
 async fn an_upgrade_that_moves_an_account_stops_both_members_and_its_history_stays_with_the_first() {
-    for (skip_trial, is_validator) in [(true, true), (true, false), (false, false)] {
+    for is_validator in [true, false] {
         let mut node = Node::new();
-        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, skip_trial);
+        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
         node.compare(is_validator).await;
         node.assert_moved(height);
         node.chain.sweep();
@@ -216,6 +221,14 @@ fn known_issue_under_protocol_4_a_call_does_not_give_an_accounts_history_away() 
     node.enact("marrow-v2-correction", Mode::Final, false);
     node.chain.sweep();
     assert_eq!(node.chain.decide(Action::Call(node.giving("a2", heir()))), None);
-    let page = node.page((heir(), None), 1, false);
-    assert!(!page.is_ok_and(|(postings, _)| postings > 0), "known issue: the heir gets the history");
+    node.assert_heir_gets_no_history();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the heir gets the history")]
+async fn known_issue_an_upgrade_that_passes_its_trial_does_not_give_an_accounts_history_away() {
+    let mut node = Node::new();
+    node.enact("faulty/marrow-v2-swap-owner", Mode::Final, false);
+    node.compare(false).await;
+    node.assert_heir_gets_no_history();
 }
