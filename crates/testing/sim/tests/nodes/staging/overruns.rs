@@ -246,3 +246,16 @@ fn known_issue_a_validator_at_a_fifth_of_the_speed_serves_throughout_a_migration
         }
     });
 }
+
+/// Its disk has room for blocks, but not for the stager's reserve.
+#[test]
+#[should_panic(expected = "known issue: slower-validator-overruns")]
+fn known_issue_a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget() {
+    migrate([100, 100, 100, 200], async |cluster, enactment| {
+        let (budget, disk) = (cluster.genesis.params.budget(), &cluster.sites[3].folders.state);
+        assert!(longest_block(cluster, enactment).await <= budget);
+        disk.set_capacity(Some(disk.used_bytes() + (256 << 20)));
+        let longest = longest_block(cluster, enactment).await;
+        assert!(longest <= budget, "known issue: slower-validator-overruns: {longest:?}");
+    });
+}
