@@ -110,11 +110,6 @@ impl Migration {
         self.finished_at.is_none()
     }
 
-    /// Whether its next steps are of a kind that can be staged. Deleting cells is not.
-    pub fn can_be_staged(&self) -> bool {
-        !self.is_filing() || self.merging().is_some()
-    }
-
     /// Whether it undoes a provisional upgrade.
     pub fn is_return(&self) -> bool {
         self.to < self.from

@@ -99,7 +99,7 @@ pub struct Rules {
     pub returns_to_owner: bool,
     /// A long-lived transaction also weighs the outcome that the state keeps for it.
     pub weighs_outcomes: bool,
-    /// After a repair, the sweep retries parked items before it works on large accounts. Nothing is staged until then.
+    /// After a repair, the sweep retries parked items before it works on large accounts.
     pub retries_first: bool,
     /// The state lists each module that an upgrade replaces, so that a trial can tell a rollback from new code.
     pub lists_past_code: bool,

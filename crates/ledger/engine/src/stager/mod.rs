@@ -172,9 +172,7 @@ impl Stager {
 
     /// Whether the next steps after `state` are of a kind that it stages.
     pub fn can_stage(&self, state: &State) -> bool {
-        state
-            .next_system()
-            .is_ok_and(|system| system.open_migration().is_some_and(crate::Migration::can_be_staged))
+        state.next_system().is_ok_and(|system| system.can_be_staged())
     }
 
     /// Whether something has changed a staged file that a fork may use.
@@ -182,7 +180,7 @@ impl Stager {
         self.0.store.has_lost_staged_file()
     }
 
-    /// How far it is ahead of `state`. Nothing counts after a repair, or once a staged file was changed.
+    /// How far it is ahead of `state`. Nothing from before a repair counts, nor anything once a staged file was changed.
     pub fn staged(&self, state: &State) -> Staged {
         let look = || {
             let (system, step_weight) = (state.next_system().ok()?, state.params().step_weight);
@@ -222,7 +220,7 @@ impl Stager {
 
     /// What is staged for the migration that is open in `system`.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
-        system.open_migration().filter(|migration| migration.can_be_staged())?;
+        system.can_be_staged().then_some(())?;
         Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
     }
 }
