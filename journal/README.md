@@ -433,6 +433,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [bystander-reads-references.md](bugs/clients/bystander-reads-references.md) | The owner of a fee account read other members' references |
 | [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
 | [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
+| [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
 
 ### Clocks
 
@@ -612,11 +613,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
 | [old-checkpoint-freezes-follower.md](bugs/operations/old-checkpoint-freezes-follower.md) | One query froze a follower's whole API while its bucket was silent |
 | [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
+| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushed its whole filesystem |
+| [members-fill-a-lane.md](bugs/operations/members-fill-a-lane.md) | Many members together could fill a lane (also K103) |
 | [k4-panic-in-a-request.md](bugs/operations/k4-panic-in-a-request.md) | A panic in any request's handler aborted the node |
 | [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |
 | [k85-follower-keeps-old-certificate.md](bugs/operations/k85-follower-keeps-old-certificate.md) | A follower took up a renewed certificate only at a restart |
 | [bad-withdrawn-list-stops-validators.md](bugs/operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
-| [error-texts-outgrow-memory.md](bugs/operations/error-texts-outgrow-memory.md) | One member took a validator past its 3 GiB (open) |
+| [error-texts-outgrow-memory.md](bugs/operations/error-texts-outgrow-memory.md) | One member took a validator past its 3 GiB |
 | [long-polls-take-every-connection.md](bugs/operations/long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
 | [may-stop-counts-stuck-validator.md](bugs/operations/may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](bugs/operations/may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
@@ -865,6 +868,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |
+| [k11-heavy-block-swept-in-memory.md](bugs/storage/k11-heavy-block-swept-in-memory.md) | A kept block's sweep was held in memory (K11) |
 | [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
 | [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |

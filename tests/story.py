@@ -85,3 +85,46 @@ class Story(Devnet):
     def migrate(self, module, *options):
         self.enact(module, *options)
         self.await_phase("finished")
+
+
+class Reader:
+    """Asks a validator and a follower, and notes the routes."""
+
+    def __init__(self, urls):
+        self.urls, self.used = urls, set()
+
+    def each(self, route, body=None, urls=None, **given):
+        self.used.add(("post" if body else "get", route))
+        query = "&".join(f"{name}={it}" for name, it in given.items() if f"{{{name}}}" not in route)
+        answers = [ask(f"{url}{route.format(**given)}?{query}", body) for url in urls or self.urls]
+        assert all(status == 200 for status, _ in answers), (route, given, answers)
+        return [content for _, content in answers]
+
+    def same(self, route, field=None, body=None, **given):
+        first, second = (it[field] if field else it for it in self.each(route, body, **given))
+        assert first == second, (route, given)
+        return first
+
+    def index(self, route, **given):
+        return self.each(route, urls=self.urls[1:], **given)[0]
+
+
+def read_blocks(read, first_with_postings, last):
+    """Gives all calls. An account's postings, statements and past balances must agree."""
+    listed, balance = [], None
+    for height in range(1, last + 1):
+        read.same("/v1/blocks/{height}", "hash", height=height)
+        read.same("/v1/blocks/{height}/results", height=height)
+        block = read.same("/v1/feed", "calls", until=height, **{"from": height})
+        listed += block
+        if height <= first_with_postings:
+            continue
+        own = read.same("/v1/feed", "calls", account="ann", until=height, **{"from": height})
+        stated = read.index("/v1/statement", account="ann", to=height, **{"from": height})["calls"]
+        moved = [call["id"] for call in own if any(it["account"] == "ann" for it in call["postings"])]
+        assert [call["id"] for call in stated] == moved
+        earlier, balance = balance, read.index("/v1/balance", account="ann", at=height)["balances"]
+        assert moved or earlier in (None, balance)
+        for call in moved:
+            assert [it["height"] for it in read.index("/v1/payments", id=call)["calls"]] == [height]
+    return listed

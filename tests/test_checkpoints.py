@@ -3,7 +3,10 @@
 import json
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
 
 import pytest
 import urllib3
@@ -90,3 +93,44 @@ def test_a_validator_catches_up_after_a_short_pause_before_it_answers(devnet):
                     others.enter_context(frozen(pid))
             answer = fetch(f"{devnet.apis[3]}/v1/query", ANN.encode())
         assert not answer or json.loads(answer)["height"] >= final["height"]
+
+
+def test_no_route_answers_from_before_a_pause(devnet):
+    bank = Client(devnet.apis[:3], devnet.run("status")["chain_id"], timeout=HANG_SECONDS)
+    key, api = Key.load(devnet.folder / "net/keys/0.key"), devnet.apis[3]
+    devnet.status_when("the validator", bool, node=3)
+    with ExitStack() as others:
+        with frozen(devnet.pids[3]):
+            time.sleep(0.5)  # A shorter pause is not noticed.
+            opening = bank.sign(key, calls.open_account("ann"))
+            assert isinstance(bank.settle(opening), Succeeded)
+            for pid in devnet.pids[:3]:
+                others.enter_context(frozen(pid))
+                eventually("its stop", lambda pid=pid: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+        # No quorum can tell it what it has missed, so it must not even judge these bodies.
+        routes = [("POST", it, "{}") for it in ["check", "governance", "keys", "transactions"]]
+        for method, route, body in [("GET", f"transactions/{opening.id}", None), *routes]:
+            answer = urllib3.request(
+                method, f"{api}/v1/{route}", body=body, timeout=HANG_SECONDS, retries=False
+            )
+            assert answer.status == 503, (route, answer.data)
+
+
+def test_a_read_after_an_unnoticed_pause_is_right_for_the_height_that_it_names(devnet):
+    bank = Client(devnet.apis[:3], devnet.run("status")["chain_id"], timeout=HANG_SECONDS)
+    key = Key.load(devnet.folder / "net/keys/0.key")
+    for account in ["ann", "bob", "cat", "dan", "eve"]:
+        query, answers = json.dumps({"account": {"account": account}}).encode(), []
+        with ThreadPoolExecutor() as beside:
+            opening = beside.submit(bank.settle, bank.sign(key, calls.open_account(account)))
+            while not opening.done():
+                with frozen(devnet.pids[3]):
+                    wait([opening], timeout=0.2)
+                answers.append(fetch(f"{devnet.apis[3]}/v1/query", query))
+        opened = opening.result().height
+        fresh = eventually(
+            "an answer", partial(fetch, f"{devnet.apis[3]}/v1/query?min_height={opened}", query)
+        )
+        assert json.loads(fresh)["result"]
+        for answer in map(json.loads, filter(None, answers)):
+            assert bool(answer["result"]) == (answer["height"] >= opened)

@@ -63,7 +63,6 @@ def test_a_request_that_is_no_http_gets_a_problem_also_after_an_answer(shared_de
         assert (answer.status, json.load(answer)["type"]) == (400, "urn:stepwise:malformed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that answer is written below the router")
-def test_known_issue_the_refusal_of_long_headers_names_the_chain(shared_devnet):
+def test_the_refusal_of_long_headers_names_the_chain(shared_devnet):
     answer = urllib3.request("GET", f"{shared_devnet.apis[0]}/v1/status", headers={"Padding": "x" * 40_000})
     assert "Stepwise-Chain" in answer.headers

@@ -75,6 +75,21 @@ def test_nobody_can_take_every_connection(net, flooder):
         assert_others_are_served(net, flooder)
 
 
+def test_no_strangers_body_pushes_an_upload_out(net):
+    body = json.dumps({"upload": "00" * (2 << 20)}).encode()
+    upload = request("POST", "/v1/governance", body)
+    with ExitStack() as links:
+        own, *strangers = (links.enter_context(connect(net, "stranger")) for _ in range(13))
+        own.sendall(upload[:-1].replace(b"Host:", f"Authorization: Bearer {net.token}\r\nHost:".encode(), 1))
+        for link in strangers:
+            link.sendall(upload[:-1])
+            assert link.recv(12) == b"HTTP/1.1 401"
+        own.sendall(upload[-1:])
+        answer = http.client.HTTPResponse(own)
+        answer.begin()
+        assert json.load(answer)["type"] not in {"urn:stepwise:busy", "urn:stepwise:unauthorized"}
+
+
 def every_request(net):
     """For each route, a request that is dear, or junk, or that waits."""
     now = net.run("status")

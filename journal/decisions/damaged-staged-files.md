@@ -19,4 +19,4 @@ Protocol 4 lets a block's sweep weigh seven blocks. Validators and followers sta
 `correction prepare` replay every block so. Committing the tree every few steps would serve the tools, and not a node, whose commits must be whole blocks.
 So both now stage any block that weighs more than the block weight, with a stager that lasts for that block. A test checks that nine tenths of the weight is adopted.
 
-Three paths still sweep in memory: a node whose disk is too full to stage, the check of a block that a recovery keeps, and `genesis from-snapshot` on such a block.
+[So do](../bugs/storage/k11-heavy-block-swept-in-memory.md) the check of a block that a recovery keeps, and `genesis from-snapshot`.

@@ -16,4 +16,6 @@ If that passes the limit, a validator reports that it is not ready, even with `s
 **Test.** `the_bound_on_the_native_stack_is_just_above_what_a_recursion_takes` in `crates/ledger/vm/tests/calls.rs` compares the bound with measured stack addresses, for each form of prologue. So it fails if wasmtime changes those.
 No module is known that reaches the limit, so `code_that_might_overflow_the_native_stack_is_not_ready_even_if_the_trial_is_skipped` tests the refusal with a lower one.
 
-**Not covered.** Only x86-64's prologues are read. On other processors the margin is all there is.
+**arm64 (K10).** Its prologues are read too. `the_frames_of_arm64_are_read` has the forms that wasmtime 48.0.0 for arm64 gave, under qemu, for Marrow v4 and for frames of up to 72 KB. No node was run on arm64. On other processors the margin is all there is.
+
+**Code in force.** A leader [leaves out a call that overflows](../operations/k10-a-call-halts-every-leader.md).

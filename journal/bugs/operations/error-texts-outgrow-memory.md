@@ -1,4 +1,4 @@
-# One member took a validator past its 3 GiB (K5, K6; open)
+# One member took a validator past its 3 GiB (K5, K6)
 
 **Found** by a model, testing 0.7.0 from outside. A pool full of 120 kB calls, and malformed arrays on 4,950 connections, took 3,336 MiB.
 
@@ -10,4 +10,8 @@
 
 **Tests.** `a_member_has_a_bound_even_while_seats_are_free` and `a_detail_that_is_cut_frees_the_rest`.
 
-**Open.** Nobody has traced what holds the blocks' memory. No test shows it, since a run needs 12 GB.
+**The rest of the cause.** The allocator never returned freed memory, so peaks at different times added up. In one run with calls of 7.5 kB, two validators without clients reached 2,272 and 2,382 MiB and stayed there. A third, set by a debugger to return it, reached 1,656 and fell to 353.
+
+**Fix.** A node returns what it frees while it has over 1.5 GiB. With those calls and four members on 7,740 connections, the peak fell from 3,179 to 2,252 MiB. Each ran once. `a_freed_block_goes_back_to_the_system_only_while_memory_is_short` tests the rule.
+
+**Cost.** Above 1.5 GiB, blocks pay for page faults again. That was not timed.

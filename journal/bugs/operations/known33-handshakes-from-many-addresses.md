@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
-**What remains.** A flood that opens 256 connections before a greeting is read still gets in the way, and so does whoever replays a validator's recorded greeting. The port should stay closed to strangers.
+**Many subnets (K1).** A flood of 256 connections within one round trip still pushed a handshake out. Now a caller from the address that is listed for a validator gives way only after all others. `no_flood_from_other_subnets_ends_a_handshake_from_a_validators_address` shows it.
+
+**What remains.** Until its handshake ends, a validator that calls from another address than its listed one looks like any replay of its greeting. A listed name is looked up once. The port should stay closed to strangers.

@@ -11,4 +11,12 @@ So the node takes no fault for damage while the store knows of a staged file tha
 
 **Test.** `a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage`, in `crates/testing/sim/tests/nodes/staging.rs`.
 
-**Not covered.** A bit that flips in a staged file, unseen by the file system, still counts as damage to the state.
+**An unseen flip (K13)** that failed a block or a commit still counted as damage to the state. After a fault the store now reads its staged files, and compares their checksums: `a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state`.
+
+## No check can keep every flip out
+
+A commit takes a staged file as it is, so the file becomes the state. Any check reads a byte for the last time at some moment. A run in which the byte flips just after that looks the same as one in which it does not, and only the second may commit. Copying the file moves that moment to the copy.
+
+So such a flip is damage to the state, like one in any older file. The record's checksum finds it, and the node fetches its state again. `a_bit_that_flips_just_before_a_commit_is_found_like_one_that_flips_just_after` shows that the two are one case.
+
+Reading every staged byte again at the commit would catch the earlier flips. It was not built: it adds that read to the block's time, and the page cache would answer in the disk's place. The expected failure stays for those flips.

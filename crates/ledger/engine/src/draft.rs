@@ -214,13 +214,31 @@ impl Draft {
     /// Computes up to `steps` steps for a caller that has no stager, and keeps their pages in `store` and not in
     /// memory. The parent must be that store's latest commit.
     pub fn stage_steps(&mut self, steps: u32, store: &Store) -> Result<(), Fault> {
+        self.stage_from(&self.parent.clone(), steps, store)
+    }
+
+    fn stage_from(&mut self, committed: &State, steps: u32, store: &Store) -> Result<(), Fault> {
         let stager = self.stager.insert(Stager::new(store.clone())).clone();
         stager.set_awaited(true);
         while self.steps() < steps && self.can_step() {
-            while self.waits_for_staging() && stager.work(&self.parent, &|| ())? != Worked::Idle {}
+            while self.waits_for_staging() && stager.work(committed, &|| ())? != Worked::Idle {}
             self.step()?;
         }
         Ok(())
+    }
+
+    /// Stages the steps of a block with this header, if it [is heavy](Self::is_heavy). The parent is the state that `store`
+    /// has last `committed`, or its child.
+    pub fn stage_if_heavy(
+        mut self,
+        header: &Header,
+        committed: &State,
+        store: &Store,
+    ) -> Result<Self, Fault> {
+        if self.is_heavy(header) {
+            self.stage_from(committed, header.sweep_steps, store)?;
+        }
+        Ok(self)
     }
 
     /// Forgets the steps from the first that adopted from a file which has been changed since.

@@ -152,6 +152,9 @@ impl Governance<'_> {
         }
         let protocol = system.protocols.pending().filter(|change| change.sequence == report.sequence);
         let timing = system.timing.pending().filter(|change| change.sequence == report.sequence);
+        if let Some(change) = roster.filter(|_| system.rules().roster_objections) {
+            return change.reports.check_with_objections(report, self.height > change.deadline);
+        }
         if let Some(reports) =
             protocol.map(|it| &it.reports).or(timing.map(|it| &it.reports)).or(roster.map(|it| &it.reports))
         {

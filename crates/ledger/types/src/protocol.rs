@@ -107,6 +107,8 @@ pub struct Rules {
     pub lists_changes_of_owner: bool,
     /// Voters demand the nonce's tag for good after any accepted loss, also one that 0.5.0 or 0.6.0 signed.
     pub tags_after_any_loss: bool,
+    /// A validator that has reported ready for a change of validators may still object, until that locks in.
+    pub roster_objections: bool,
 }
 
 impl Rules {
@@ -170,6 +172,7 @@ const PROTOCOL_1: Rules = Rules {
     lists_past_code: false,
     lists_changes_of_owner: false,
     tags_after_any_loss: false,
+    roster_objections: false,
 };
 
 /// Released with 0.5.0.
@@ -236,7 +239,7 @@ const PROTOCOL_4: Rules = Rules {
 /// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
-    fingerprint: "d7dc7d199bc4d6accb87057d423efa723fa35c1e41550f2cdf0b6fc56864fae3",
+    fingerprint: "981f930c59bc0dcc6567d9a9e4b0f8b2b0bda196df86b8617e8393c1f1f5a876",
     binds_latest_ceiling: true,
     fits_later_steps: true,
     returns_to_owner: true,
@@ -245,6 +248,7 @@ const PROTOCOL_5: Rules = Rules {
     lists_past_code: true,
     lists_changes_of_owner: true,
     tags_after_any_loss: true,
+    roster_objections: true,
     ..PROTOCOL_4
 };
 

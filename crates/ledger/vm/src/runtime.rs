@@ -65,7 +65,7 @@ impl Runtime {
         &self.0.manifest
     }
 
-    /// The most native stack that any call can use, if that is known. It is on x86-64.
+    /// The most native stack that any call can use, if that is known. It is on x86-64 and arm64.
     pub fn native_stack_bytes(&self) -> Option<u64> {
         self.0.native_stack
     }

@@ -23,8 +23,12 @@ pub(crate) fn native_bound(module: &Module, counted: &[u64]) -> Option<u64> {
     Some(ENTRY_BYTES + deepest + largest)
 }
 
-/// The room that a function's prologue checks for, on x86-64. wasmtime does not tell it in any other way.
+/// The room that a function's prologue checks for. wasmtime does not tell it in any other way.
 fn checked_bytes(code: &[u8]) -> Option<u64> {
+    on_x86_64(code).or_else(|| on_arm64(code))
+}
+
+fn on_x86_64(code: &[u8]) -> Option<u64> {
     // push rbp; mov rbp, rsp
     let code = code.strip_prefix(&[0x55, 0x48, 0x89, 0xe5])?;
     // mov r10, [rdi + 8]; mov r10, [r10 + limit]. Only a function that has no frame and no call lacks that.
@@ -39,17 +43,58 @@ fn checked_bytes(code: &[u8]) -> Option<u64> {
     }
 }
 
+fn on_arm64(code: &[u8]) -> Option<u64> {
+    let words =
+        Vec::from_iter(code.as_chunks().0.iter().take(12).map(|it| u64::from(u32::from_le_bytes(*it))));
+    // stp x29, x30, [sp, #-16]!; mov x29, sp. A hint that guards the return address may come first.
+    let ([0xa9bf_7bfd, 0x9100_03fd, code @ ..] | [_, 0xa9bf_7bfd, 0x9100_03fd, code @ ..]) = &words[..]
+    else {
+        return None;
+    };
+    // ldur x16, [x2, #8]; ldur x16, [x16, #limit]
+    let [0xf840_8050, _, code @ ..] = code else { return Some(0) };
+    // cmp sp, x16; b.lo overflow
+    let code = if let [0xeb30_63ff, _, code @ ..] = code { code } else { code };
+    let mut x17 = 0;
+    for &word in code {
+        let field = |from: u32, bits: u32| word >> from & ((1 << bits) - 1);
+        match word {
+            // add x16, x16, #bytes
+            _ if word & 0xff80_03ff == 0x9100_0210 => return Some(field(10, 12) << (12 * field(22, 1))),
+            // add x16, x16, x17
+            0x8b31_6210 => return Some(x17),
+            // movz or movk x17, #part
+            _ if word & 0x5f80_001f == 0x5280_0011 => x17 |= field(5, 16) << (16 * field(21, 2)),
+            // orr x17, xzr, #ones
+            _ if word & 0xffc0_03ff == 0xb240_03f1 => {
+                x17 = (u64::MAX >> (63 - field(10, 6))).rotate_right(field(16, 6) as u32);
+            }
+            _ => return None,
+        }
+    }
+    None
+}
+
 #[cfg(test)]
 mod tests {
+    /// All but the last are from wasmtime 48 on arm64.
     #[test]
-    #[should_panic(expected = "known issue: a module has no bound on arm64")]
-    fn known_issue_the_frames_of_arm64_are_read() {
-        // A function with no frame: stp x29, x30, [sp, #-16]!; mov x29, sp; ldp x29, x30, [sp], #16; ret
-        let code = [0xa9bf_7bfd_u32, 0x9100_03fd, 0xa8c1_7bfd, 0xd65f_03c0].map(u32::to_le_bytes);
-        assert_eq!(
-            super::checked_bytes(code.as_flattened()),
-            Some(0),
-            "known issue: a module has no bound on arm64"
-        );
+    fn the_frames_of_arm64_are_read() {
+        let read = |parts: &[&[u32]]| {
+            let words = [0xa9bf_7bfd, 0x9100_03fd].into_iter().chain(parts.concat());
+            super::checked_bytes(&Vec::from_iter(words.flat_map(u32::to_le_bytes)))
+        };
+        assert_eq!(read(&[&[0xa8c1_7bfd, 0xd65f_03c0]]), Some(0));
+        let checks: [(&[u32], _); 6] = [
+            (&[0x9103_8210], Some(0xe0)),
+            (&[0x9140_0610], Some(0x1000)),
+            (&[0xeb30_63ff, 0x5408_59c3, 0xd290_6a11, 0x8b31_6210], Some(0x8350)),
+            (&[0xeb30_63ff, 0x5419_ee63, 0x5283_2a11, 0x72a0_0031, 0x8b31_6210], Some(0x1_1950)),
+            (&[0xd65f_03c0], None),
+            (&[0xeb30_63ff, 0x5419_ee63, 0xb278_23f1, 0x8b31_6210], Some(0x1_ff00)),
+        ];
+        for (check, bytes) in checks {
+            assert_eq!(read(&[&[0xf840_8050, 0xf841_8210], check]), bytes);
+        }
     }
 }

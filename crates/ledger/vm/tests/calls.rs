@@ -344,3 +344,20 @@ fn equal_holdings_have_equal_bytes() {
     assert_eq!(worded(canonical(&[("", "x", 1)])), trapped("malformed holdings"));
     assert_eq!(worded(canonical(&[("A", "x", 1); 257])), trapped("an item may report at most 256 holdings"));
 }
+
+#[test]
+fn the_failing_module_of_the_outside_tests_is_current() {
+    use stepwise_abi::{BUCKETS_SECTION, Bucket, Manifest};
+    use wasm_encoder::{CustomSection, Section};
+    let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/failing.wasm");
+    let manifest = Manifest { name: "failing", converts_from: None, ..common::MANIFEST };
+    let mut code =
+        common::with_manifest(wat::parse_file(path.with_extension("wat")).unwrap(), &manifest.encode());
+    let buckets = Bucket::encode(&[Bucket::sum("held"), Bucket::detail("hold")]);
+    CustomSection { name: BUCKETS_SECTION.into(), data: buckets[..].into() }.append_to(&mut code);
+    stepwise_vm::check(&code).unwrap();
+    if std::env::var_os("UPDATE_MODULE").is_some() {
+        std::fs::write(&path, &code).unwrap();
+    }
+    assert!(std::fs::read(path).unwrap() == code, "tests/failing.wat says how to update it");
+}

@@ -155,7 +155,7 @@ impl Host {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> BoxFuture<'static, T> {
-        let boot = self.context().and_then(Context::boot).cloned();
+        let (boot, work) = (self.context().and_then(Context::boot).cloned(), crate::panics::as_here(work));
         let task = self.spawn("blocking", async move {
             match boot {
                 Some(boot) => Some(boot.work(work).await),
@@ -164,7 +164,9 @@ impl Host {
         });
         Box::pin(async move {
             match task.await.flatten() {
-                Some(output) => output,
+                Some(output) => {
+                    output.unwrap_or_else(|panicked| std::panic::resume_unwind(Box::new(panicked)))
+                }
                 // The host is stopping, and will drop the caller too.
                 None => std::future::pending().await,
             }

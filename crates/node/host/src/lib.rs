@@ -7,6 +7,7 @@
 
 mod clock_memory;
 mod host;
+pub mod panics;
 pub mod runtime;
 pub mod sim;
 

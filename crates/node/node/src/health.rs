@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
+use stepwise_host::panics::Panicked;
 use stepwise_lifecycle::Halt;
 use stepwise_types::{Epoch, Header, Height, Names, PublicKey, Void};
 
@@ -55,6 +56,12 @@ impl Failure {
         let damaged = matches!(self.0, stepwise_chain::Error::Damaged(_));
         let unlinked = matches!(self.0, stepwise_chain::Error::Unlinked(_));
         Halt::Fault { height, reason: self.0.to_string(), damaged, unlinked }
+    }
+}
+
+impl From<Panicked> for Unavailable {
+    fn from(_: Panicked) -> Self {
+        Self::Inconsistent("the work on this request panicked, and the log says where".into())
     }
 }
 

@@ -7,7 +7,7 @@ use rayon::{BroadcastContext, ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 use std::{sync::LazyLock, time::Duration};
 use stepwise_engine::CALLS_PER_THREAD;
-use stepwise_host::{Host, sim::is_simulating};
+use stepwise_host::{Host, panics, sim::is_simulating};
 
 /// How often waiting work looks for a gap.
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
@@ -97,11 +97,16 @@ pub(crate) fn on_trial_threads<T: Send>(work: impl FnOnce() -> T + Send) -> T {
 
 /// Runs parallel work on a second set of threads, which give way to blocks. On the first it would queue behind a
 /// sweep step, or be run from inside one. Work on few `transactions` is never parallel, and wakes no thread.
+/// The caller must contain a panic.
 pub(crate) fn aside<T: Send>(transactions: usize, work: impl FnOnce() -> T + Send) -> T {
     static THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(rayon::current_num_threads());
         let builder = builder.thread_name(|index| format!("aside-{index}"));
-        builder.start_handler(|_| give_way_to_blocks()).build().expect("threads can be started")
+        let start = |_| {
+            give_way_to_blocks();
+            panics::mark_helper();
+        };
+        builder.start_handler(start).build().expect("threads can be started")
     });
     if transactions <= CALLS_PER_THREAD || is_simulating() { work() } else { THREADS.install(work) }
 }

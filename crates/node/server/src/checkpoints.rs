@@ -1,9 +1,9 @@
-//! Answers a client only from a history that has the latest block that it has seen.
+//! Answers a client only from a history that has the latest block that it has seen, and those that the node slept through.
 
-use crate::{App, extract, refusal::Refusal};
+use crate::{App, extract, lanes::Lane, pauses, refusal::Refusal};
 use axum::{
     extract::Request,
-    http::StatusCode,
+    http::{Method, StatusCode},
     middleware::Next,
     response::{AppendHeaders, IntoResponse, Response},
 };
@@ -20,18 +20,37 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-/// The routes in operators' lanes that show the ledger's state, and so obey a checkpoint.
-pub const SHOWING_STATE: [&str; 5] =
-    ["/v1/status", "/v1/members/{id}", "/v1/upgrade", "/v1/decisions/{sequence}", "/v1/parked"];
+/// The routes in operators' lanes whose answers depend on the ledger's state.
+const SHOWING_STATE: [&str; 10] = [
+    "/v1/status",
+    "/v1/members/{id}",
+    "/v1/upgrade",
+    "/v1/decisions/{sequence}",
+    "/v1/parked",
+    "/v1/blocks",
+    "/v1/validators",
+    "/v1/briefing",
+    "/v1/governance",
+    "/v1/keys",
+];
 
-/// The route in whose lane a request runs. The check of a checkpoint may wait, and must not take operators' places.
-pub fn lane_route<'a>(request: &Request, route: &'a str) -> &'a str {
-    let is_checked = SHOWING_STATE.contains(&route) && request.headers().contains_key(SEEN_HEADER);
-    if is_checked { "/v1/blocks/{height}" } else { route }
+/// Whether a request passes [`exchange`].
+pub fn apply_to(route: &str, lane: &Lane) -> bool {
+    !lane.limits.reserved || SHOWING_STATE.contains(&route)
 }
 
-/// Checks the request's checkpoint, if it has one, and gives it the next.
+/// The route in whose lane a request runs. The check of a checkpoint may wait, and must not take monitors' places.
+pub fn lane_route<'a>(request: &Request, route: &'a str) -> &'a str {
+    let is_checked = SHOWING_STATE.contains(&route) && request.headers().contains_key(SEEN_HEADER);
+    if is_checked && request.method() != Method::POST { "/v1/blocks/{height}" } else { route }
+}
+
+/// Catches up after a pause. Then it checks the request's checkpoint, if it has one, and gives it the next.
 pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Response, Refusal> {
+    // Nodes catch up through this route, and two of them must not wait for each other.
+    if request.uri().path() != "/v1/sync" {
+        pauses::catch_up(app).await?;
+    }
     let Some(text) = request.headers().get(SEEN_HEADER) else { return Ok(next.run(request).await) };
     let seen: Checkpoint = text.to_str().unwrap_or_default().parse().map_err(extract::malformed)?;
     // A node that does not serve refuses by itself, or marks its answer as stale. But it may be waiting for an operator's

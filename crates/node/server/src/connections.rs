@@ -3,18 +3,20 @@
 use crate::{
     access::{Door, Peer, Viewer},
     shares::{Caller, Queues, Seat, Seats, in_turn},
-    unparsed::{Answering, OwnAnswers},
+    unparsed::{self, Answering, OwnAnswers},
 };
 use axum::{
     Router,
     extract::Request,
-    http::{HeaderMap, HeaderValue, header},
+    http::{HeaderMap, HeaderName, HeaderValue, header},
+    response::{IntoResponse, Response},
 };
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::process::{Resource, getrlimit};
 use std::{convert::Infallible, io, net::IpAddr, sync::Arc, time::Duration};
+use stepwise_types::{Hash, api::CHAIN_HEADER};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
@@ -44,6 +46,32 @@ pub struct Origin {
     pub is_spare: bool,
 }
 
+/// What a listener serves.
+#[derive(Clone)]
+pub struct Site {
+    router: Router,
+    chain_id: Option<HeaderValue>,
+}
+
+impl Site {
+    /// A host that is only a witness has no chain.
+    pub fn new(router: Router, chain_id: Option<Hash>) -> Self {
+        Self { router, chain_id: chain_id.map(|id| id.to_string().try_into().expect("it is hex")) }
+    }
+
+    /// Adds the headers that every answer has.
+    fn finish(&self, answer: impl IntoResponse) -> Response {
+        let mut response = answer.into_response();
+        let headers = response.headers_mut();
+        // No cache may pass off an old answer as current, and no browser may take JSON for a page.
+        headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        // A URL can come to serve another chain between two requests.
+        headers.extend(self.chain_id.clone().map(|id| (const { HeaderName::from_static(CHAIN_HEADER) }, id)));
+        response
+    }
+}
+
 /// How many ordinary connections to allow. Clients must never take the files that the store needs,
 /// so they get half of what the process may open.
 pub fn limit() -> usize {
@@ -57,7 +85,7 @@ pub fn widen_backlog(listener: &TcpListener) -> io::Result<()> {
 }
 
 /// Serves up to `limit` connections and a few spare ones. It never returns; dropping it closes them all.
-pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: usize) {
+pub async fn accept(listener: TcpListener, door: Door, site: Site, limit: usize) {
     let (mut seats, queues) =
         (Seats::new(limit), Arc::new(Queues::new(Handle::current().metrics().num_workers())));
     let mut tasks = JoinSet::new();
@@ -72,11 +100,11 @@ pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: us
         };
         while tasks.try_join_next().is_some() {}
         let (was_full, (seat, pushed_out)) = (seats.is_full(), seats.admit(address));
-        let (door, router, queues) = (door.clone(), router.clone(), queues.clone());
+        let (door, site, queues) = (door.clone(), site.clone(), queues.clone());
         tasks.spawn(async move {
             tokio::select! {
                 _ = pushed_out => {}
-                () = in_turn(&queues, || seat.caller(), Box::pin(greet(stream, door, router, (address, &seat)))) => {}
+                () = in_turn(&queues, || seat.caller(), Box::pin(greet(stream, door, &site, (address, &seat)))) => {}
             }
         });
         // The connection that gave way must free its file.
@@ -86,7 +114,7 @@ pub async fn accept(listener: TcpListener, door: Door, router: Router, limit: us
     }
 }
 
-async fn greet(stream: TcpStream, door: Door, router: Router, origin: (IpAddr, &Seat)) {
+async fn greet(stream: TcpStream, door: Door, site: &Site, origin: (IpAddr, &Seat)) {
     let _ = stream.set_nodelay(true);
     let mut stream = TimeoutStream::new(stream);
     stream.set_write_timeout(Some(WRITE_STALL));
@@ -95,13 +123,13 @@ async fn greet(stream: TcpStream, door: Door, router: Router, origin: (IpAddr, &
         Door::Open => {
             let (address, seat) = origin;
             seat.claim(Caller::new(Viewer::Operator, address));
-            converse(stream, router, origin, None, &|_| Viewer::Operator).await;
+            converse(stream, site, origin, None, &|_| Viewer::Operator).await;
         }
-        Door::Token(token) => converse(stream, router, origin, None, &|headers| token.viewer(headers)).await,
+        Door::Token(token) => converse(stream, site, origin, None, &|headers| token.viewer(headers)).await,
         Door::Tls(tls) => {
             if let Some((stream, peer)) = tls.accept(stream).await {
                 let peer = Arc::new(peer);
-                converse(stream, router, origin, Some(&peer), &|_| peer.viewer()).await;
+                converse(stream, site, origin, Some(&peer), &|_| peer.viewer()).await;
             }
         }
     }
@@ -109,7 +137,7 @@ async fn greet(stream: TcpStream, door: Door, router: Router, origin: (IpAddr, &
 
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    router: Router,
+    site: &Site,
     (address, seat): (IpAddr, &Seat),
     peer: Option<&Arc<Peer>>,
     viewer_of: &(dyn Fn(&HeaderMap) -> Viewer + Sync),
@@ -125,15 +153,11 @@ async fn converse(
         if let Some(peer) = peer {
             request.extensions_mut().insert(peer.clone());
         }
-        let response = caller.asks(router.clone().oneshot(request));
+        let response = caller.asks(site.router.clone().oneshot(request));
         async move {
-            let mut response = response.await?;
-            let headers = response.headers_mut();
-            // No cache may pass off an old answer as current, and no browser may take JSON for a page.
-            headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
-            headers.insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+            let mut response = site.finish(response.await?);
             if origin.is_spare || matches!(viewer, Viewer::Barred(_)) {
-                headers.insert(header::CONNECTION, HeaderValue::from_static("close"));
+                response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             // The body keeps the answer open.
             Ok::<_, Infallible>(response.map(|body| {
@@ -154,6 +178,6 @@ async fn converse(
         .serve_connection(TokioIo::new(&mut stream), service)
         .await;
     if let Err(error) = served {
-        let _ = stream.refuse(error).await;
+        let _ = stream.close_with(site.finish(unparsed::refusal(error))).await;
     }
 }

@@ -4,25 +4,25 @@
 
 use crate::{
     App,
-    access::{Audience, Peer, Viewer, audience, public_problem},
+    access::{Peer, Viewer, audience, public_problem},
     checkpoints,
     connections::Origin,
     hosts::Hosts,
     lanes::{self, Lane},
-    panics, pauses,
     refusal::Refusal,
     shares::Room,
 };
 use axum::{
     Router,
     extract::{MatchedPath, Request, State},
-    http::{HeaderName, HeaderValue, Method, header},
+    http::{Method, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
 use futures::FutureExt;
 use std::{collections::BTreeMap, sync::Arc};
-use stepwise_types::api::{CHAIN_HEADER, Problem};
+use stepwise_host::panics;
+use stepwise_types::api::Problem;
 use utoipa::openapi::Paths;
 
 /// The lane of each route that has one, for reading and for posting.
@@ -63,13 +63,11 @@ struct Gate {
     lanes: Lanes,
     app: Arc<App>,
     hosts: Hosts,
-    chain_id: HeaderValue,
 }
 
 /// Puts the gate in front of all routes. None may be added after this.
 pub fn around(router: Router<Arc<App>>, app: &Arc<App>, lanes: &Lanes, hosts: Hosts) -> Router {
-    let chain_id = app.node.chain_id().to_string().try_into().expect("it is hex");
-    let gate = Arc::new(Gate { app: app.clone(), lanes: lanes.clone(), hosts, chain_id });
+    let gate = Arc::new(Gate { app: app.clone(), lanes: lanes.clone(), hosts });
     router.layer(middleware::from_fn_with_state(gate, pass)).with_state(app.clone())
 }
 
@@ -80,18 +78,11 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     let route = matched.as_ref().map_or("other", MatchedPath::as_str);
     let audience = audience(request.method(), route);
     let allowed = gate.hosts.check(request.headers()).and_then(|()| viewer.belongs_to(audience));
-    // What operators and validators post changes the node's own records.
-    let is_contained = request.method() != Method::POST || audience == Audience::Members;
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
     let answer = async {
-        let allowed = match allowed {
-            Ok(()) => pauses::catch_up(&gate.app, route).await,
-            refused => refused,
-        };
         match allowed.map(|()| gate.lanes.of(request.method(), checkpoints::lane_route(&request, route))) {
             Ok(None) => next.run(request).await,
-            // The check of a checkpoint may wait, and would take the places that operators need.
-            Ok(Some(lane)) if lane.limits.reserved => {
+            Ok(Some(lane)) if !checkpoints::apply_to(route, lane) => {
                 lanes::pass(lane, origin, request, |request| next.run(request)).await.into_response()
             }
             Ok(Some(lane)) => {
@@ -107,8 +98,7 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
         }
     };
     let answer = std::pin::pin!(answer);
-    let answer =
-        async { if is_contained { panics::contained(answer).await.into_response() } else { answer.await } };
+    let answer = panics::contain_task(answer).map(|it| it.map_err(Refusal::from).into_response());
     // A request may wait for its body or for a block. It takes no step after its certificate is withdrawn.
     let mut response = tokio::select! {
         biased;
@@ -123,8 +113,6 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
         *response.body_mut() = Refusal(public_problem(problem)).into_response().into_body();
         response.headers_mut().remove(header::CONTENT_LENGTH);
     }
-    // A URL can come to serve another chain between two requests.
-    response.headers_mut().insert(const { HeaderName::from_static(CHAIN_HEADER) }, gate.chain_id.clone());
     gate.app.metrics.count_answer(route.to_owned(), response.status().as_u16());
     response
 }

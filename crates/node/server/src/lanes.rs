@@ -257,7 +257,7 @@ mod tests {
             tokio::spawn(connections::accept(
                 listener,
                 crate::access::Door::Open,
-                ordinary.layer(lane(ORDINARY)).merge(reserved),
+                connections::Site::new(ordinary.layer(lane(ORDINARY)).merge(reserved), None),
                 connections,
             ));
             Self { address, begun }

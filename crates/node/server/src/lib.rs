@@ -21,7 +21,6 @@ mod notices;
 mod openapi;
 mod overview;
 mod owners;
-mod panics;
 mod pauses;
 mod payments;
 mod rate;
@@ -38,10 +37,10 @@ mod voters;
 mod witness;
 
 pub use access::Tls;
-pub use panics::survives_panic;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
+use connections::Site;
 use hosts::Hosts;
 use metrics::Metrics;
 use payments::Payments;
@@ -145,14 +144,16 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     let hosts = Hosts::new(listener.local_addr()?.ip(), hosts);
     let mut lanes = gate::Lanes::new(limit);
     let router = routes::router(requests_per_second, &mut lanes);
+    let site =
+        |hosts| Site::new(gate::around(router.clone(), &app, &lanes, hosts), Some(app.node.chain_id()));
     let secure = async {
         let Some((listener, tls)) = tls else { return };
         // A client checks the name itself, by the node's certificate.
-        let router = gate::around(router.clone(), &app, &lanes, Hosts::Any);
-        tokio::join!(tls.clone().follow(), connections::accept(listener, Door::Tls(tls), router, limit));
+        let site = site(Hosts::Any);
+        tokio::join!(tls.clone().follow(), connections::accept(listener, Door::Tls(tls), site, limit));
     };
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
-    let plain = connections::accept(listener, door, gate::around(router.clone(), &app, &lanes, hosts), limit);
+    let plain = connections::accept(listener, door, site(hosts), limit);
     tokio::join!(
         recent::follow(&app),
         payments::follow(&app),

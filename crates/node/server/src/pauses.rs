@@ -1,6 +1,6 @@
 //! Has a node catch up before it answers, if its process was paused or its machine slept.
 
-use crate::{App, checkpoints::SHOWING_STATE, extract::NEXT_BLOCK_WAIT, refusal::Refusal, routes};
+use crate::{App, extract::NEXT_BLOCK_WAIT, refusal::Refusal, routes};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use std::{io, sync::Arc, thread, time::Duration};
@@ -13,10 +13,6 @@ const BEAT: Duration = Duration::from_millis(50);
 
 /// A longer time between two beats counts as a pause.
 const PAUSE: Duration = Duration::from_millis(300);
-
-/// The other routes whose answer depends on the latest block.
-const READING: [&str; 7] =
-    ["/v1/query", "/v1/proof", "/v1/outcome", "/v1/feed", "/v1/statement", "/v1/balance", "/v1/payments"];
 
 /// Notices when the process has not run. It has a thread of its own, so that a busy API does not look paused.
 pub struct Pulse(Arc<Mutex<Beats>>);
@@ -66,11 +62,8 @@ impl Beats {
     }
 }
 
-/// Holds a read back until the node has every block that became final during a pause, or refuses it.
-pub async fn catch_up(app: &App, route: &str) -> Result<(), Problem> {
-    if !READING.contains(&route) && !SHOWING_STATE.contains(&route) {
-        return Ok(());
-    }
+/// Holds a request back until the node has every block that became final during a pause, or refuses it.
+pub async fn catch_up(app: &App) -> Result<(), Problem> {
     let lifetime = tip_lifetime(app.node.params().block_time());
     let woke = app.pulse.0.lock().in_doubt_since(since_boot(), lifetime);
     // A node that does not serve gives its own reason.

@@ -6,6 +6,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use stepwise_engine::Rejection;
+use stepwise_host::panics::Panicked;
 use stepwise_node::{Refused, Unanswered, Unavailable};
 use stepwise_types::{
     Height,
@@ -38,6 +39,12 @@ impl IntoResponse for Refusal {
 impl From<Problem> for Refusal {
     fn from(problem: Problem) -> Self {
         Self(problem)
+    }
+}
+
+impl From<Panicked> for Refusal {
+    fn from(panicked: Panicked) -> Self {
+        Unavailable::from(panicked).into()
     }
 }
 

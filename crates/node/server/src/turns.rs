@@ -1,11 +1,12 @@
 //! Lets a few requests at a time use the blocking threads, which the chain's own work needs too.
 
-use crate::{panics, refusal::Refusal, shares::Queues};
+use crate::{refusal::Refusal, shares::Queues};
 use parking_lot::Mutex;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
+use stepwise_host::panics;
 use stepwise_node::{Failure, Node};
 use stepwise_types::api::{Cause, Problem};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -45,9 +46,9 @@ impl Turns {
         let turn = self.turn().await;
         let task = tokio::spawn(async move {
             let _turn = turn;
-            work.await
+            panics::contain_task(work).await
         });
-        task.await.map_err(interrupted)
+        Ok(task.await.map_err(interrupted)??)
     }
 
     /// Runs a read that may touch the disk. Its failure is the node's fault, never an answer.
@@ -91,14 +92,11 @@ impl Turns {
             let _turn = turn;
             work()
         });
-        task.await.map_err(interrupted)
+        Ok(task.await.map_err(interrupted)??)
     }
 }
 
 fn interrupted(error: tokio::task::JoinError) -> Refusal {
-    if error.is_panic() {
-        return panics::refusal();
-    }
     Problem::new(Cause::Halted, format!("the request was interrupted: {error}")).into()
 }
 
@@ -113,6 +111,22 @@ mod tests {
         assert_eq!(turns.quick_read(|| std::thread::current().id()).await.unwrap(), here);
         turns.quick_read(|| std::thread::sleep(Duration::from_secs(1))).await.unwrap();
         assert_ne!(turns.quick_read(|| std::thread::current().id()).await.unwrap(), here);
+    }
+
+    #[tokio::test]
+    async fn a_panic_in_work_that_a_request_hands_to_the_node_is_a_refusal() {
+        let (turns, host) = (Turns::new(1), stepwise_host::Host::current());
+        let work = || {
+            assert!(panics::is_contained() && !panics::fatal(panics::is_contained));
+            7
+        };
+        let other = host.clone();
+        let failed = turns.run(async move { other.blocking(|| panic!("a bug")).await }).await;
+        let problem = failed.unwrap_err().0;
+        assert!(problem.is_retryable() && problem.detail.contains("panicked"));
+        assert_eq!(turns.run(async move { host.blocking(work).await }).await.unwrap(), 7);
+        assert_eq!(panics::contain_task(turns.blocking(work)).await.unwrap().unwrap(), 7);
+        assert!(!turns.blocking(panics::is_contained).await.unwrap());
     }
 
     #[tokio::test]

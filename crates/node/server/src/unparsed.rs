@@ -2,7 +2,8 @@
 //!
 //! The HTTP library answers those by itself, with an empty body. So whatever it writes between our answers is held back.
 
-use crate::refusal::PROBLEM_JSON;
+use crate::refusal::Refusal;
+use axum::response::Response;
 use std::{
     io::{self, IoSlice},
     pin::Pin,
@@ -18,6 +19,11 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 /// How long the rest of such a request is read. Closing on unread bytes would reset the connection.
 const LINGER: Duration = Duration::from_secs(1);
+
+/// What we say in place of the library.
+pub fn refusal(error: hyper::Error) -> Refusal {
+    Problem::new(if error.is_parse_too_large() { Cause::TooLarge } else { Cause::Malformed }, error).into()
+}
 
 /// Whether a connection has an answer of ours under way.
 #[derive(Default)]
@@ -46,19 +52,20 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> OwnAnswers<'a, S> {
         Self { stream, answering, has_held_back: false }
     }
 
-    /// Answers in the library's place, if that wanted to answer this error.
-    pub async fn refuse(mut self, error: hyper::Error) -> io::Result<()> {
+    /// Answers in the library's place, if that wanted to answer.
+    pub async fn close_with(mut self, response: Response) -> io::Result<()> {
         if !self.has_held_back {
             return Ok(());
         }
-        let problem =
-            Problem::new(if error.is_parse_too_large() { Cause::TooLarge } else { Cause::Malformed }, error);
-        let (status, body) = (problem.status, serde_json::to_string(&problem)?);
-        let answer = format!(
-            "HTTP/1.1 {status} \r\ncontent-type: {PROBLEM_JSON}\r\ncontent-length: {}\r\nconnection: close\r\n\r\n{body}",
-            body.len()
-        );
-        self.stream.write_all(answer.as_bytes()).await?;
+        let (head, body) = response.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.map_err(io::Error::other)?;
+        let mut answer =
+            format!("HTTP/1.1 {}\r\ncontent-length: {}\r\nconnection: close\r\n", head.status, body.len())
+                .into_bytes();
+        for (name, value) in &head.headers {
+            answer.extend([name.as_ref(), b": ".as_slice(), value.as_bytes(), b"\r\n"].concat());
+        }
+        self.stream.write_all(&[&answer[..], b"\r\n", &body].concat()).await?;
         self.stream.shutdown().await?;
         tokio::time::timeout(LINGER, tokio::io::copy(&mut self.stream, &mut tokio::io::sink()))
             .await?

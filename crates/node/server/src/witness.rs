@@ -3,7 +3,7 @@
 use crate::{
     App,
     access::Door,
-    connections,
+    connections::{self, Site},
     lanes::{self, Lane, Limits},
     refusal::Refusal,
 };
@@ -51,6 +51,6 @@ pub async fn serve_witness(
         .route("/v1/witness", post(async move |body: Bytes| desk(&body).map_err(Refusal)).route_layer(lane))
         .route("/livez", get("ok\n"))
         .route("/readyz", get(ready));
-    connections::accept(listener, Door::Open, router, connections::limit()).await;
+    connections::accept(listener, Door::Open, Site::new(router, None), connections::limit()).await;
     Ok(())
 }

@@ -218,6 +218,8 @@ async fn no_file_in_a_home_lets_a_recovery_give_a_mark_and_a_word_for_that_serve
         let (machine, elsewhere) = (Machine::new(), Machine::new());
         let home = machine.found();
         advance(&machine.run(&home), 1).await;
+        let rebooted = elsewhere.run(&home);
+        assert!(lacks_mark(&rebooted).await && rebooted.unreleased().is_some());
         if trail != "as it was" {
             let receipt = machine.run(&home).release().await.unwrap();
             if trail == "missing" {

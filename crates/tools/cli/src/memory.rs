@@ -1,5 +1,6 @@
 //! The memory allocator and the threads' stacks.
 
+use std::{fs, io, thread, time::Duration};
 use stepwise_vm::limits::THREAD_STACK_BYTES;
 
 // A sweep allocates on every core at once, and frees on others.
@@ -9,12 +10,45 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` in mimalloc.h. The bindings do not name it, so their version is pinned.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
+/// A node keeps freed memory only while it has less than this in all. It is half of what the manual asks for.
+const AMPLE_BYTES: u64 = 1536 << 20;
+
+/// How often it looks.
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
+
 /// Stops the allocator from returning memory to the system. By default it does so between two blocks,
 /// and each block then pays for the page faults again, which are slow on virtual machines.
-#[allow(unsafe_code)]
 pub fn keep_freed_memory() {
-    // SAFETY: options may be set while no other thread runs, and `main` calls this first.
-    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) }
+    set_returning(false);
+}
+
+/// From now on, returns what is freed while memory is short. Otherwise the peaks of the pool, the blocks and the
+/// connections would add up.
+pub fn return_when_short() -> io::Result<()> {
+    let watch = || {
+        loop {
+            return_above(AMPLE_BYTES);
+            thread::sleep(LOOK_PAUSE);
+        }
+    };
+    thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
+}
+
+fn return_above(bytes: u64) {
+    set_returning(own_bytes().is_some_and(|own| own > bytes));
+}
+
+/// The process's memory that no file backs.
+fn own_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let kib: u64 = status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kib << 10)
+}
+
+#[allow(unsafe_code)]
+fn set_returning(returns: bool) {
+    // SAFETY: this stores one aligned word, which the allocator reads anew each time. Either value is valid at any moment.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, if returns { 0 } else { -1 }) }
 }
 
 /// Gives every later thread room to call a module. rayon, tokio and commonware all start theirs at this size.
@@ -22,4 +56,24 @@ pub fn keep_freed_memory() {
 pub fn widen_thread_stacks() {
     // SAFETY: no other thread runs yet, so none reads the environment.
     unsafe { std::env::set_var("RUST_MIN_STACK", THREAD_STACK_BYTES.to_string()) }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+    use std::{hint::black_box, os::unix::fs::FileExt};
+
+    #[test]
+    fn a_freed_block_goes_back_to_the_system_only_while_memory_is_short() {
+        let memory = fs::File::open("/proc/self/mem").unwrap();
+        // A page that was returned reads as zeros.
+        for (ample_bytes, left) in [(u64::MAX, 7), (0, 0)] {
+            return_above(ample_bytes);
+            let (block, mut found) = (black_box(vec![7_u8; 64 << 20]), [1]);
+            let middle = block[32 << 20..].as_ptr().addr() as u64;
+            drop(block);
+            memory.read_exact_at(&mut found, middle).unwrap();
+            assert_eq!(found, [left]);
+        }
+    }
 }

@@ -138,15 +138,25 @@ pub async fn upload(nodes: &Nodes, code: &[u8]) -> Result<PendingUpgrade, Failur
 pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<PendingUpgrade>, Failure> {
     let was_enacted =
         |ended: &EndedUpgrade| ended.ending == Ending::Enacted && ended.upgrade.terms.code_hash == code_hash;
-    let judge = |chain: &Governance| match chain.pending.clone().filter(|it| it.terms.code_hash == code_hash)
-    {
+    let chain = await_verdict(nodes, |it| it.terms.code_hash == code_hash).await?;
+    match chain.pending.clone().filter(|it| it.terms.code_hash == code_hash) {
         None if !chain.ended.as_ref().is_some_and(was_enacted) => {
-            Finding::ForNow(Err(nothing_pending(chain)))
+            Err(Failure::RuledOut(nothing_pending(&chain)))
         }
-        Some(PendingUpgrade { stage, ready, needed, .. }) if stage < Stage::Ready => {
-            Finding::Open(format!("{ready} validators are ready, and {needed} must be"))
+        pending => Ok(pending),
+    }
+}
+
+/// Waits while the pending upgrade `is_awaited` and lacks a ready quorum. Gives the view in which that has ended.
+pub async fn await_verdict(
+    nodes: &Nodes,
+    is_awaited: impl Fn(&PendingUpgrade) -> bool,
+) -> Result<Governance, Failure> {
+    let judge = |chain: &Governance| match &chain.pending {
+        Some(it) if it.stage < Stage::Ready && is_awaited(it) => {
+            Finding::Open(format!("{} validators are ready, and {} must be", it.ready, it.needed))
         }
-        pending => Finding::ForNow(Ok(pending)),
+        _ => Finding::ForNow(Ok(chain.clone())),
     };
     pursue(nodes, u64::MAX, judge, async |_, _| Ok(())).await
 }

@@ -54,8 +54,8 @@ pub fn on_panic(home: &Home) {
                 "the trial of the pending upgrade failed, so this node objects to it ({panic})"
             );
         }
-        if stepwise_server::survives_panic() {
-            return tracing::error!("refused a request that met a bug ({panic})");
+        if stepwise_host::panics::is_contained() {
+            return tracing::error!("gave up work that met a bug ({panic})");
         }
         let file = panic.location().map_or("", |location| location.file());
         if is_consensus(file) {

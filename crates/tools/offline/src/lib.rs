@@ -37,6 +37,7 @@ pub use genesis::{
     dropped::Dropped,
     generate::{Profile, Recipe, generate},
     import::{ImportOptions, import, read_rows},
+    staging::Staging,
     successor::{Successor, SuccessorOptions, from_snapshot},
 };
 pub use ledger::lookup::look_up;

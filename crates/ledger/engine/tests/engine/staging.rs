@@ -423,19 +423,23 @@ fn a_heavy_block_is_replayed_through_the_disk() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a heavy sweep is held in memory")]
-fn known_issue_a_heavy_block_that_nobody_staged_is_not_swept_in_memory() {
+fn a_heavy_block_that_nobody_staged_is_not_swept_in_memory() {
     let params = Params { step_weight: 200_000, block_weight: 1_000_000, ..*Chain::new(&[]).state.params() };
-    let mut chain = Chain::with_params(&accounts(6000, 5000), params);
+    let mut chain = Chain::with_params(&accounts(30_000, 5000), params);
     chain.prepare("marrow-v2");
-    let block = chain.propose(u32::MAX, Vec::new(), Vec::new()).block;
-    // As a recovery's check and `genesis from-snapshot` run a block.
-    let mut draft = chain.state.draft().unwrap();
-    draft.apply(&block).unwrap();
-    assert!(
-        draft.unstaged_weight() <= 2 * params.block_weight,
-        "known issue: a heavy sweep is held in memory"
-    );
+    // As a recovery's check and `genesis from-snapshot` run blocks: one after the other, with no commit.
+    let (committed, mut state) = (chain.state.clone(), chain.state.clone());
+    for _ in 0..2 {
+        let stepwise_engine::Proposal { block, applied, .. } =
+            chain.propose(u32::MAX, Vec::new(), Vec::new());
+        chain.state = applied.state;
+        assert!(block.header.weight > 3 * params.block_weight);
+        let mut draft =
+            state.draft().unwrap().stage_if_heavy(&block.header, &committed, &chain.store).unwrap();
+        state = draft.apply(&block).unwrap().state;
+        assert!(draft.unstaged_weight() <= 2 * params.block_weight, "a heavy sweep is held in memory");
+    }
+    state.tree().check(&|_| ()).unwrap();
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rand::RngExt;
-use stepwise_state::{Difference, Disk, Range, Spans, Store};
+use stepwise_state::{Difference, Disk, MemDisk, Range, Spans, Store, Tree};
 
 use crate::model::*;
 
@@ -70,9 +70,8 @@ fn spooled_files_stay_while_they_are_held_and_go_afterwards() {
     assert_eq!(disk.list().unwrap(), ["manifest"]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a commit takes up a damaged staged file")]
-fn known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state() {
+/// A store, and a tree for it whose records are all staged.
+fn staged() -> (MemDisk, Store, Tree) {
     let (random, (disk, store)) = (&mut random(1), new_store());
     let all = Range::ALL.map(|_| Spans::between(&[], None));
     let excerpt = Version::filled(&store, random, 300).tree.excerpt(all).unwrap();
@@ -80,13 +79,42 @@ fn known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state
     spool.write(&excerpt, 0).unwrap();
     spool.sync().unwrap();
     let adopted = store.empty().overlaid(&excerpt).unwrap();
+    (disk, store, adopted)
+}
+
+/// What a check finds, if a staged page changes unseen before its commit or after it.
+fn check_after_a_flip(is_before: bool) -> stepwise_state::Result<()> {
+    let (disk, store, adopted) = staged();
+    let flip = || assert!(disk.flip("0000000010.segment", 20));
+    is_before.then(flip);
+    // It would be right to refuse this commit.
+    let _ = store.commit(&adopted, &[]);
+    (!is_before).then(flip);
+    Store::open_read_only(Arc::new(disk)).unwrap().latest().0.check(&|_| ())
+}
+
+#[test]
+fn a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state() {
+    let (disk, store, adopted) = staged();
+    assert!(!store.has_lost_staged_file());
     for name in disk.list().unwrap().iter().filter(|name| *name != "manifest") {
         disk.flip(name, disk.open(name).unwrap().size().unwrap() / 2);
     }
-    // It would be right to refuse this commit.
-    let _ = store.commit(&adopted, &[]);
-    let checked = Store::open(Arc::new(disk)).and_then(|store| store.latest().0.check(&|_| ()));
-    assert!(checked.is_ok(), "known issue: a commit takes up a damaged staged file");
+    assert!(store.commit(&adopted, &[]).is_err() && store.has_lost_staged_file());
+    Store::open_read_only(Arc::new(disk)).unwrap().audit().unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a commit takes up a damaged staged file")]
+fn known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state() {
+    assert!(check_after_a_flip(true).is_ok(), "known issue: a commit takes up a damaged staged file");
+}
+
+#[test]
+fn a_bit_that_flips_just_before_a_commit_is_found_like_one_that_flips_just_after() {
+    let [before, after] = [true, false].map(|is_before| check_after_a_flip(is_before).unwrap_err());
+    assert!(matches!(before, stepwise_state::Fault::Damaged { .. }), "{before}");
+    assert_eq!(before.to_string(), after.to_string());
 }
 
 #[test]

@@ -232,14 +232,12 @@ impl Data {
     /// Runs the next final block, and commits nothing.
     pub(crate) fn run(&self, block: &Block) -> Result<Applied> {
         let Current { state, store, .. } = self.current()?;
-        let mut draft = state.draft()?;
-        if draft.is_heavy(&block.header) {
-            draft.stage_steps(block.header.sweep_steps, &store)?;
-        }
-        draft.apply(block).map_err(|error| match error {
-            ApplyError::Fault(fault) => fault.into(),
-            error => unplayable(block.header.height, error),
-        })
+        state.draft()?.stage_if_heavy(&block.header, &state, &store)?.apply(block).map_err(
+            |error| match error {
+                ApplyError::Fault(fault) => fault.into(),
+                error => unplayable(block.header.height, error),
+            },
+        )
     }
 
     fn current(&self) -> Result<Current> {

@@ -20,9 +20,10 @@ use serde::{Deserialize, Serialize};
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 use stepwise_engine::{Applied, ApplyError, Runtimes, State};
-use stepwise_state::Store;
+use stepwise_state::{Disk, Scratch, Store, Writing};
 use stepwise_types::{Block, Genesis, Hash, Header, Height, Receipts};
 
 const MANIFEST: &str = "snapshot.json";
@@ -72,6 +73,8 @@ pub struct Snapshot {
     dir: PathBuf,
     runtimes: Runtimes,
     store: Store,
+    /// A scratch store for heavy blocks, after the state that it began with.
+    staging: Option<(State, Store)>,
     history: History,
     state: State,
     finality: Option<Sealed>,
@@ -114,6 +117,7 @@ impl Snapshot {
             dir,
             runtimes,
             store,
+            staging: None,
             history,
             state,
             finality,
@@ -189,16 +193,27 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Runs the next block on its state, in memory only, and gives the receipts. No seal shows that block to be final.
+    /// Gives [`Self::run`] an empty folder for the sweep of heavy blocks. No block may have run yet.
+    pub fn stage_in(&mut self, folder: Arc<dyn Disk>) -> Result<()> {
+        let store = Scratch::new(folder, Some(&self.store), Writing::Least)?.store;
+        let (tree, header) = committed_state(&store)?;
+        self.state = self.history.open_state(self.runtimes.clone(), tree, header)?;
+        self.staging = Some((self.state.clone(), store));
+        Ok(())
+    }
+
+    /// Runs the next block on its state, and gives the receipts. Its folder stays as it is, and no seal shows that block to be final.
     pub fn run(&mut self, block: &Block) -> Result<Receipts> {
-        let Applied { state, receipts, .. } =
-            self.state.draft()?.apply(block).map_err(|error| match error {
-                ApplyError::Fault(fault) => fault.into(),
-                error => Error::Refused(format!(
-                    "block {} does not run on the snapshot: {error}",
-                    block.header.height
-                )),
-            })?;
+        let mut draft = self.state.draft()?;
+        if let Some((committed, store)) = &self.staging {
+            draft = draft.stage_if_heavy(&block.header, committed, store)?;
+        }
+        let Applied { state, receipts, .. } = draft.apply(block).map_err(|error| match error {
+            ApplyError::Fault(fault) => fault.into(),
+            error => {
+                Error::Refused(format!("block {} does not run on the snapshot: {error}", block.header.height))
+            }
+        })?;
         self.state = state;
         Ok(receipts)
     }

@@ -4,6 +4,7 @@ use crate::protocol::{Committee, Error, Peer, to_peer};
 use commonware_p2p::{Address, AddressableManager, AddressableTrackedPeers, Ingress, authenticated::lookup};
 use commonware_utils::{Hostname, ordered::Map};
 use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+use stepwise_host::runtime::Context;
 use stepwise_types::{Hash, PublicKey};
 
 /// Stands for the address of a peer that can only dial us.
@@ -19,6 +20,7 @@ struct Move {
 }
 
 pub struct Directory {
+    context: Context,
     oracle: lookup::Oracle<Peer>,
     me: PublicKey,
     founders: Committee,
@@ -33,9 +35,15 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn new(oracle: lookup::Oracle<Peer>, me: PublicKey, founders: Committee, room: usize) -> Self {
+    pub fn new(
+        context: Context,
+        oracle: lookup::Oracle<Peer>,
+        me: PublicKey,
+        founders: Committee,
+        room: usize,
+    ) -> Self {
         let (peers, moved) = Default::default();
-        Self { oracle, me, founders, room, peers, moved, edition: 0, dials_all: false, changes: 0 }
+        Self { context, oracle, me, founders, room, peers, moved, edition: 0, dials_all: false, changes: 0 }
     }
 
     pub fn peer(&self, identity: &PublicKey) -> Option<Peer> {
@@ -110,6 +118,8 @@ impl Directory {
                 address => awaited.push((peer.clone(), address.unwrap_or(SocketAddr::from(NOWHERE).into()))),
             }
         }
+        self.context
+            .expect_callers(dialed.iter().chain(&awaited).map(|(_, address)| host_of(address)).collect());
         let peers = AddressableTrackedPeers::new(Map::from_iter_dedup(dialed), Map::from_iter_dedup(awaited));
         self.oracle.track(self.changes, peers);
         self.changes += 1;
@@ -123,6 +133,13 @@ impl Directory {
             _ => Hash::of_parts(&[&self.me.min(*other).0, &self.me.max(*other).0]).0[0].is_multiple_of(2),
         };
         (*other < self.me) == is_even
+    }
+}
+
+fn host_of(address: &Address) -> String {
+    match address.ingress() {
+        Ingress::Socket(socket) => socket.ip().to_string(),
+        Ingress::Dns { host, .. } => host.to_string(),
     }
 }
 

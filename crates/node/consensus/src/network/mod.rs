@@ -130,7 +130,13 @@ impl Transport {
         let strangers = config.max_concurrent_handshakes.get() as usize / 2;
         let p2p = context.child("p2p").with_silence(timeouts.silence).with_max_strangers(strangers);
         let (network, oracle) = lookup::Network::new(p2p, config);
-        let mut directory = Directory::new(oracle.clone(), keys.identity.public(), founders.clone(), room);
+        let mut directory = Directory::new(
+            context.child("directory"),
+            oracle.clone(),
+            keys.identity.public(),
+            founders.clone(),
+            room,
+        );
         directory.set(&known)?;
         // The library would panic on a port that is taken.
         context.bind(listen).await.map_err(|_| {

@@ -12,6 +12,37 @@ fn a_replayed_greeting_keeps_no_validator_out() {
     assert_eq!(validators_that_get_in(12, true), 3, "a replayed greeting holds a place");
 }
 
+#[test]
+fn no_flood_from_other_subnets_ends_a_handshake_from_a_validators_address() {
+    use commonware_runtime::Stream as _;
+    let (keys, genesis) = founded(4);
+    sim::run(1, |sim| async move {
+        let machines = Vec::from_iter(keys.iter().map(|_| sim.machine()));
+        let places = keys.iter().zip(&machines);
+        let peers = places.map(|(keys, at)| (keys.identity.public(), at.address().to_string())).collect();
+        let target = machines[0].address();
+        let _listener =
+            Transport::start(&machines[0].boot(), &keys[0], &genesis, target, &peers, None).await.unwrap();
+        let moment = Duration::from_millis(300);
+        sim.host().sleep(moment).await;
+        let mut early = Vec::new();
+        for host in [machines[1].boot(), sim.machine().boot()] {
+            early.push(host.context().unwrap().dial(target).await.unwrap());
+        }
+        sim.host().sleep(moment).await;
+        let mut flood = Vec::new();
+        for stranger in std::iter::repeat_with(|| sim.machine()).skip(256).step_by(256).take(12) {
+            let host = stranger.boot();
+            for _ in 0..60 {
+                flood.push(host.context().unwrap().dial(target).await.unwrap());
+            }
+        }
+        for ((_, stream), stays) in early.iter_mut().zip([true, false]) {
+            assert_eq!(sim.host().timeout(moment, stream.recv(1)).await.is_none(), stays);
+        }
+    });
+}
+
 /// Three validators dial while strangers do, who are silent unless they replay a fourth one's greeting.
 fn validators_that_get_in(strangers: usize, replays: bool) -> usize {
     use commonware_runtime::{Listener as _, Sink as _, Stream as _};
@@ -81,7 +112,15 @@ fn the_channels_numbers_are_pinned() {
             config(handshake(&keys[1]), committee, 4, machines[1].address(), &Timeouts::new(committee));
         let (mut bare, oracle) = lookup::Network::new(host.context().unwrap().child("p2p"), config);
         let known = peers.into_iter().map(|(peer, address)| (peer, Some(address))).collect();
-        Directory::new(oracle, keys[1].identity.public(), committee.clone(), 4).set(&known).unwrap();
+        Directory::new(
+            host.context().unwrap().child("directory"),
+            oracle,
+            keys[1].identity.public(),
+            committee.clone(),
+            4,
+        )
+        .set(&known)
+        .unwrap();
         let mut ends =
             Vec::from_iter((0..=10).map(|number| bare.register(number, Quota::per_second(NZU32!(8)))));
         let _running = bare.start();

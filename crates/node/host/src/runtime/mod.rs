@@ -50,6 +50,7 @@ enum Backend {
 struct Settings {
     silence: Duration,
     max_strangers: usize,
+    expected: Arc<socket::Expected>,
     view_clock: Option<Arc<ViewClock>>,
     /// Below a view clock, whether this actor has opened storage. Only the one that owns the view deadlines does.
     has_journal: Option<Arc<AtomicBool>>,
@@ -96,6 +97,7 @@ impl Context {
         let settings = Settings {
             silence: Duration::from_secs(60),
             max_strangers: usize::MAX,
+            expected: Arc::default(),
             view_clock: None,
             has_journal: None,
             is_batcher: false,

@@ -6,15 +6,17 @@
 //! A caller is a stranger until it has acknowledged the answer to its greeting, which ends the handshake either way.
 //! The greeting is signed, but anybody can replay it. When too many strangers wait, the oldest of the larger group is
 //! dropped: those that were answered, or the others. So neither idle connections nor replays keep anybody out.
+//! A caller from a validator's own address is dropped only after all others, so no number of addresses does either.
 
 use super::{Backend, Context};
 use crate::sim::net;
 use commonware_runtime::{
-    self as runtime, Clock, Error, IoBufs, ListenerOf, SinkOf, Stream as _, StreamOf, Supervisor,
-    tokio as real,
+    self as runtime, Clock, Error, IoBufs, ListenerOf, Resolver, SinkOf, Spawner, Stream as _, StreamOf,
+    Supervisor, tokio as real,
 };
+use parking_lot::Mutex;
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, BTreeSet, VecDeque},
     net::{IpAddr, SocketAddr},
     sync::{
         Arc, Weak,
@@ -35,19 +37,48 @@ const ACKNOWLEDGMENT_BYTES: usize = 32;
 /// A caller in its handshake. Its stream keeps this alive until that is over.
 #[derive(Default)]
 struct Stranger {
+    is_expected: bool,
     is_answered: AtomicBool,
     /// Tells its stream to end.
     dismissal: Notify,
 }
 
+/// The addresses of each host from which a validator should call.
+#[derive(Default)]
+pub(super) struct Expected(Mutex<BTreeMap<String, Vec<IpAddr>>>);
+
+impl Expected {
+    fn contains(&self, caller: IpAddr) -> bool {
+        self.0.lock().values().flatten().any(|address| address.to_canonical() == caller.to_canonical())
+    }
+}
+
+impl Context {
+    /// Names the hosts whose handshakes give way last. A name is looked up when it is first given.
+    pub fn expect_callers(&self, hosts: BTreeSet<String>) {
+        let mut expected = self.settings.expected.0.lock();
+        expected.retain(|host, _| hosts.contains(host));
+        for host in hosts {
+            let addresses = expected.entry(host.clone()).or_insert_with(|| Vec::from_iter(host.parse().ok()));
+            if addresses.is_empty() {
+                self.child("names").spawn(async move |context| {
+                    let found = context.resolve(&host).await.unwrap_or_default();
+                    context.settings.expected.0.lock().entry(host).and_modify(|addresses| *addresses = found);
+                });
+            }
+        }
+    }
+}
+
 /// Ends the handshake of the oldest stranger of the larger group.
 fn dismiss_one(strangers: &mut VecDeque<Weak<Stranger>>) {
-    let is_answered =
-        |it: &Weak<Stranger>| it.upgrade().is_some_and(|it| it.is_answered.load(Ordering::Relaxed));
-    let are_most_answered = 2 * strangers.iter().filter(|it| is_answered(it)).count() > strangers.len();
-    let oldest = strangers.iter().position(|it| is_answered(it) == are_most_answered);
-    if let Some(oldest) = oldest.and_then(|index| strangers.remove(index)?.upgrade()) {
-        oldest.dismissal.notify_one();
+    let waiting = || strangers.iter().enumerate().filter_map(|(index, it)| Some((index, it.upgrade()?)));
+    let is_answered = |it: &Stranger| it.is_answered.load(Ordering::Relaxed);
+    let are_most_answered = 2 * waiting().filter(|(_, it)| is_answered(it)).count() > strangers.len();
+    let first = waiting().min_by_key(|(_, it)| (it.is_expected, is_answered(it) != are_most_answered));
+    if let Some((index, stranger)) = first {
+        strangers.remove(index);
+        stranger.dismissal.notify_one();
     }
 }
 
@@ -130,7 +161,10 @@ impl runtime::Listener for Listener {
         if strangers.len() >= context.settings.max_strangers {
             dismiss_one(strangers);
         }
-        let stranger = Arc::<Stranger>::default();
+        let stranger = Arc::new(Stranger {
+            is_expected: context.settings.expected.contains(address.ip()),
+            ..Stranger::default()
+        });
         strangers.push_back(Arc::downgrade(&stranger));
         let sink = Sink(sink, context.clone(), Arc::downgrade(&stranger));
         Ok((address, sink, Stream(stream, context.clone(), Some(stranger))))

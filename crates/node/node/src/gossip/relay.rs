@@ -65,7 +65,7 @@ impl Relay {
     async fn relay_transactions(&self, turns: &Turns<'_>, round: u64, head: Head, epochs: &Epochs) {
         for _ in 0..BATCHES_PER_TICK {
             let head = head.clone();
-            let batch = self.pool.ask(move |owner| owner.resends(round, &head)).await;
+            let Some(batch) = self.pool.ask(move |owner| owner.resends(round, &head)).await else { break };
             let transactions = Vec::<&Transaction>::from_iter(batch.transactions().map(|(_, it)| &***it));
             turns.submit(&transactions, Some(epochs)).await;
             if !batch.has_more {

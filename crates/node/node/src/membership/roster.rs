@@ -7,13 +7,19 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use stepwise_chain::{Epochs, Peers, Result};
 use stepwise_consensus::{Inquiry, Keys, Links, Network};
 use stepwise_engine::State;
-use stepwise_types::{Epoch, Height, PublicKey, encode, lag::stale_after, limits::ROLL_CALL_BLOCKS, quorum};
+use stepwise_types::{
+    Epoch, Height, PublicKey, encode, governance::Readiness, lag::stale_after, limits::ROLL_CALL_BLOCKS,
+    quorum,
+};
 
 /// For this many blocks, those who have left still get and give blocks.
 const PARTING_BLOCKS: Height = 16;
 
 /// The blocks for which a newcomer waits for answers before it says so.
 const INQUIRY_BLOCKS: Height = 5;
+
+/// The blocks before the lock height in which a validator may take back its "ready".
+const OBJECTING_BLOCKS: Height = 5;
 
 /// The file in a home that lists the last peers, for a start without any state.
 const FILE: &str = "peers";
@@ -133,6 +139,9 @@ impl Roster {
                         None if is_awaited(&state, keys) => {
                             self.preparation.roster_obstacle(&state, &next, has_seat).await
                         }
+                        None if has_seat && has_lost_quorum(&state, &next, keys, links) => {
+                            Some(Readiness::objection("it no longer hears a quorum of the new validators"))
+                        }
                         lasting => lasting.clone(),
                     };
                     if may_be_ready || obstacle.is_some() {
@@ -248,6 +257,23 @@ fn is_awaited(state: &State, keys: &Keys) -> bool {
     system.pending_roster().is_some_and(|change| {
         let is_early = state.height() + ROLL_CALL_BLOCKS < change.deadline && !system.rules().dates_readiness;
         !is_early && !change.reports.is_ready(&keys.identity.public())
+    })
+}
+
+/// Whether the change is about to lock in on reports that this validator can see to be out of date. An objection is
+/// final, so it waits for the last blocks.
+fn has_lost_quorum(state: &State, next: &Epoch, keys: &Keys, links: &Links) -> bool {
+    let is_quorum = |epoch: &Epoch, counts: &dyn Fn(&PublicKey) -> bool| {
+        epoch.validators.iter().filter(|it| counts(&it.identity)).count() >= quorum(epoch.validators.len())
+    };
+    let hears = |it: &PublicKey| *it == keys.identity.public() || links.sync.is_connected(it);
+    state.system().pending_roster().is_some_and(|change| {
+        state.rules().roster_objections
+            && state.height() + OBJECTING_BLOCKS >= change.deadline
+            && is_quorum(next, &|it| change.reports.is_ready(it))
+            // Otherwise the fault may be its own.
+            && is_quorum(state.epoch(), &hears)
+            && !is_quorum(next, &hears)
     })
 }
 

@@ -8,6 +8,7 @@ use crate::{
 };
 use std::sync::Arc;
 use stepwise_engine::{Checked, Fault, Rejected, Rejection, State};
+use stepwise_host::panics::contain;
 use stepwise_lifecycle::may_be_in_reach;
 use stepwise_pool::Answer;
 use stepwise_types::{Hash, Height, Transaction};
@@ -47,7 +48,7 @@ impl Owner {
             verdict.map(Decided)
         };
         let screened = Vec::from_iter(transactions.into_iter().map(screen));
-        let checked = aside(unknown.len(), || state.admit(unknown));
+        let checked = contain(|| aside(unknown.len(), || state.admit(unknown)))?;
         let placed = checked.and_then(|checked| self.place(&state, checked));
         let mut placed = placed.map_err(|fault| self.life.refuse(fault))?.into_iter();
         Ok(screened.into_iter().filter_map(|known| known.or_else(|| placed.next())).collect())

@@ -21,6 +21,7 @@ use std::{
 };
 use stepwise_chain::Epochs;
 use stepwise_engine::{Signatures, State};
+use stepwise_host::panics::contain;
 use stepwise_pool::Volume;
 use stepwise_types::{Hash, Height, Transaction};
 use tokio::sync::{Notify, oneshot, watch};
@@ -81,7 +82,7 @@ impl Pool {
     /// The transactions from `cursor` on, in order, with all that peers have sent so far. If it leaves none out, it
     /// also gives the cursor for those that arrive later.
     pub async fn offer(&self, cursor: Cursor) -> (Vec<Transaction>, Option<Cursor>) {
-        self.ask(move |owner| owner.offer(cursor)).await
+        self.ask(move |owner| owner.offer(cursor)).await.unwrap_or_default()
     }
 
     /// Moves to a state whose blocks were not seen one by one, before it is served. The `volumes` are its last blocks'.
@@ -107,10 +108,11 @@ impl Pool {
     }
 
     /// Has the owner do `work`, after all that it was told before. It is done even if the future is dropped.
+    /// It gives nothing if the work panics.
     pub fn ask<T: Send + 'static, F: FnOnce(&mut Owner) -> T + Send + 'static>(
         &self,
         work: F,
-    ) -> impl Future<Output = T> + use<T, F> {
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
         let (job, answered) = self.job(work);
         self.take_news().push(job);
         self.news.ring();
@@ -158,10 +160,10 @@ impl Pool {
     fn job<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut Owner) -> T + Send + 'static,
-    ) -> (Job, oneshot::Receiver<T>) {
+    ) -> (Job, oneshot::Receiver<Option<T>>) {
         let ((answer, answered), gauges) = (oneshot::channel(), self.gauges.clone());
         let job = move |owner: &mut Owner| {
-            let output = work(owner);
+            let output = contain(|| work(owner)).map_err(|_| owner.start_over()).ok();
             gauges.send_replace(owner.gauges());
             // The caller may have stopped waiting.
             let _ = answer.send(output);
@@ -175,4 +177,59 @@ fn foresee(owner: &Owner, signatures: Weak<Signatures>, count: usize) {
     // Copies and clients' oldest come first, so a long backlog need not be looked through.
     signatures.upgrade().inspect(|it| it.recognize(owner.queue.transactions().take(2 * count)));
     on_idle_cores(move || drop(signatures.upgrade().inspect(|it| it.check_ahead())));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Storage, env::Env, wiring::Parts};
+    use stepwise_fixtures::ledger::{Chain, accounts, transfer};
+    use stepwise_host::{Host, panics::is_contained};
+
+    #[tokio::test]
+    async fn a_job_that_panics_empties_the_pool_and_the_next_block_revives_it() {
+        let mut chain = Chain::new(&accounts(2, 0));
+        let (transaction, state) = (chain.sign(&transfer("a0", "a1", 1)), chain.state.clone());
+        let checked = Arc::new(state.admit(vec![transaction.clone()]).unwrap().remove(0).ok().unwrap());
+        let (genesis, disks) =
+            (state.genesis_document().clone(), stepwise_fixtures::chain::Machine::default().disks());
+        let (options, runtimes, names) = Default::default();
+        let storage = Storage { home: disks.state.clone(), disks, options, runtimes };
+        let (chain_id, params) = (genesis.chain_id(), watch::Sender::new(genesis.params));
+        let Parts { pool, keeper, .. } = Parts::new(Env {
+            chain_id,
+            params,
+            host: Host::current(),
+            genesis,
+            identity: None,
+            storage,
+            names,
+        });
+        let offered = async || pool.offer(Cursor::new(state.clone(), None, 9)).await.0;
+        let test = async {
+            for _ in 0..2 {
+                let (next, call) = (state.clone(), checked.clone());
+                pool.tell(move |owner| {
+                    owner.finalized(next, &[], &Volume::default(), 100);
+                    owner
+                        .statuses
+                        .lock()
+                        .accepted(vec![(call.id(), super::super::statuses::sure_expiry(&call))]);
+                    owner.queue.insert(call, || None);
+                });
+                assert_eq!(offered().await, std::slice::from_ref(&transaction));
+                assert_eq!(pool.status(&checked.id(), 0), TransactionStatus::Pending);
+                assert_eq!(pool.ask(|_| crate::priority::aside(usize::MAX, is_contained)).await, Some(true));
+                assert_eq!(pool.ask(|_| panic!("a bug")).await, None::<()>);
+                assert_eq!(
+                    (offered().await, pool.status(&checked.id(), 0)),
+                    (Vec::new(), TransactionStatus::Unknown)
+                );
+            }
+        };
+        tokio::select! {
+            () = test => {}
+            never = keeper.keep(None) => match never {},
+        }
+    }
 }

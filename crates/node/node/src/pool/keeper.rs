@@ -18,7 +18,10 @@ use crate::{
     voting::Voting,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{collections::VecDeque, convert::Infallible, mem, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque, convert::Infallible, iter::repeat, mem, pin::pin, sync::Arc, time::Duration,
+};
+use stepwise_host::panics::Panicked;
 use stepwise_types::Transaction;
 
 /// The requests that are checked together.
@@ -122,7 +125,8 @@ impl Keeper {
                 }
                 let slice = Vec::from_iter(transactions.by_ref().take(CHECKED_AT_ONCE));
                 let length = slice.len();
-                let admitted = self.pool.ask(|owner| owner.admit(slice)).await;
+                let admitted =
+                    self.pool.ask(|owner| owner.admit(slice)).await.unwrap_or_else(|| Err(Panicked.into()));
                 let refuse = |it: Unavailable| vec![Admission::Decided(Err(it.into())); length];
                 admissions.extend(admitted.unwrap_or_else(refuse));
             }
@@ -142,7 +146,7 @@ impl Keeper {
             owner.settle(&new, &replies);
             replies
         };
-        let mut replies = self.pool.ask(settle).await.into_iter();
+        let mut replies = self.pool.ask(settle).await.into_iter().flatten().chain(repeat(Reply::Unsure));
         for mut submission in submissions {
             for ((place, _), reply) in submission.new.iter().zip(&mut replies) {
                 match reply {

@@ -1,7 +1,14 @@
 //! Governance messages that wait for a block. No flood of transactions takes their room.
 
 use super::loss::may_predate_loss;
-use crate::{blocks::Heads, chain::Chain, health::Refused, life::Life, protocols::Protocols, voting::Voting};
+use crate::{
+    blocks::Heads,
+    chain::Chain,
+    health::{Refused, Unavailable},
+    life::Life,
+    protocols::Protocols,
+    voting::Voting,
+};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -9,6 +16,7 @@ use std::{
     sync::Arc,
 };
 use stepwise_engine::{MessageError, State};
+use stepwise_host::panics::contain;
 use stepwise_types::{
     Hash, PublicKey, SecretKey,
     correction::WINDOW,
@@ -67,8 +75,8 @@ impl Waiting {
         // The peer or client sends a message again, and the next block or read meets any fault too.
         self.held.retain(|_, Held { message, .. }| {
             matches!(
-                (state.check_message(message), state.harm_to_correction(message)),
-                (Ok(Ok(())), Ok(None))
+                contain(|| (state.check_message(message), state.harm_to_correction(message))),
+                Ok((Ok(Ok(())), Ok(None)))
             )
         });
     }
@@ -136,6 +144,10 @@ impl Messages {
 
     /// Checks a message against `state`, and holds it.
     pub fn admit(&self, state: &State, message: Message, is_local: bool) -> Result<Hash, Refused> {
+        contain(|| self.check_and_hold(state, message, is_local)).map_err(Unavailable::from)?
+    }
+
+    fn check_and_hold(&self, state: &State, message: Message, is_local: bool) -> Result<Hash, Refused> {
         // Where blocks are not bound to the branch, only the node that a client sends an approval to can check that.
         let is_from_client = is_local && matches!(message, Message::Approval(_));
         let branch =

@@ -1,7 +1,9 @@
 //! What the pool holds, and how it follows the chain. Only one job at a time changes it.
 
 use super::{asked::Asked, forwarded::Forwarded, messages::Messages, statuses::Statuses, waits::Waits};
-use crate::{blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, voting::Voting};
+use crate::{
+    blocks::Heads, chain::Chain, clock::Clock, env::Env, life::Life, priority::aside, voting::Voting,
+};
 use std::{collections::BTreeSet, sync::Arc};
 use stepwise_engine::{Checked, Fault, Migration, State, weight};
 use stepwise_pool::{BlockSize, Queue, Volume};
@@ -115,7 +117,8 @@ impl Owner {
             let mut late = waiting.filter(|checked| can_follow(checked, state)).peekable();
             while in_vain < TRIED_IN_VAIN && late.peek().is_some() {
                 let batch = Vec::from_iter(late.by_ref().take(TRIED_AT_ONCE));
-                let found = state.try_blocked(&Vec::from_iter(batch.iter().map(|checked| &***checked)))?;
+                let calls = Vec::from_iter(batch.iter().map(|checked| &***checked));
+                let found = aside(calls.len(), || state.try_blocked(&calls))?;
                 blocked.extend(batch.iter().map(|checked| checked.id()).zip(found.iter().copied()));
                 if found.len() < batch.len() {
                     in_vain += 1;
@@ -138,6 +141,14 @@ impl Owner {
         let gone = self.queue.remove(self.state.as_ref().map_or(0, State::height), |_| true);
         self.statuses.lock().settled(&gone, &[]);
         self.forwarded = Forwarded::default();
+    }
+
+    /// Forgets all that a panic may have left half changed, as a restart would. It may have missed a block, so it takes
+    /// nothing until the next.
+    pub(super) fn start_over(&mut self) {
+        tracing::error!("emptied the pool after a bug, so clients must send their calls again");
+        (self.queue, self.busiest, self.forwarded, self.waits, self.asked, self.state) = Default::default();
+        self.statuses.lock().forget_pending();
     }
 
     /// Drops the state, until the next [`Owner::jump`].

@@ -8,6 +8,7 @@ use super::{
 use crate::priority::aside;
 use std::sync::Arc;
 use stepwise_engine::Rejected;
+use stepwise_host::panics::contain;
 use stepwise_types::{PublicKey, Transaction};
 
 impl Owner {
@@ -38,7 +39,8 @@ impl Owner {
             !head.state.has_run(&id, transaction) && queue.wants_copy(peer, *label, &id, &transaction.signer)
         });
         let (origins, transactions): (Vec<Origin>, Vec<Transaction>) = batch.into_iter().unzip();
-        let checked = aside(transactions.len(), || head.state.admit_forwarded(transactions));
+        let check = || aside(transactions.len(), || head.state.admit_forwarded(transactions));
+        let Ok(checked) = contain(check) else { return };
         let Ok(waits) =
             waits.judge(finalized, checked.iter().flatten()).map_err(|fault| self.life.refuse(fault))
         else {

@@ -95,6 +95,10 @@ impl Filed {
         self.add(&[], expired);
     }
 
+    pub fn forget_pending(&mut self) {
+        self.pending.clear();
+    }
+
     fn add(&mut self, receipts: &[Receipt], expired: &[Hash]) {
         let digest = self.outcomes.digest(self.height, receipts, expired);
         self.outcomes.add(digest);

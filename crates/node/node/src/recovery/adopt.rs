@@ -11,12 +11,14 @@ use crate::{
     env::Env,
     health::{Refused, Unavailable},
     life::Life,
+    priority::aside,
     voting::Voting,
 };
 use std::{sync::Arc, time::Duration};
 use stepwise_chain::{Data, Epochs, Error, Handover, Peers};
 use stepwise_consensus::Term;
 use stepwise_engine::{ApplyError, State};
+use stepwise_host::panics;
 use stepwise_trust::{Basis, Objection, Recovery, RecoveryFile};
 use stepwise_types::Block;
 
@@ -127,12 +129,13 @@ impl Recoveries {
                 }
                 let (earlier, last) = handovers.split_at(handovers.len() - 1);
                 let before = data.continued_by(&handovers).extended(earlier).map_err(rejected)?;
-                this.check_valid(&before, &before.extended(last).map_err(rejected)?, &blocks)?;
+                let after = before.extended(last).map_err(rejected)?;
+                aside(usize::MAX, || this.check_valid(&before, &after, &blocks))?;
                 let end_term = || {
                     this.end_term(&data, term, voted, &basis, &blocks)?;
                     if gives_up_terms { this.files.note_given_up(kept_term, recovery.hash()) } else { Ok(()) }
                 };
-                match data.adopt(&handovers, end_term) {
+                match panics::fatal(|| data.adopt(&handovers, end_term)) {
                     Err(Error::Refused(reason)) => Err(Refused::Rejected(reason)),
                     adopted => Ok(adopted.map_err(|error| this.life.fault(error))?),
                 }
@@ -145,6 +148,7 @@ impl Recoveries {
     /// of the loss `before`, so both are checked here.
     fn check_valid(&self, before: &Epochs, epochs: &Epochs, blocks: &[Arc<Block>]) -> Result<(), Refused> {
         let held = self.life.state().ok_or(Unavailable::Syncing)?;
+        let store = self.chain.data().and_then(|data| data.store()).ok_or(Unavailable::Syncing)?;
         let run = |state: State, block: &Arc<Block>| {
             let invalid = |reason: &str| {
                 rejected(format!(
@@ -161,9 +165,10 @@ impl Recoveries {
             if block.header.time_ms > slot_ms.max(self.clock.now_ms()).saturating_add(STAMP_SLACK_MS) {
                 return Err(invalid("by this validator's clock, its stamp is in the future"));
             }
-            match state.draft().map_err(|fault| self.life.fault(fault))?.apply(block) {
+            let draft = state.draft().and_then(|draft| draft.stage_if_heavy(&block.header, &held, &store));
+            match draft.map_err(|fault| self.life.refuse(fault))?.apply(block) {
                 Ok(applied) => Ok(applied.state),
-                Err(ApplyError::Fault(fault)) => Err(self.life.fault(fault).into()),
+                Err(ApplyError::Fault(fault)) => Err(self.life.refuse(fault).into()),
                 Err(error) => Err(invalid(&error.to_string())),
             }
         };

@@ -7,7 +7,6 @@ use crate::{
     extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
     openapi::Query,
-    panics,
     refusal::Refusal,
     views,
 };
@@ -117,7 +116,7 @@ async fn submit_all(
 /// Gives transactions to the pool. A member's take room until they are judged, even if it hangs up.
 async fn hand_in(app: &App, viewer: Viewer, transactions: Vec<Transaction>) -> Vec<Result<Hash, Refused>> {
     if viewer == Viewer::Operator {
-        return panics::fatal(app.node.submit(transactions)).await;
+        return app.node.submit(transactions).await;
     }
     let (node, count) = (app.node.clone(), transactions.len());
     let bytes = transactions.iter().map(Transaction::encoded_size).sum::<usize>().max(REQUEST_BYTES);

@@ -4,7 +4,8 @@ use super::Shared;
 use crate::{App, extract::Parameters, refusal::Refusal};
 use axum::{Json, extract::State};
 use serde::Deserialize;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+use stepwise_host::panics::contain_task;
 use stepwise_types::{
     Height,
     api::{Cause, ConfirmedTip, MAX_HOPS, Problem},
@@ -23,9 +24,37 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// The tip, unless too few peers answered.
 type Found = Option<Height>;
 
-/// When the latest round of questions began, and what it found if it has ended. All requests that came before it share it.
+/// The latest round of questions. All requests that came before it share it.
 #[derive(Default)]
-pub struct LastRound(Mutex<Option<(Instant, Option<Found>)>>);
+pub struct LastRound(Arc<Mutex<Option<Round>>>);
+
+#[derive(Clone, Copy)]
+struct Round {
+    began: Instant,
+    hops: u8,
+    found: Found,
+}
+
+impl LastRound {
+    /// What a round finds that begins after this call. If there is none to share, it will `ask`.
+    async fn find(&self, hops: u8, ask: impl Future<Output = Found> + Send + 'static) -> Found {
+        let came = Instant::now();
+        let mut last = self.0.clone().lock_owned().await;
+        // A round with fewer hops may fail where this one would not.
+        if let Some(round) = last.filter(|it| it.began >= came && (it.found.is_some() || it.hops >= hops)) {
+            return round.found;
+        }
+        // Others may wait for it, so it goes on if this client hangs up.
+        let round = tokio::spawn(async move {
+            sleep_until(last.map_or(came, |it| it.began + PAUSE)).await;
+            let began = Instant::now();
+            let found = timeout(PATIENCE, contain_task(ask)).await.ok().and_then(|it| it.ok()?);
+            *last = Some(Round { began, hops, found });
+            found
+        });
+        round.await.ok()?
+    }
+}
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -51,16 +80,33 @@ pub async fn tip(
 
 /// The tip, from a round of questions that begins after this call.
 pub async fn confirmed_tip(app: &App, hops: u8) -> Result<Height, Problem> {
-    let came = Instant::now();
-    let mut last = app.tip.0.lock().await;
-    // A round is dropped if its client hangs up.
-    if last.is_none_or(|(began, found)| began < came || found.is_none()) {
-        sleep_until(last.map_or(came, |(began, _)| began + PAUSE)).await;
-        let (_, found) = last.insert((Instant::now(), None));
-        *found = Some(timeout(PATIENCE, app.node.ask_tip(hops)).await.ok().flatten());
-    }
-    let height = last.and_then(|(_, found)| found?);
+    let node = app.node.clone();
+    let height = app.tip.find(hops, async move { node.ask_tip(hops).await }).await;
     let unconfirmed =
         || Problem::new(Cause::NotYet, "it may be behind, since no quorum has told it how far the chain is");
     height.ok_or_else(unconfirmed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::future::ready;
+
+    #[tokio::test]
+    async fn a_round_with_no_hops_fails_nobody_who_waits_beside_it() {
+        let rounds = LastRound::default();
+        assert_eq!(
+            tokio::join!(rounds.find(0, ready(None)), rounds.find(1, ready(Some(7)))),
+            (None, Some(7))
+        );
+    }
+
+    #[tokio::test]
+    async fn a_round_serves_the_others_after_its_client_has_hung_up() {
+        let rounds = LastRound::default();
+        let [mut first, mut second] = [Some(7), None].map(|found| Box::pin(rounds.find(1, ready(found))));
+        assert!(futures::poll!(&mut first).is_pending() && futures::poll!(&mut second).is_pending());
+        drop(first);
+        assert_eq!(second.await, Some(7));
+    }
 }

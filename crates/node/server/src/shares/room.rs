@@ -10,6 +10,9 @@ const OPERATORS_PART: usize = 8;
 /// Another is for callers that hold nothing yet, so that those who flood the room together leave some to the rest.
 const NEWCOMERS_PART: usize = 8;
 
+/// A member that holds nothing gets one part in so many, or one, even beside a full room. Certificates bound the members.
+const LEAST_PART: usize = 1024;
+
 /// A caller, and perhaps one kind of its requests.
 type Holder = (Caller, Option<usize>);
 
@@ -29,6 +32,8 @@ pub struct Taken {
     holdings: Arc<Mutex<Holdings>>,
     holder: Holder,
     amount: usize,
+    /// Whether it came on top of the room.
+    is_beside: bool,
 }
 
 impl Room {
@@ -43,11 +48,21 @@ impl Room {
             let kept = self.size / OPERATORS_PART + if held == 0 { 0 } else { self.size / NEWCOMERS_PART };
             matches!(caller, Caller::Operator(_)) || held < free && free - amount >= kept
         })
+        .or_else(|| self.take_least(caller, amount))
     }
 
     /// Takes one for a `kind` of the current caller's requests, unless that kind holds as much as is free.
     pub fn take_for(&self, kind: usize) -> Option<Taken> {
         self.take_if((Caller::current(), Some(kind)), 1, |held, free| held < free)
+    }
+
+    fn take_least(&self, caller: Caller, amount: usize) -> Option<Taken> {
+        let (holder, held) = ((caller, None), &mut self.holdings.lock().held);
+        let is_due = matches!(caller, Caller::Member(_)) && amount <= (self.size / LEAST_PART).max(1);
+        (is_due && !held.contains_key(&holder)).then(|| {
+            held.insert(holder, amount);
+            Taken { holdings: self.holdings.clone(), holder, amount, is_beside: true }
+        })
     }
 
     fn take_if(
@@ -62,14 +77,14 @@ impl Room {
         }
         *free -= amount;
         *held.entry(holder).or_default() += amount;
-        Some(Taken { holdings: self.holdings.clone(), holder, amount })
+        Some(Taken { holdings: self.holdings.clone(), holder, amount, is_beside: false })
     }
 }
 
 impl Drop for Taken {
     fn drop(&mut self) {
         let Holdings { free, held } = &mut *self.holdings.lock();
-        *free += self.amount;
+        *free += if self.is_beside { 0 } else { self.amount };
         let own = held.entry(self.holder).or_default();
         *own -= self.amount;
         if *own == 0 {
@@ -88,13 +103,13 @@ mod tests {
     async fn each_member_leaves_room_for_the_next_and_all_leave_some_for_operators() {
         let (room, mut taken) = (Room::new(64), Vec::new());
         let fill = async || Vec::from_iter(from_fn(|| room.take(1)));
-        for member in 0..11 {
+        for member in 0..100 {
             taken.push(Caller::Member(PublicKey([member; 32])).asks(fill()).await);
         }
         taken.push(fill().await);
         assert_eq!(
             Vec::from_iter(taken.drain(..).map(|it| it.len())),
-            [&[32, 16][..], &[1; 8], &[0, 8]].concat()
+            [&[32, 16][..], &[1; 98], &[8]].concat()
         );
         assert_eq!(fill().await.len(), 64);
         assert!(room.holdings.lock().held.is_empty());

@@ -7,7 +7,7 @@ use stepwise_admin::upgrade::{check_follows, return_terms, running_module};
 use stepwise_client::{Nodes, governance};
 use stepwise_types::{
     Hash, Height,
-    api::{EndedUpgrade, Ending, Governance, PendingUpgrade, Stage},
+    api::{EndedUpgrade, Ending, Governance, PendingUpgrade},
     governance::{Action, Ceiling, Decision, Mode, Upgrade},
 };
 
@@ -48,9 +48,8 @@ impl Devnet {
         terms: impl Fn(Height) -> Upgrade,
         code: Option<&[u8]>,
     ) -> Result<Upgrade> {
-        let view = async || nodes.retry(|client| async move { client.governance().await }).await;
         let is_opposed = |it: &PendingUpgrade| it.validators.iter().any(|it| it.obstacle.is_some());
-        let mut chain = view().await?;
+        let mut chain = governance::view(nodes).await?;
         for multiple in NOTICES {
             let terms = terms(chain.height + multiple * self.notice_blocks(&chain));
             let decision = governance::decide(nodes, Action::Upgrade(terms), &self.operator_keys()?)
@@ -62,16 +61,9 @@ impl Devnet {
                 }
                 None => Ok(()),
             };
-            let is_undecided = |it: &PendingUpgrade| {
-                it.sequence == decision.number && it.stage < Stage::Ready && !is_opposed(it)
-            };
-            chain = view().await?;
-            while uploaded.is_ok()
-                && (chain.height < decision.height || chain.pending.as_ref().is_some_and(is_undecided))
-            {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-                chain = view().await?;
-            }
+            let is_awaited =
+                |it: &PendingUpgrade| uploaded.is_ok() && it.sequence == decision.number && !is_opposed(it);
+            chain = governance::await_verdict(nodes, is_awaited).await?;
             let came_too_soon = |it: &EndedUpgrade| {
                 it.upgrade.sequence == decision.number
                     && it.ending == Ending::Lapsed

@@ -72,8 +72,7 @@ fn a_validator_that_failed_long_before_a_change_of_roster_does_not_count_as_read
 }
 
 #[test]
-#[should_panic(expected = "known issue: dead newcomers count as ready")]
-fn known_issue_the_chain_outlasts_newcomers_that_die_just_after_confirming() {
+fn the_chain_outlasts_newcomers_that_die_just_after_confirming() {
     simulate_on(Protocol::newest(), 4, 62, async |cluster| {
         let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
         let last = cluster.schedule_in(ROLL_CALL_BLOCKS + 14, 0, &new, &[]).await;
@@ -82,7 +81,21 @@ fn known_issue_the_chain_outlasts_newcomers_that_die_just_after_confirming() {
         cluster.crash_all(&new).await;
         cluster.reach(last, &[0]).await;
         cluster.sim.host().sleep(cluster.genesis.params.block_time() * 30).await;
-        assert!(cluster.height(0) > Some(last), "known issue: dead newcomers count as ready");
+        assert!(cluster.height(0) > Some(last), "dead newcomers count as ready");
+    });
+}
+
+#[test]
+fn a_chain_that_waits_for_two_dead_newcomers_resumes_with_one() {
+    simulate_on(Protocol::newest(), 4, 62, async |cluster| {
+        let new = cluster.newcomers(2, &[0, 1, 2, 3]).await;
+        let last = cluster.schedule_in(ROLL_CALL_BLOCKS + 14, 0, &new, &[]).await;
+        cluster.lock_in(0, last).await;
+        cluster.crash_all(&new).await;
+        cluster.reach(last, &[0]).await;
+        cluster.sim.host().sleep(cluster.genesis.params.block_time() * 30).await;
+        cluster.start(new[0]).await;
+        cluster.reach(last + 3, &[0, new[0]]).await;
     });
 }
 

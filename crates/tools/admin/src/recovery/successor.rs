@@ -16,7 +16,7 @@ use stepwise_client::{
     Client, Nodes,
     files::{MAX_FILE_BYTES, read_text},
 };
-use stepwise_offline::SuccessorOptions;
+use stepwise_offline::{Staging, SuccessorOptions};
 use stepwise_trust::{Cut, Epochs, Handover, Succession, Verdict};
 use stepwise_types::{Genesis, Hash, Height, Outcome};
 
@@ -41,6 +41,8 @@ pub struct Completed {
     pub verdict: Verdict,
     /// Why they may be, if the loss had to be accepted.
     pub risk: Option<String>,
+    /// It must be kept for as long as the snapshot is read.
+    pub staging: Option<Staging>,
 }
 
 /// The outcome of a call in a kept block.
@@ -57,11 +59,13 @@ impl OldNodes<'_> {
     pub async fn complete(
         &self,
         snapshot: &mut Snapshot,
-        dir: &Path,
+        (dir, out): (&Path, &Path),
         options: &SuccessorOptions,
         accept_loss: bool,
     ) -> Result<Completed> {
         let succession = self.succession(snapshot, dir).await?;
+        let sweeps = succession.kept.iter().any(|block| block.header.sweep_steps > 0);
+        let staging = sweeps.then(|| Staging::beside(out, snapshot, &succession.kept)).transpose()?;
         let mut results = Vec::new();
         for block in &succession.kept {
             results.extend(snapshot.run(block)?.into_iter().map(|receipt| {
@@ -84,7 +88,7 @@ impl OldNodes<'_> {
             let advice = succession.advice.unwrap_or("If that cannot be cleared up, give --accept-loss");
             bail!(Exit::CheckFailed(format!("{risk}. {advice}")));
         }
-        Ok(Completed { kept: succession.kept.len(), results, verdict, risk })
+        Ok(Completed { kept: succession.kept.len(), results, verdict, risk, staging })
     }
 
     async fn succession(&self, snapshot: &Snapshot, dir: &Path) -> Result<Succession> {

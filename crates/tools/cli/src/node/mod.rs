@@ -51,6 +51,7 @@ pub fn run(node: Node, output: Output) -> anyhow::Result<()> {
                 stepwise_daemon::run_witness(&home, node.stop_with_stdin)?;
                 return output.print(&json!({}), "stopped");
             }
+            crate::memory::return_when_short()?;
             stepwise_daemon::run(node.settings.open(&dir)?, node.stop_with_stdin, &|height| {
                 output.print(&json!({ "height": height }), format_args!("stopped at height {height}"))
             })

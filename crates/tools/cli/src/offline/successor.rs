@@ -52,8 +52,9 @@ impl FromSnapshot {
         let repair = self.code.as_deref().map(read_code).transpose()?;
 
         let old = OldNodes { running: &self.nodes, homes: &self.homes };
-        let complete = old.complete(&mut snapshot, &self.snapshot, &self.options, self.accept_loss);
-        let Completed { kept, results, verdict, risk } =
+        let complete =
+            old.complete(&mut snapshot, (&self.snapshot, &self.out), &self.options, self.accept_loss);
+        let Completed { kept, results, verdict, risk, staging: _staging } =
             tokio::runtime::Handle::current().block_on(complete)?;
         match risk {
             Some(risk) => eprintln!("Payments may be lost, since {risk}."),

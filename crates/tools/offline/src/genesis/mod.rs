@@ -3,6 +3,7 @@
 pub mod dropped;
 pub mod generate;
 pub mod import;
+pub mod staging;
 pub mod successor;
 
 use crate::{
