@@ -108,7 +108,7 @@ def test_no_route_answers_from_before_a_pause(devnet):
                 others.enter_context(frozen(pid))
                 eventually("its stop", lambda pid=pid: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
         # No quorum can tell it what it has missed, so it must not even judge these bodies.
-        routes = [("POST", it, "{}") for it in ["check", "governance", "keys", "transactions"]]
+        routes = [("POST", it, "{}") for it in ["check", "governance", "keys"]]
         for method, route, body in [("GET", f"transactions/{opening.id}", None), *routes]:
             answer = urllib3.request(
                 method, f"{api}/v1/{route}", body=body, timeout=HANG_SECONDS, retries=False

@@ -12,6 +12,6 @@
 
 **The rest of the cause.** The allocator never returned freed memory, so peaks at different times added up. In one run with calls of 7.5 kB, two validators without clients reached 2,272 and 2,382 MiB and stayed there. A third, set by a debugger to return it, reached 1,656 and fell to 353.
 
-**Fix.** A node returns what it frees while it has over 1.5 GiB. With those calls and four members on 7,740 connections, the peak fell from 3,179 to 2,252 MiB. Each ran once. `a_freed_block_goes_back_to_the_system_only_while_memory_is_short` tests the rule.
+**Fix.** A node returns what it frees while it has over 1.5 GiB, and its machine or control group has less than that left. With those calls and four members on 7,740 connections, the peak fell from 3,179 to 2,252 MiB. Each ran once, with no cap, and the second on a build that always took the room for short, as it is under a cap of 3 GiB. `a_freed_block_goes_back_to_the_system_only_while_memory_is_short` tests the rule.
 
-**Cost.** Above 1.5 GiB, blocks pay for page faults again. That was not timed.
+**Cost.** While memory is short, blocks pay for page faults again. That was not timed.

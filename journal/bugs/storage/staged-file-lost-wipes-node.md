@@ -11,7 +11,7 @@ So the node takes no fault for damage while the store knows of a staged file tha
 
 **Test.** `a_staged_file_that_is_lost_or_cut_between_a_block_and_its_commit_is_no_damage`, in `crates/testing/sim/tests/nodes/staging.rs`.
 
-**An unseen flip (K13)** that failed a block or a commit still counted as damage to the state. After a fault the store now reads its staged files, and compares their checksums: `a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state`.
+**An unseen flip (K13)** that failed a block or a commit still counted as damage to the state. After a fault the store now reads the staged file that it names, and compares its checksum: `a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state`.
 
 ## No check can keep every flip out
 

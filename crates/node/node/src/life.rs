@@ -216,8 +216,9 @@ impl Life {
     pub fn fault(&self, failure: impl Into<Failure>) -> Unavailable {
         // Damage to what was only staged goes away with a restart.
         let mut halt = failure.into().at(self.height());
-        if let Halt::Fault { damaged: damaged @ true, .. } = &mut halt {
+        if let Halt::Fault { damaged: damaged @ true, reason, .. } = &mut halt {
             let store = self.chain.data().and_then(Data::store);
+            store.iter().for_each(|store| store.reread_staged_file(reason));
             *damaged = !store.is_some_and(|store| store.has_lost_staged_file());
         }
         self.halt(halt)

@@ -47,8 +47,8 @@ pub fn lane_route<'a>(request: &Request, route: &'a str) -> &'a str {
 
 /// Catches up after a pause. Then it checks the request's checkpoint, if it has one, and gives it the next.
 pub async fn exchange(app: &App, request: Request, next: Next) -> Result<Response, Refusal> {
-    // Nodes catch up through this route, and two of them must not wait for each other.
-    if request.uri().path() != "/v1/sync" {
+    // These hand something to the node, which must not wait for a quorum. Nodes also catch up through the first.
+    if !matches!(request.uri().path(), "/v1/sync" | "/v1/seals" | "/v1/transactions") {
         pauses::catch_up(app).await?;
     }
     let Some(text) = request.headers().get(SEEN_HEADER) else { return Ok(next.run(request).await) };

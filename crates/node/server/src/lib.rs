@@ -37,6 +37,7 @@ mod voters;
 mod witness;
 
 pub use access::Tls;
+pub use cgroups::memory_room_bytes;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};

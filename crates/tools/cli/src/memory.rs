@@ -10,7 +10,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// `mi_option_purge_delay` in mimalloc.h. The bindings do not name it, so their version is pinned.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
-/// A node keeps freed memory only while it has less than this in all. It is half of what the manual asks for.
+/// A node is short of memory if it has more than this, and less is left. It is half of what the manual asks for.
 const AMPLE_BYTES: u64 = 1536 << 20;
 
 /// How often it looks.
@@ -27,21 +27,26 @@ pub fn keep_freed_memory() {
 pub fn return_when_short() -> io::Result<()> {
     let watch = || {
         loop {
-            return_above(AMPLE_BYTES);
+            adapt(figure("/proc/self/status", "RssAnon:").unwrap_or(0), room_bytes);
             thread::sleep(LOOK_PAUSE);
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
 }
 
-fn return_above(bytes: u64) {
-    set_returning(own_bytes().is_some_and(|own| own > bytes));
+fn adapt(own_bytes: u64, room_bytes: impl FnOnce() -> Option<u64>) {
+    set_returning(own_bytes > AMPLE_BYTES && room_bytes().is_some_and(|room| room < AMPLE_BYTES));
 }
 
-/// The process's memory that no file backs.
-fn own_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kib: u64 = status.split_once("RssAnon:")?.1.split_whitespace().next()?.parse().ok()?;
+/// What the machine and the control groups would still give.
+fn room_bytes() -> Option<u64> {
+    figure("/proc/meminfo", "MemAvailable:").into_iter().chain(stepwise_server::memory_room_bytes()).min()
+}
+
+/// The bytes on one line of a kernel's table.
+fn figure(table: &str, name: &str) -> Option<u64> {
+    let kib: u64 =
+        fs::read_to_string(table).ok()?.split_once(name)?.1.split_whitespace().next()?.parse().ok()?;
     Some(kib << 10)
 }
 
@@ -67,8 +72,8 @@ mod tests {
     fn a_freed_block_goes_back_to_the_system_only_while_memory_is_short() {
         let memory = fs::File::open("/proc/self/mem").unwrap();
         // A page that was returned reads as zeros.
-        for (ample_bytes, left) in [(u64::MAX, 7), (0, 0)] {
-            return_above(ample_bytes);
+        for (own_gib, room_gib, left) in [(1, 1, 7), (2, 8, 7), (2, 1, 0)] {
+            adapt(own_gib << 30, || Some(room_gib << 30));
             let (block, mut found) = (black_box(vec![7_u8; 64 << 20]), [1]);
             let middle = block[32 << 20..].as_ptr().addr() as u64;
             drop(block);

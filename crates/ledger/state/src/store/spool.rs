@@ -117,11 +117,15 @@ impl Store {
 
     /// Whether something else has changed or removed a staged file that may be in use. Damage that a fork meets
     /// then says nothing about the commits: if they have any, it shows again once the store is reopened.
-    /// It reads the files, so it is for after a fault.
     pub fn has_lost_staged_file(&self) -> bool {
         let known = self.shared.spooled.known().clone();
-        let is_lost = |spooled: &Arc<Spooled>| spooled.check().is_err() && spooled.was_changed.load(SeqCst);
-        known.iter().any(is_lost) || known.iter().any(|spooled| spooled.has_rotted())
+        known.iter().any(|spooled| spooled.check().is_err() && spooled.was_changed.load(SeqCst))
+    }
+
+    /// Reads the staged file that a `fault` names, if it names one, for a change that the file system did not see.
+    pub fn reread_staged_file(&self, fault: &str) {
+        let known = self.shared.spooled.known().clone();
+        known.iter().filter(|it| fault.contains(&segment::file_name(it.number))).for_each(|it| it.reread());
     }
 }
 
@@ -304,16 +308,12 @@ impl Spooled {
         Ok(version)
     }
 
-    /// Looks for a change that the file system did not see. After one, every check fails.
-    fn has_rotted(&self) -> bool {
+    fn reread(&self) {
         let written = *self.written.lock();
-        let differs = self.version.load(SeqCst) != SPOILED
-            && Content::of(&*self.file, written.size).is_ok_and(|found| found != written);
-        if differs {
+        if Content::of(&*self.file, written.size).is_ok_and(|found| found != written) {
             self.was_changed.store(true, SeqCst);
             self.set_version(SPOILED);
         }
-        differs
     }
 
     fn check(&self) -> Result<()> {
