@@ -20,6 +20,8 @@ mod roots;
 mod schedules;
 mod votes;
 
+pub use pace::pace_of_any;
+
 use crate::Record;
 use std::fmt;
 

@@ -21,6 +21,11 @@ const WINDOW_BLOCKS: usize = 8;
 const EMPTY_AT_LAG: u64 = 8;
 
 pub fn check(record: &Record) -> Result<()> {
+    pace_of_any(WINDOW_BLOCKS, record)
+}
+
+/// The checker `pace`, if so many blocks are judged together.
+pub fn pace_of_any(blocks: usize, record: &Record) -> Result<()> {
     let scenario = &record.scenario;
     let may_be_slowed = scenario.cast.contains(&Character::Liar);
     // What a block's steps take with one more, and the least that this should be.
@@ -47,7 +52,7 @@ pub fn check(record: &Record) -> Result<()> {
             || times.is_none_or(|(.., failed)| failed > 0);
         ensure!(header.sweep_steps > 0 || has_cause, "block {} took no step, for no cause", header.height);
     }
-    for window in paced.windows(WINDOW_BLOCKS) {
+    for window in paced.windows(blocks) {
         let Some(times) = window.iter().map(|it| it.1).collect::<Option<Vec<_>>>() else { continue };
         let (first, steps) = (window[0].0.height, Vec::from_iter(window.iter().map(|it| it.0.sweep_steps)));
         let time: Duration = times.iter().map(|it| it.0).sum();
@@ -57,7 +62,7 @@ pub fn check(record: &Record) -> Result<()> {
             "blocks from {first} took {steps:?} steps: {time:?} of staging, under {least:?}"
         );
         let idle = steps.iter().zip(&times).filter(|(steps, (.., failed))| **steps == 0 && *failed == 0);
-        ensure!(2 * idle.count() <= WINDOW_BLOCKS, "most blocks from {first} took no step: {steps:?}");
+        ensure!(2 * idle.count() <= blocks, "most blocks from {first} took no step: {steps:?}");
     }
     Ok(())
 }

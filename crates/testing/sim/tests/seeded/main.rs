@@ -9,6 +9,7 @@ mod features;
 mod keys;
 mod migrations;
 mod schedules;
+mod unexcused;
 mod way_back;
 
 use std::{ops::Range, thread};
