@@ -4,15 +4,15 @@ The numbers are those of the review that found them.
 
 | # | Test | State |
 |---|---|---|
-| 2 | The run with every feature | **Not restored.** With its drawn costs, seed 0 [passes the budget](../bugs/budget/step-that-cannot-be-staged.md) in steps that run no module, which the simulator charges like conversions |
-| 3 | The simulator's excuses | In part: a wrong clock, held-back blocks, congestion and a silent witness excuse nothing. An overload still does. Without that, `way-back` 4 failed: a machine whose every blocking call took up to a block time applied no block for 49 s. Blaming that seed on congestion was a wrong guess |
+| 2 | The run with every feature | Restored: seed 0 has its drawn costs, since [the retry of parked items is staged](../bugs/budget/step-that-cannot-be-staged.md) |
+| 3 | The simulator's excuses | A wrong clock, held-back blocks, congestion and a silent witness excuse nothing. **An overload still does,** since a machine whose every blocking call takes up to a block time falls behind. `known_issue_an_overloaded_machine_keeps_up` runs without that excuse, and 3 of its first 4 seeds fail |
 | 6 | No refusals in a migration with no fault | A simulated test demands it. `test_room.py` still asks again, since a slow machine meets [a known issue](../bugs/budget/slower-validator-overruns.md) |
 | 14 | The balancer | Restored: six saves and six audits, and `status` goes through it |
 | 15 | A thousand peers | Restored: the search for a state has 100 ms again, apart from the wait for later terms |
-| 17 | Further seeds until an event occurs | **Not restored.** A scenario cannot force a lie or a pace |
-| 18 | The `pace` checker | In part: each block with no step needs a cause. Short stretches still have no floor: with the floor of eight blocks, 7 of the first 13 seeds failed, mostly on one to six blocks after H. A slowing of 6 under a ceiling failed 1 of 48 (`migration` 39) |
+| 17 | Further seeds until an event occurs | Restored: the seeds are fixed. Four scenarios force the kinds of return. The other events are still left to the seeds, and the rarest that was counted occurred five times |
+| 18 | The `pace` checker | Each block with no step needs a cause. **The seeds still judge eight blocks together:** with a floor for short stretches, 7 of the first 13 failed. `known_issue_each_single_block_of_a_migration_keeps_the_least_pace` judges each block, and fails with no fault. The slowing of 6 under a ceiling is **not restored**: it failed 1 of 48 (`migration` 39) |
 | 19 | Lapsed upgrades | [Fixed in the command](../bugs/checks/k162-devnet-upgrade-lapses.md), which now proposes again itself. The tests' loops are gone |
-| 20 | `Discard` | In part: it earns no time for a download. Real losses of data still earn it without bound |
+| 20 | `Discard` | Restored in the simulator: it earns no time for a download, and a real loss of data earns at most 32 round trips. `load` knows no rate for its links, and still has no bound |
 | 21 | `load` without `--faults` | Restored: it excuses no wait, and judges falling behind. `without_a_list_it_takes_trouble_that_clients_saw_to_excuse_a_wait` became `without_a_list_nothing_excuses_a_wait` |
 | 22 | A garbling inverse | Restored, with a module whose two mistakes cancel |
 | 23 | Validators without a seat | Restored: they have the deadline of all others |

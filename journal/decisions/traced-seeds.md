@@ -5,9 +5,9 @@ The seeds below ran again at ce8c239c with their logs, and failed as before.
 | Row | Seed | What the log shows | Test on today's code |
 |---|---|---|---|
 | K148 | `everything` 5000025 | A recovery went back to height 0, and gave up an epoch that the follower knew. It logged that a peer was on another branch, and refused every later seal. One of its upstream nodes had left. That is [K35](../bugs/recovery/misled-follower.md) | `a_misled_follower_halts_although_one_upstream_node_is_off` |
-| K149 | `features` 5000103, 5000121, 5000122 | Each block had one step that was not staged, and costs 20 times its weight, after the block time had been halved. The sweeps took 136, 115 and 230 ms of 166. That is [the step that cannot be staged](../bugs/budget/step-that-cannot-be-staged.md) | That bug's |
+| K149 | `features` 5000103, 5000121, 5000122 | Each block had one step that was not staged, and costs 20 times its weight, after the block time had been halved. The sweeps took 136, 115 and 230 ms of 166. That is [a step that cannot be staged](../bugs/budget/step-that-cannot-be-staged.md). The log does not say of which kind, and only the retry is staged now | `a_very_expensive_retry_of_parked_items_fits_the_budget` |
 | K151 | `keys` 5000018 | The validator stayed out of consensus for 20 s after its vote disk had failed. It then held the tip, but needed three of four peers to say so. One lied and one was paused, which is more than f. It served 1.3 s after the pause | `a_validator_at_the_tip_serves_soon_after_a_quorum_can_confirm_it_and_no_sooner` |
-| K151 | `schedules` 5000007 | The eight blocks began with H. The last three were made in a congestion, with one validator overloaded and two lying, and took 0, 1 and 0 steps. The log does not show which rule cut them | `known_issue_each_first_block_of_a_migration_keeps_the_least_pace` has the slow start only |
+| K151 | `schedules` 5000007 | The eight blocks began with H. The last three were made in a congestion, with one validator overloaded and two lying, and took 0, 1 and 0 steps. The log does not show which rule cut them | `known_issue_each_single_block_of_a_migration_keeps_the_least_pace` shows a short block, but not these faults |
 | K154 | `disasters` 5001475 | The checker blamed a node for a block that nobody could give it | `a_node_is_not_behind_while_every_holder_of_its_next_block_is_away` |
 
 **Not run again.** K150 ran on a draft that was never committed. K152's seeds had been traced to K35, to the step that cannot be staged and to [a failing stager](../bugs/budget/failing-stager.md).

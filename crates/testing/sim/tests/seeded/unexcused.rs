@@ -6,56 +6,51 @@ use stepwise_sim::cluster::{BLOCK_TIME, genesis_of, simulate_from};
 use stepwise_sim::{Character, Costs, Fault, Migration, Record, Scenario, Workload, check, simulate};
 use stepwise_types::Protocol;
 
-/// Four honest validators of equal speed, which run only this workload.
-fn plain(workload: Workload) -> Scenario {
-    let usual = Scenario::migration(0);
+/// Four honest validators, with no fault.
+fn calm(seed: u64) -> Scenario {
     Scenario {
         founders: 4,
         cast: vec![Character::Steady; 4],
-        workloads: vec![workload],
         faults: Vec::new(),
-        costs: Costs::even(&usual.params),
-        ..usual
+        ..Scenario::migration(seed)
     }
 }
 
-/// Demands that only these checkers object, and then that none does.
-#[track_caller]
-fn passes_even(checkers: &[&str], record: &Record) {
-    let violations = check::judge(record);
-    assert!(violations.iter().all(|it| checkers.contains(&it.checker)), "{violations:?}");
-    assert!(violations.is_empty(), "known issue: {violations:?}");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_the_run_with_every_feature_keeps_the_budget_at_its_drawn_costs() {
-    passes_even(&["budget"], &simulate(Scenario::features(0)));
+/// A run that passes every checker.
+fn passed(scenario: Scenario) -> Record {
+    let record = simulate(scenario);
+    let violations = check::judge(&record);
+    assert!(violations.is_empty(), "{violations:?}");
+    record
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_an_overloaded_machine_keeps_up() {
-    let mut record = simulate(Scenario {
-        faults: vec![Fault::Overload],
-        stays_within_f: true,
-        longest_calm: Duration::from_secs(2),
-        ..plain(Workload::Blocks(100))
-    });
-    assert!(check::judge(&record).is_empty());
-    // The first is its start.
-    record.logs.iter_mut().for_each(|log| log.faults.truncate(1));
-    passes_even(&["budget", "catching up"], &record);
+    for usual in (0..8).map(calm) {
+        let mut record = passed(Scenario {
+            workloads: vec![
+                Workload::Upgrade(Migration::default()),
+                Workload::Blocks(60),
+                Workload::Payments { clients: 4 },
+            ],
+            faults: vec![Fault::Overload],
+            longest_calm: Duration::from_secs(8),
+            costs: Costs::even(&usual.params),
+            ..usual
+        });
+        record.logs.iter_mut().for_each(|log| log.faults.clear());
+        let violations = check::judge(&record);
+        assert!(violations.is_empty(), "known issue: {violations:?}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn known_issue_each_first_block_of_a_migration_keeps_the_least_pace() {
-    let usual = plain(Workload::Upgrade(Migration::default()));
-    let costs = usual.costs.clone().with_step(usual.params.budget() / 24);
-    let record = simulate(Scenario { costs, accounts: 600, giant_holds: 1200, longest_memo: 20, ..usual });
-    assert!(check::judge(&record).is_empty());
-    check::pace_of_any(1, &record).expect("known issue");
+fn known_issue_each_single_block_of_a_migration_keeps_the_least_pace() {
+    for seed in 3..15 {
+        check::pace_of_any(1, &passed(calm(seed))).expect("known issue");
+    }
 }
 
 #[test]
