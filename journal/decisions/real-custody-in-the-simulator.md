@@ -17,3 +17,18 @@ A scripted test has an operator who answers every request for `node release`, un
 **Left out:** first marks over the network, a change of witness, the home's lock, and two running copies of an honest validator.
 
 It found [a true word that was refused](../bugs/restarts/true-word-refused-in-passing.md) at once.
+
+## Planted bugs
+
+These are in `custody.patch`. The first four ran on `disasters` (K155).
+
+| Name | Bug | Caught by |
+|---|---|---|
+| `trust-disk` | A node vouches for itself | Seed 3: `joins`, which now knows whether an operator spoke |
+| `any-record` | A record counts as intact though its mark is ahead | Seed 1: `recoveries`, which now compares each testimony with the votes that were sent |
+| `ignore-mark` | Signing starts above the record, and not the mark | Seeds 3, 11 and 23: an assertion of the signer, and no checker. In no other of the first 40 does the bug change a bound |
+| `record-over-mark` | The record replaces the mark's last vote | Seed 0: an assertion of the signer |
+| `kept-word` | A word outlives its process | `a_vouch_that_is_killed_at_any_point_leaves_nothing_for_a_backup` |
+| `early-vote` | [K146](../bugs/restarts/k146-votes-before-catching-up.md) | Its scripted test |
+
+**A wrong guess.** `ignore-mark` was thought to change nothing, since V + 2 lies above every earlier vote. It does matter just after a join in a new term.
