@@ -19,7 +19,7 @@ The numbers are those of the review that found them.
 | 24 | Staging's order, and void payments | Two of the engine's tests and three of recoveries also run under today's rules. Since protocol 4 a giant's steps are the first, so none is owed before them. Today no payment becomes void in the pool. The chunk's allowance is not tested under protocol 4: the test's ledger is used up first |
 | 25 | The registers' histories, and `disasters` | Restored: 24 seeds, 24 blocks, and the usual length of a storm |
 
-Rows 1, 4, 5, 7 to 9 and 16 are in [the budget's list](changed-tests-budget.md), 10 to 12 and 26 in [that of forks](changed-tests-forks.md), and 13 in [that of books](changed-tests-books.md). A row that those do not name is not restored.
+Rows 1, 4, 5, 7 to 9 and 16 are in [the budget's list](changed-tests-budget.md), 10 to 12 and 26 in [that of forks](changed-tests-forks.md), and 13 in [that of books](changed-tests-books.md). [Another list](weakened-ci.md) has more on row 13, and the changes to CI. A row that those do not name is not restored.
 
 ## Other changes
 
