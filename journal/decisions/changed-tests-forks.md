@@ -45,8 +45,8 @@ The first six demanded [the refill that forks](what-no-node-can-tell.md#a-witnes
 | `a_mark_moves_to_a_remote_witness_...`, `a_process_that_was_replaced_while_cut_off_...` | Demand that the remote witness stays empty for the last process too |
 | `random_images_moves_and_reboots_...` | Restarts a run that has ended, as a node does. Same seeds and faults |
 | The simulator's judge `marks` | A validator must stop voting within the 3 s in which it had to refill. It counts as impaired from its witness's reboot on |
-| The simulator's judge `halts` | Allows the halt for a lost mark, if the mark was lost |
-| The simulator's judge `catching up` | It demanded votes of a restarted validator whose witness was down, which the manual forbids (seed 14 of `disasters`). It still demands that it serves |
+| The simulator's judge `halts` | **Looser.** It allows the halt for a lost mark, if the validator has lost its mark or its data. No case in `checkers.rs` has that halt |
+| The simulator's judge `catching up` | **Looser,** after a seed failed. It demanded votes of a restarted validator whose witness was down, which the manual forbids (seed 14 of `disasters`). It still demands that it serves |
 | The expected failure on the only process and an older image | Removed: it demands the opposite of the test on a replaced process, in a case that looks the same |
 | `nothing_that_was_signed_for_the_lost_blocks_runs_...` | Demanded that an untagged payment runs again after 0.6.0's loss, which is K30. It demands the refusal |
 | `a_payment_that_becomes_void_in_the_pool_stops_no_block` | The bound no longer rises, so the start of protocol 5 voids the payment. It also demands that the payment does not run |

@@ -18,10 +18,6 @@ The README's known issues describe each open one, and name its test.
 | K146 | Its traced cause is removed, but [no test fails without that](../bugs/restarts/k146-votes-before-catching-up.md) |
 | K147 | [Fixed](../bugs/recovery/k147-given-up-block-in-consensus-storage.md) |
 
-## The simulator's witness
-
-It now has the rule of the last writer. It still does not run the real custody, which uses real files and HTTP, so it cannot see faults in `witness.json`, receipts or words.
-
 ## New seeds
 
 `disasters` 9000000 to 9000299 passed, shortly before the fixes reached their final form. 9100000 to 9100299 ran with remote witnesses, only `images` and `lost-homes`, and K146's fix switched off. Three failed, and later changes have moved their events.
@@ -31,3 +27,30 @@ It now has the rule of the last writer. It still does not run the real custody, 
 | 9100252 | K146. A validator caught up to height 2, an informed quorum answered 20 s later, and it voted at once |
 | 9100004 | Open. A follower that was emptied at the moment of a recovery got a given-up seal from an upstream node, and halted as an old home. It is of K34's kind |
 | 9100058 | A node halted on a disagreement too. Not traced |
+
+9200000 to 9200099 ran with no refill of witnesses. Three failed.
+
+| Seed | What happened |
+|---|---|
+| 9200038 | Open, like 9100004. A follower was emptied at a loss that undid a change of validators, and halted over that change's block |
+| 9200052, 9200064 | A record that was called intact lacked a vote. Both start homes that were left behind, which that judge has since learnt to excuse. Not traced, and not run again |
+
+## The testers' scripts
+
+These are the 18 on forks and clocks, and four on halts through witnesses. Each ran once, on real processes.
+
+| Build | Scripts that held | Controls that held |
+|---|---|---|
+| 1cd20c70 | 20 of 22. Two broke, since an earlier adaptation gave a false word | 22 of 22 |
+| With the last fixes of marks and losses, and [stamped marks](../../experiments/stamped-marks) | 22 of 22 | 16 of the 16 that ran |
+| 53f146f7, without stamped marks | 10 of the 10 that ran | None ran |
+
+Four later scripts held unchanged on 53f146f7: the replaced process, the given-up block, the second draft and the kept last block. Their controls did not run there.
+
+Only setup was adapted:
+
+- A validator and the witness that it names get each other's keys.
+- A node runs while its operator vouches.
+- Recoveries are signed with `--accept-loss`. They get `node release --last-witness-is-gone`, except in the two scripts about homes left behind, where that word is false.
+
+The controls of those two and of `move-back-needs-no-release` now end in the same refusal as their scripts, so they show little.
