@@ -12,4 +12,4 @@
 | `recoveries` | A record that is called intact must hold its key's last vote to finalize, unless a join has voided its mark | Stricter |
 | The deadline after a loss of data | In the simulator, a download earns at most 32 round trips | Stricter |
 | Falling behind (K154) | The time counts from when an honest holder of the next block was last out of reach, if all were | **Looser.** It failed right runs. `a_node_is_not_behind_while_every_holder_of_its_next_block_is_away` tests both sides |
-| `one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end` | It has its seed's drawn costs again | Stricter |
+| `one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end` | It had its seed's drawn costs for a few commits, [failed](restored-tests.md), and was put back | As in 0.7.0 |

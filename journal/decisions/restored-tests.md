@@ -4,7 +4,7 @@ The numbers are those of the review that found them.
 
 | # | Test | State |
 |---|---|---|
-| 2 | The run with every feature | Restored: seed 0 has its drawn costs, since [the retry of parked items is staged](../bugs/budget/step-that-cannot-be-staged.md) |
+| 2 | The run with every feature | **Not restored.** With its drawn costs, seed 0 passed on three builds and failed on a fourth, d987181a. One [step that cannot be staged](../bugs/budget/step-that-cannot-be-staged.md) took 239 ms there, and its block 334 of 333. So it can neither pass nor be a strict expected failure |
 | 3 | The simulator's excuses | A wrong clock, held-back blocks, congestion and a silent witness excuse nothing. **An overload still does,** since a machine whose every blocking call takes up to a block time falls behind. `known_issue_an_overloaded_machine_keeps_up` runs without that excuse, and 3 of its first 4 seeds fail |
 | 6 | No refusals in a migration with no fault | A simulated test demands it. `test_room.py` still asks again, since a slow machine meets [a known issue](../bugs/budget/slower-validator-overruns.md) |
 | 14 | The balancer | Restored: six saves and six audits, and `status` goes through it |

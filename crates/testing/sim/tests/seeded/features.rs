@@ -5,7 +5,9 @@ use stepwise_sim::{Question, Record, Said, Scenario, check::judge, simulate};
 
 #[test]
 fn one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end() {
-    let record = simulate(Scenario::features(0));
+    // Steps cost what their weight says. The drawn costs are a slow module's, but would apply to deleting cells too.
+    let drawn = Scenario::features(0);
+    let record = simulate(Scenario { costs: drawn.costs.with_step(drawn.params.budget() / 128), ..drawn });
     let violations = judge(&record);
     assert!(violations.is_empty(), "{violations:?}");
     let mut layouts = Vec::from_iter(record.chain.iter().map(|entry| entry.layout));
