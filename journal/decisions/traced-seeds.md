@@ -12,3 +12,14 @@ The seeds below ran again at ce8c239c with their logs, and failed as before.
 
 **Not run again.** K150 ran on a draft that was never committed. K152's seeds had been traced to K35, to the step that cannot be staged and to [a failing stager](../bugs/budget/failing-stager.md).
 K153's fifteen overruns belong to 5b7c0f6, whose pace has since been replaced, and remain untraced. Its seed 100921 is `a_block_that_claims_too_many_steps_costs_no_validator_its_budget`.
+
+## New runs (K163, K164)
+
+Of 2,000 new seeds of `disasters`, **581 ran** with the real custody: 124 from 7000000 just before 19c8ea92, and 457 from 7100000 at about c39332d8. None had a fork, a double vote or a stale read. Three failed, all in the second batch.
+
+| Seed | What the log shows | State |
+|---|---|---|
+| 7100117 | A follower was emptied after an accepted loss. It then took a given-up block for final, and halted when it learnt of the recovery. Who gave it that block was not traced | Probably K34, which is open |
+| 7100252, 7100332 | A returning validator's witness was down for 44 and 18 s. It held the tip, but neither served nor voted, and missed its deadline | It must not vote then. The checker takes no silent witness as an excuse, and was left so |
+
+The ignored test `so_does_one_of_several_thousand_blocks` passed just before 19c8ea92, in 14 minutes. It had 3,437 blocks and 1,427 kills, and kept 5.1 to 5.7 steps a second of a calm 7.5.
