@@ -82,8 +82,11 @@ def test_no_strangers_body_pushes_an_upload_out(net):
         own, *strangers = (links.enter_context(connect(net, "stranger")) for _ in range(13))
         own.sendall(upload[:-1].replace(b"Host:", f"Authorization: Bearer {net.token}\r\nHost:".encode(), 1))
         for link in strangers:
-            link.sendall(upload[:-1])
+            link.sendall(upload[:1000])
             assert link.recv(12) == b"HTTP/1.1 401"
+            # A refused body is read only for a while.
+            with suppress(OSError):
+                link.sendall(upload[1000:-1])
         own.sendall(upload[-1:])
         answer = http.client.HTTPResponse(own)
         answer.begin()
