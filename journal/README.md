@@ -708,7 +708,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [queued-counted-as-accepted.md](bugs/pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
 | [k139-shares-by-size.md](bugs/pool/k139-shares-by-size.md) | A flood of heavy calls delays other members (open) |
 | [k140-uneven-waits.md](bugs/pool/k140-uneven-waits.md) | In a backlog some payments wait far longer than others (open) |
-| [k119-expiries-on-60-validators.md](bugs/pool/k119-expiries-on-60-validators.md) | 340 accepted payments expired on 60 validators (never repeated) |
+| [k119-expiries-on-60-validators.md](bugs/pool/k119-expiries-on-60-validators.md) | 340 accepted payments expired on 60 validators |
 
 ### Recovery
 

@@ -6,7 +6,7 @@
 
 **Fix.** Beyond 7,000 calls a second, which is a payday, calls get only 45% of the budget. A machine that needs more than that for a payday still takes up to 75%, since payments would otherwise [expire](payday-backlog.md).
 
-**Runs.** The script's slowest block then took 1,024 ms.
+**Runs.** The script's slowest block then took 1,024 ms, in one run. Four two-core validators, one at half speed, also drained a minute's outage in eight blocks, beside 3,000 transfers a second on a million accounts. All 661,035 payments ran, and no block overran.
 
 **What is open.** Those slower machines keep the old margin, as does any machine whose calls are that expensive. `slower-validator-overruns` [still fails](slower-validator-overruns.md).
 

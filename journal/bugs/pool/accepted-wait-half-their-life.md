@@ -1,4 +1,4 @@
-# In an overload, an accepted payment waited for half of its life (fixed in part)
+# In an overload, an accepted payment waited for half of its life
 
 **Found by** a model, testing 0.7.0 from outside. On 24 validators, 293 of 830 payments that got 202 waited for over five blocks, and some for 26.
 
@@ -11,7 +11,8 @@ And a backlog shows only after three blocks, in which nodes promised everything.
 In the model, on 4, 24 and 60 nodes, no accepted call then takes over five blocks.
 A node also promises only four blocks of a burst in which all members claim their allowances. Those ran within seven blocks, where they had taken nine.
 
-**Runs,** of 24 validators on seven busy cores. The script allows 5% of accepted payments to wait for over five blocks. After the first fix 89 of 703 did, and before the last 37 of 616. None expired.
+**Runs,** of 24 validators on seven busy cores. The script allows 5% of accepted payments to wait for over five blocks. After the first fix 89 of 703 did, and before the last 37 of 616. With all of them it held in one run, with 27 of 1,087 and nine blocks at most. None expired.
+In a short run before the last fix, every late one had come in the first five blocks of the overload.
 
 **Tried.** Reserves of a half and a third let queued payments expire after an outage. Giving promised calls the first half of each block let a flooder's first ones delay others for six blocks.
 Charging the onset's promises to the reserve let the flooder use that up.
