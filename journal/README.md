@@ -415,6 +415,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [reread-in-correction-misses-payments.md](bugs/clients/reread-in-correction-misses-payments.md) | A feed that was read again during a correction lacked payments |
 | [old-correction-stops-mirror-after-next-layout.md](bugs/clients/old-correction-stops-mirror-after-next-layout.md) | A harmless correction stopped members' feeds after the next layout |
 | [balances-in-provisional-open-wrong-mirror.md](bugs/clients/balances-in-provisional-open-wrong-mirror.md) | A mirror that was opened in a provisional upgrade kept the wrong accounts |
+| [campaign-calls-late-beside-a-flood.md](bugs/clients/campaign-calls-late-beside-a-flood.md) | Beside a flood, some calls took four blocks (cause not found) |
 | [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
