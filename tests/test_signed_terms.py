@@ -1,4 +1,6 @@
-"""A command's ceiling or weight takes effect, or the command refuses."""
+"""A command's terms take effect, or the command refuses."""
+
+import re
 
 import pytest
 from harness import RUNTIMES, Devnet, attempt, eventually
@@ -90,3 +92,64 @@ def test_an_abandoned_motion_brings_no_lifted_ceiling_back(tmp_path):
         refused = attempt(*propose, "--height=9001", ALL, cwd=net.folder)
         assert refused.returncode == 1 and "has another ceiling" in refused.stderr, refused.stderr
         assert not net.run("upgrade", "status")["pending"]
+
+
+def test_a_repeat_is_not_decided_already_once_a_later_ceiling_binds(tmp_path):
+    with Devnet(tmp_path, accounts=3000) as net:
+        net.lock_in(code("marrow-v2"), "--items-per-block=1")
+        net.await_phase("migrating")
+        pace = ["upgrade", "pace", "--items-per-block=2", ALL]
+        propose = [
+            "upgrade",
+            "propose",
+            code("faulty/marrow-v2-logic"),
+            "--height=9000",
+            "--items-per-block=9",
+            ALL,
+        ]
+        for command in [pace, propose, pace]:
+            net.run(*command)
+        assert net.run("upgrade", "status")["pending"]["terms"]["ceiling"]["items"] == 2
+        refused = attempt(*propose, "--node", net.apis[0], cwd=net.folder)
+        assert refused.returncode == 1 and "replaced its ceiling" in refused.stderr, refused.stderr
+
+
+def test_approvals_count_for_as_long_as_the_drafter_asks(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        before = net.run("upgrade", "status")["height"]
+        net.run("upgrade", "hold", "--valid-for=3000", f"{ALL}/0.key")
+        chain = net.run("upgrade", "status")
+        [expires] = [it["motion"]["expires"] for it in chain["motions"]]
+        assert before + 3000 <= expires < chain["height"] + 3100
+
+
+def test_a_cancellation_that_comes_too_late_fails(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        height = net.lock_in(code("marrow-v2"))
+        net.status_when("the last block of the old code", lambda status: status["height"] >= height - 1)
+        ended = attempt("upgrade", "cancel", ALL, "--node", net.apis[0], cwd=net.folder)
+        assert ended.returncode == 3 and re.search("locked in|enacted", ended.stderr), ended.stderr
+
+
+def test_a_correction_that_assumes_untouched_records_says_so(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        net.lock_in(code("faulty/marrow-v2-wrong"), "--skip-trial")
+        net.await_phase("finished")
+        net.run("snapshot", "save", "--out=now")
+        prepare = [
+            "correction",
+            "prepare",
+            "--before=genesis",
+            "--snapshot=now",
+            code("marrow-v2-correction"),
+        ]
+        exact, assumed = net.run(*prepare, "--out=1"), net.run(*prepare, "--out=2", "--assume-untouched")
+        assert assumed["terms"] == exact["terms"] and not exact["warnings"]
+        assert "no block since H" in assumed["warnings"][0]
+
+
+def test_a_kind_that_the_running_code_lacks_is_held_only_on_request(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        hold = ["upgrade", "hold", "--kind=issue", ALL, "--node", net.apis[0]]
+        assert attempt(*hold, cwd=net.folder).returncode == 1
+        assert net.run(*hold, "--any-kind")["decision"]

@@ -20,7 +20,7 @@ use pursuit::{Finding, pursue};
 use stepwise_types::{
     Hash, Protocol, SecretKey,
     api::{Cause, EndedUpgrade, Ending, Governance, PausedBy, PendingUpgrade, Stage},
-    governance::{Action, Approval, Decision, Message, Motion},
+    governance::{Action, Approval, Ceiling, Decision, Message, Motion, Upgrade},
 };
 
 /// The blocks for which a motion that is approved on the spot stays open.
@@ -199,7 +199,14 @@ fn judge(motion: &Motion, chain: &Governance) -> Option<Result<Tally, String>> {
 /// What has taken a decision's effect away, where no opposite motion has.
 fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
     let migration = &chain.migration;
+    let pending = chain.pending.as_ref();
     let is_in_force = match &decision.motion.action {
+        Action::Upgrade(terms)
+            if pending
+                .is_some_and(|it| it.sequence == decision.number && it.terms.ceiling != terms.ceiling) =>
+        {
+            return Some("`upgrade pace` has replaced its ceiling since");
+        }
         Action::Upgrade(terms) => chain.code_hash == terms.code_hash,
         Action::Protocol(terms) => chain.rules.protocol >= terms.protocol.version,
         Action::BlockTime(terms) => chain.block_times.last() == Some(terms),
@@ -217,6 +224,9 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
         Action::Pace(ceiling) if migration.ceiling.is_some_and(|now| now != *ceiling) => {
             return Some("an upgrade has set another ceiling since");
         }
+        Action::Pace(ceiling) if replacing(chain, ceiling).is_some() => {
+            return Some("the pending upgrade sets another ceiling");
+        }
         Action::BlockWeight(weight) if chain.block_weight != *weight => {
             return Some("a change of the block time has set another weight since");
         }
@@ -229,4 +239,10 @@ fn undoing_of(chain: &Governance, decision: &Decision) -> Option<&'static str> {
         // The chain keeps only the latest ending of each kind.
         None => (!is_in_force).then_some("its change has ended, and is not in force"),
     }
+}
+
+/// The pending upgrade, if it would give the open migration another ceiling than this one.
+fn replacing(chain: &Governance, ceiling: &Ceiling) -> Option<Upgrade> {
+    let terms = chain.pending.as_ref()?.terms;
+    (chain.is_migrating() && terms.layout == chain.layout && terms.ceiling != *ceiling).then_some(terms)
 }

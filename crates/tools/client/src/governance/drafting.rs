@@ -4,7 +4,7 @@
 //! One who comes after the decision, or repeats a request, must get none.
 
 use super::{
-    Failure, Tally, cancelling,
+    Failure, Tally, cancelling, replacing, undoing_of,
     views::{decision, recall},
 };
 use crate::{Nodes, correction::Seen, same_json::same_json};
@@ -172,6 +172,12 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
     let is_meant = |other: &Action| is_meant_at(chain.height, other);
     let is_done = |it: &Decision| is_meant(&it.motion.action) || is_meant_at(it.height, &it.motion.action);
     if let Some(decision) = standing(chain, is_done) {
+        if let Some(fate) = undoing_of(chain, decision) {
+            let height = decision.height;
+            return Err(Failure::Declined(format!(
+                "this was decided at height {height}, but {fate}, so nothing was signed"
+            )));
+        }
         return Ok(Plan::Done(Tally::decided(decision.clone(), chain.threshold)));
     }
     let pending = standing(chain, |it| ahead.is_some() && is_alike(action, &it.motion.action));
@@ -225,11 +231,8 @@ fn check_protocol(chain: &Governance, action: &Action) -> Result<(), Failure> {
         check_safe_protocol(chain)?;
     }
     if let Action::Pace(ceiling) = action
-        && let Some(terms) = chain.pending.as_ref().map(|it| it.terms)
+        && let Some(terms) = replacing(chain, ceiling)
         && !rules.binds_latest_ceiling
-        && chain.is_migrating()
-        && terms.layout == chain.layout
-        && terms.ceiling != *ceiling
     {
         return Err(Failure::Declined(format!(
             "at protocol {}, the upgrade that is pending for height {} may replace this ceiling, so nothing was signed. \
@@ -286,7 +289,7 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
         }
         Action::Pause => migration.paused_by == Some(PausedBy::Operators),
         Action::Resume => migration.ceiling.is_some() && migration.paused_by.is_none(),
-        Action::Pace(ceiling) => migration.ceiling == Some(*ceiling),
+        Action::Pace(ceiling) => migration.ceiling == Some(*ceiling) && replacing(chain, ceiling).is_none(),
         Action::Correct(terms) => {
             correction.is_some_and(|it| it.terms == *terms && it.is_running() && it.failure.is_none())
         }
