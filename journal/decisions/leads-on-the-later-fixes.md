@@ -9,7 +9,7 @@ Models that wrote none of the code found these. Only the first was seen. Those w
 - After a return, a member's cached numbering of statements may differ from a restarted node's.
 - The pool's totals count calls as accepted whose clients were told `queued`, and a follower cannot shed them.
 - A mirror that was opened on a block which is then lost may retry for ever.
-- In a fold, `--items-per-block` seems to count accounts.
+- In a fold, `--items-per-block` seems to count accounts. It counts a small one once, as the manual now says.
 - `node release --last-witness-is-gone` against a running node of 0.7.0 fails with an obscure error. [Fixed](../bugs/operations/word-for-a-node-of-0.7.0.md).
 
 Two more were mended by reading: [a busy peer's refusal](../bugs/operations/busy-peer-denies-its-blocks.md), and [a leave that lapsed](../bugs/operations/leave-lapses-while-asked-for.md).

@@ -12,4 +12,12 @@
 
 **Cost.** One more round trip, and the rest of any block that is being decided.
 
-**Limits.** A peer of 0.7.0 refuses the question, and counts with what it has applied. So does one whose queue is full, or that has restarted and not yet run the block again.
+## Peers that cannot know
+
+A peer of 0.7.0 counted with what it had applied, and so did one that had restarted after its vote.
+
+**Fix.** A refusal no longer counts. A process refuses, and does not count itself, until it has applied a block that was sealed after it began to sign. If too few are left, every validator must show its tip, or the node gives none.
+
+**Test.** `validators_that_restarted_after_voting_confirm_no_tip_before_that_block`.
+
+**Cost and limit.** While one validator is down and fewer than a quorum run this release, its nodes confirm no tip. A node of 0.7.0 that is asked itself still answers by its own rule.

@@ -1,6 +1,7 @@
 //! Messages that an older protocol allows, but that would do harm.
 //!
 //! Pools refuse them and leaders leave them out. A block that has one is still valid, since stored history may.
+//! Below protocol 3 it gets no vote.
 
 use crate::{
     Fault,

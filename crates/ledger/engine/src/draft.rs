@@ -331,6 +331,19 @@ impl Draft {
         Ok(Proposal { block: Block { header: applied.state.header().clone(), body }, applied, set_aside })
     }
 
+    /// Whether another leader's block has no message that this node would leave out for its harm. It runs no step.
+    pub fn is_harmless(&self, block: &Block) -> Result<bool, Fault> {
+        let mut execution = self.execution(0, block.header.time_ms, None)?;
+        for message in block.body.governance.iter().filter(|it| !matches!(it, Message::Due(_))) {
+            if !execution.is_harmless(message)? {
+                return Ok(false);
+            }
+            // Its validity is judged with the whole block.
+            let _ = execution.message(message)?;
+        }
+        Ok(true)
+    }
+
     /// Runs another node's block, and checks it against its header.
     pub fn apply(&mut self, block: &Block) -> Result<Applied, ApplyError> {
         if !all_signed(self.parent.chain_id(), &block.body.transactions) {

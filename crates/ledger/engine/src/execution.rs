@@ -216,13 +216,17 @@ impl<'a> Execution<'a> {
     pub fn accepted(&mut self, messages: impl IntoIterator<Item = Message>) -> Result<Vec<Message>, Fault> {
         let mut accepted = Vec::new();
         for message in messages {
-            let decision = |number| self.changes.decision_over(self.parent.tree(), number);
-            let harmless = caution(&self.system, decision, &message)?.and(self.parent.check_hold(&message)?);
-            if harmless.is_ok() && self.message(&message)?.is_ok() {
+            if self.is_harmless(&message)? && self.message(&message)?.is_ok() {
                 accepted.push(message);
             }
         }
         Ok(accepted)
+    }
+
+    /// Whether a message would do no harm as the block's next one.
+    pub fn is_harmless(&self, message: &Message) -> Result<bool, Fault> {
+        let decision = |number| self.changes.decision_over(self.parent.tree(), number);
+        Ok(caution(&self.system, decision, message)?.and(self.parent.check_hold(message)?).is_ok())
     }
 
     /// Asks for each large account for which a call was left out.

@@ -24,6 +24,11 @@ pub trait App: Send + Sync + 'static {
         Box::pin(async { true })
     }
 
+    /// The same for harm that the rules allow. No honest leader does any, so a refusal holds however many propose it.
+    fn is_harmless<'a>(&'a self, _block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
+        Box::pin(async { true })
+    }
+
     /// Executes a block, whose height and parent hash are already checked. The validator votes to
     /// finalize it only after `true`. `false` must mean invalid for ever and on every node, so stay
     /// pending while state is missing or the block's stamp is in the future.

@@ -357,6 +357,10 @@ impl App for Node {
         self.0.driver.can_take(header)
     }
 
+    fn is_harmless<'a>(&'a self, block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
+        self.0.driver.is_harmless(block)
+    }
+
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
         self.0.driver.verify(block, ancestors)
     }

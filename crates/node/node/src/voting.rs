@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use std::{collections::BTreeSet, sync::Arc};
 use stepwise_consensus::{Committee, Status, Voter};
 use stepwise_lifecycle::Phase;
-use stepwise_types::{PublicKey, quorum};
+use stepwise_types::{Header, PublicKey, Seal, quorum};
 
 /// What a validator does in the term that it has reached.
 #[derive(Clone, Default)]
@@ -35,6 +35,9 @@ struct InTerm {
     /// The last report of a voter.
     status: Option<Status>,
     has_fetched: bool,
+    /// The view in which this process began to sign. No earlier process has voted in a later one.
+    first_signed: Option<u64>,
+    has_outlived_earlier_votes: bool,
 }
 
 impl Voting {
@@ -71,7 +74,22 @@ impl Voting {
     pub fn reported(&self, status: Status) {
         let mut term = self.term.lock();
         term.view = term.view.max(status.view);
+        term.first_signed = term.first_signed.or(status.signing.then_some(status.view));
         term.status = Some(status);
+    }
+
+    /// Notes that the node has applied this block.
+    pub fn applied(&self, header: &Header, seal: &Seal) {
+        let mut term = self.term.lock();
+        if let Some(first) = term.first_signed.filter(|_| !term.has_outlived_earlier_votes) {
+            let view = term.committee.as_ref().and_then(|it| it.sealed_view(header, seal));
+            term.has_outlived_earlier_votes = view >= Some(first);
+        }
+    }
+
+    /// Whether the node has applied every block that a vote from before its restart can have made final.
+    pub fn has_outlived_earlier_votes(&self) -> bool {
+        self.term.lock().has_outlived_earlier_votes
     }
 
     /// Notes that blocks have come by another way than consensus, which must be told.

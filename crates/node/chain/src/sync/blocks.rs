@@ -58,7 +58,7 @@ impl Peers {
         Ok(tip)
     }
 
-    /// The height of the last block that each peer says that it has run, as they answer. It is 0 for one of 0.7.0.
+    /// The height of the last block that each peer says that it has run, as they answer.
     pub fn heights_run(&self) -> impl futures::Stream<Item = Height> {
         let asked = stream::FuturesUnordered::from_iter(
             self.everyone().into_iter().map(|peer| self.ask(peer, Request::Ran)),
@@ -66,7 +66,6 @@ impl Peers {
         asked.filter_map(|answer| {
             std::future::ready(match answer {
                 Ok(Response::Ran(height)) => Some(height),
-                Ok(Response::Unavailable) => Some(0),
                 _ => None,
             })
         })

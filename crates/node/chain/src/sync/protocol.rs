@@ -136,7 +136,8 @@ pub enum Request {
     LeavesWith,
     /// The lowest height above this one at which the peer may hold a whole block. A peer of 0.7.0 refuses it.
     NextHeld(Height),
-    /// The height of the last block that the peer has run, final or not. A peer of 0.7.0 refuses it.
+    /// The height of the last block that the peer has run, final or not. A peer of 0.7.0 refuses it, and so does one
+    /// that may have run a later block before it restarted.
     Ran,
 }
 

@@ -60,14 +60,16 @@ impl Screen {
         let key = (origin.round.view().get(), envelope.digest());
         let Some(pass) = self.passes.lock().get(&key).cloned() else { return };
         let header = &envelope.block.header;
-        if is_kept || self.app.can_take(header).await || self.gives_in(header.height, &origin.leader) {
+        let is_light =
+            async || self.app.can_take(header).await || self.gives_in(header.height, &origin.leader);
+        if is_kept || is_light().await && self.app.is_harmless(&envelope.block).await {
             pass.send_replace(Pass::GetsVote);
         } else {
             let (height, steps) = (header.height, header.sweep_steps);
             tracing::warn!(
                 height,
                 steps,
-                "withheld a vote from a block with a wrong timestamp, or whose steps are not staged"
+                "withheld a vote from a block with a wrong timestamp or a harmful motion, or whose steps are not staged"
             );
             drop(pass.subscribe().wait_for(|pass| *pass >= Pass::MayRun).await);
         }

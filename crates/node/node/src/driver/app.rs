@@ -15,7 +15,7 @@ use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
 use stepwise_producer::{Answer, Request, is_migrating};
-use stepwise_types::{Block, Hash, Header, Height, Seal};
+use stepwise_types::{Block, Hash, Header, Height, Seal, governance::Message};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
 const MAX_MISSING: usize = 64;
@@ -194,6 +194,25 @@ impl App for Driver {
         async { self.clock.is_plausible(header) && self.has_staged(header).await }.boxed()
     }
 
+    /// From protocol 3 on, the rules themselves keep a leader from misusing approvals.
+    fn is_harmless<'a>(&'a self, block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
+        async {
+            if !block.body.governance.iter().any(|it| matches!(it, Message::Approval(_))) {
+                return true;
+            }
+            let Some(parent) = self.jobs.producer(|it| it.state(&block.header.parent).cloned()) else {
+                let rules = self.heads.get().map(|head| head.state.rules());
+                return rules
+                    .or(self.env.genesis.params.protocol.rules().ok())
+                    .is_some_and(|it| it.guards_corrections);
+            };
+            let judge = |(parent, block): &(State, Arc<Block>)| parent.draft()?.is_harmless(block);
+            parent.rules().guards_corrections
+                || self.env.blocking(&(parent, block.clone()), judge).await.unwrap_or(false)
+        }
+        .boxed()
+    }
+
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
         self.verdict(block, ancestors).boxed()
     }
@@ -205,6 +224,7 @@ impl App for Driver {
                 // The node holds the sender, so this never fails.
                 let _ = heights.changed().await;
             }
+            seal.inspect(|seal| self.voting.applied(&block.header, seal));
         }
         .boxed()
     }

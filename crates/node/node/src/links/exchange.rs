@@ -50,8 +50,6 @@ impl Lanes {
         let held = self.waiting.iter().filter(|(from, ..)| *from == peer).count();
         match Request::decode(bytes) {
             Ok(request) if held < WAITING_PER_PEER => self.waiting.push_back((peer, number, request)),
-            // A refusal would count as that of 0.7.0, which knows of no later block.
-            Ok(Request::Ran) => {}
             _ => return Some(Response::Unavailable),
         }
         None
@@ -202,14 +200,6 @@ mod tests {
         let mut lanes = Lanes { waiting, ..Lanes::default() };
         let started = std::iter::from_fn(|| lanes.start()).map(|(_, number, _)| number);
         assert_eq!(Vec::from_iter(started), [0, 1, 2, 3, 10]);
-    }
-
-    #[test]
-    fn a_busy_node_does_not_deny_the_blocks_that_it_has_run() {
-        let mut lanes = Lanes::default();
-        let mut is_refused = |request| lanes.queue(PublicKey([1; 32]), 0, &encode(&request)).is_some();
-        assert!((0..=WAITING_PER_PEER).any(|_| is_refused(Request::Tip)));
-        assert!(!is_refused(Request::Ran));
     }
 
     #[test]

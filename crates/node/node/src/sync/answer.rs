@@ -7,6 +7,7 @@ use crate::{
     life::{Life, Status},
     membership::Leave,
     recovery::{RecoveryFiles, Seals},
+    voting::Voting,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ pub struct Answerer {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
+    voting: Arc<Voting>,
     heads: Arc<Heads>,
     jobs: Arc<Jobs>,
     files: Arc<RecoveryFiles>,
@@ -33,19 +35,20 @@ impl Answerer {
         env: Arc<Env>,
         chain: Arc<Chain>,
         life: Arc<Life>,
+        voting: Arc<Voting>,
         heads: Arc<Heads>,
         jobs: Arc<Jobs>,
         files: Arc<RecoveryFiles>,
         seals: Arc<Seals>,
         leave: Arc<Leave>,
     ) -> Self {
-        Self { env, chain, life, heads, jobs, files, seals, leave, salvaged: Mutex::default() }
+        Self { env, chain, life, voting, heads, jobs, files, seals, leave, salvaged: Mutex::default() }
     }
 
     pub async fn answer(self: &Arc<Self>, request: Request) -> Response {
-        // A refusal of this would count as the answer of an older release.
         if let Request::Ran = request {
-            return Response::Ran(self.heads.height());
+            let knows = self.voting.has_outlived_earlier_votes();
+            return if knows { Response::Ran(self.heads.height()) } else { Response::Unavailable };
         }
         if may_mislead(&self.life.status()) {
             return Response::Unavailable;

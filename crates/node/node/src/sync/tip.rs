@@ -7,6 +7,7 @@ use crate::{
     life::{Event, Life},
     links::Upstream,
     recovery::Losses,
+    voting::Voting,
 };
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -27,6 +28,7 @@ pub struct Tips {
     env: Arc<Env>,
     chain: Arc<Chain>,
     life: Arc<Life>,
+    voting: Arc<Voting>,
     heads: Arc<Heads>,
     losses: Arc<Losses>,
     /// The peers, for as long as it watches them. A run that has ended must not keep its upstream nodes.
@@ -40,10 +42,11 @@ impl Tips {
         env: Arc<Env>,
         chain: Arc<Chain>,
         life: Arc<Life>,
+        voting: Arc<Voting>,
         heads: Arc<Heads>,
         losses: Arc<Losses>,
     ) -> Self {
-        Self { env, chain, life, heads, losses, peers: Mutex::default(), upstream: Mutex::default() }
+        Self { env, chain, life, voting, heads, losses, peers: Mutex::default(), upstream: Mutex::default() }
     }
 
     /// Takes a follower's upstream nodes.
@@ -56,7 +59,13 @@ impl Tips {
         if self.env.identity.is_some() {
             let peers = self.peers.lock().upgrade()?;
             let tip = self.ask(&peers).await.ok()?;
-            return self.has_settled(&peers).await.then(|| tip.max(self.life.height()));
+            // Where too few know what they have run, only all together know what any has shown as final.
+            let tip = if self.has_settled(&peers).await {
+                tip
+            } else {
+                self.ask_so_many(&peers, |all| all).await.ok()?
+            };
+            return Some(tip.max(self.life.height()));
         }
         // An upstream node that is cut off still serves for a while, so its own tip will not do.
         let (hops, upstream) =
@@ -65,10 +74,11 @@ impl Tips {
         answers.filter_map(ready).next().await
     }
 
-    /// Waits until this node has applied every block that it and the rest of a quorum have run. Any of those may be final
+    /// Waits until this node has applied every block that it and a quorum have run. Any of those may be final
     /// elsewhere already. A peer that names too high a block is only not counted.
     async fn has_settled(&self, peers: &Peers) -> bool {
-        let enough = quorum(peers.epochs().latest().committee.members().len()) - 1;
+        let own = usize::from(self.voting.has_outlived_earlier_votes());
+        let enough = quorum(peers.epochs().latest().committee.members().len()) - own;
         let reach = |height| {
             let mut heights = self.life.heights();
             async move { drop(heights.wait_for(|own| *own >= height).await) }
@@ -96,9 +106,17 @@ impl Tips {
     /// One round, which fails with what the node waits for. A validator needs a quorum of the latest term, with
     /// itself. A follower has to trust an upstream node that says it is up to date.
     pub async fn ask(self: &Arc<Self>, peers: &Peers) -> Result<Height, String> {
+        self.ask_so_many(peers, quorum).await
+    }
+
+    async fn ask_so_many(
+        self: &Arc<Self>,
+        peers: &Peers,
+        needed: fn(usize) -> usize,
+    ) -> Result<Height, String> {
         let (asked, latest) = (self.env.host.elapsed(), peers.epochs().latest().clone());
         let (term, validators) = (latest.committee.term(), latest.committee.members().len());
-        let enough = if self.env.identity.is_some() { quorum(validators) - 1 } else { 1 };
+        let enough = if self.env.identity.is_some() { needed(validators) - 1 } else { 1 };
         self.life.tell(Event::HeardFinal(handed_over(&latest)));
         self.losses.forget_lost(peers);
         let wait = |reason: String| match self.env.identity {

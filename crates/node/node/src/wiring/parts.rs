@@ -108,7 +108,7 @@ impl Parts {
         let cure = part!(Cure { env, life, clock, testifier });
         let seating = part!(Seating { env, life, voting, clock, pool, driver, files, testifier });
 
-        let tips = part!(Tips::new(env, chain, life, heads, losses));
+        let tips = part!(Tips::new(env, chain, life, voting, heads, losses));
         let opener = part!(Opener { env, chain, life, heads, jobs, pool });
         let backlog = part!(Backlog { env, life, jobs });
         let catch_up = part!(CatchUp {
@@ -125,7 +125,7 @@ impl Parts {
             opener,
             backlog
         });
-        let answerer = part!(Answerer::new(env, chain, life, heads, jobs, files, seals, leave));
+        let answerer = part!(Answerer::new(env, chain, life, voting, heads, jobs, files, seals, leave));
 
         let damage = part!(Damage { env, life, tips });
         let runner =

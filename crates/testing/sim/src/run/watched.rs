@@ -49,6 +49,10 @@ impl App for Watched {
         self.node.can_take(header)
     }
 
+    fn is_harmless<'a>(&'a self, block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
+        self.node.is_harmless(block)
+    }
+
     fn verify(&self, block: Arc<Block>, ancestors: Ancestors) -> BoxFuture<'_, bool> {
         self.late(self.node.verify(block, ancestors)).boxed()
     }

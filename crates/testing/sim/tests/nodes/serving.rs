@@ -396,3 +396,23 @@ fn a_confirmed_tip_has_a_block_that_only_one_validator_has_applied() {
         assert!(tip >= shown, "a confirmed tip misses a block: {tip} is before {shown}");
     });
 }
+
+#[test]
+fn validators_that_restarted_after_voting_confirm_no_tip_before_that_block() {
+    simulate(1, async |cluster| {
+        cluster.reach(3, ALL).await;
+        cluster.crash_after_voting(&[1, 2, 3]).await;
+        cluster.pass(BLOCK_TIME).await;
+        let shown = cluster.height(0).unwrap();
+        cluster.split(&[&[0], &[1, 2, 3]]);
+        cluster.start_all(&[1, 2, 3]).await;
+        for _ in 0..1000 {
+            let asked = cluster.sites[1].endpoint.request(|node| async move { node.ask_tip(0).await });
+            if let Some(tip) = asked.await.flatten() {
+                return assert!(tip >= shown, "a confirmed tip misses a block: {tip} is before {shown}");
+            }
+            cluster.pass(BLOCK_TIME / 20).await;
+        }
+        panic!("no tip is confirmed");
+    });
+}
