@@ -12,3 +12,5 @@
 
 **Cost and limits.** A return is urgent, so validators report ready at once, and object only to what they find before the lock height. They miss what calls write after that, or in a block that the shadow run skips. Only protocol 5's check of owners covers those.
 A return that undoes an undeclared change of the conversion needs the option too.
+
+**Still open.** `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` shows that gap. Reports that wait would not close it, since the record does not exist yet. Only refusing the call would, which puts the declarations into consensus, or holds all payments during every return.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_member_cannot_keep_an_earlier_module_from_coming_back`, which was an expected failure, and `a_module_that_has_only_lapsed_is_no_rollback`.
 
-**Cost and limits.** One record for each upgrade. A module that was replaced under protocol 4 is not listed. A new module with an undeclared difference still lapses, which is the trial's purpose.
+**Cost and limits.** One record for each upgrade. A module that was replaced under protocol 4 [is not listed](rollback-from-protocol-4-lapses.md). A new module with an undeclared difference still lapses, which is the trial's purpose.

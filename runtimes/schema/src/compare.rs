@@ -1,5 +1,6 @@
 //! Compares converted records with the old ones, field by field.
 
+use crate::description::Invariant;
 use crate::expression::{Expression, Scope};
 use crate::plan::{Plan, Rule, unstated};
 use crate::{Item, Items, Problem, Root, Upgrade, Value, is_within};
@@ -60,11 +61,12 @@ impl Upgrade {
     /// Checks a whole converted account against the invariants that define its added fields. Any other invariant may
     /// have been broken before the conversion.
     pub fn check_added_fields(&self, account: &str, new: &[Item], report: &mut dyn FnMut(Problem)) {
-        let new = Items::Listed(new);
+        self.defining().for_each(|invariant| self.new.check(invariant, account, Items::Listed(new), report));
+    }
+
+    pub(crate) fn defining(&self) -> impl Iterator<Item = &Invariant> {
         let defines = |field: &str| self.by_invariant.iter().any(|added| is_within(added, field));
-        for invariant in self.new.invariants.iter().filter(|it| defines(&it.field)) {
-            self.new.check(invariant, account, new, report);
-        }
+        self.new.invariants.iter().filter(move |it| defines(&it.field))
     }
 
     fn compare_record<'a>(

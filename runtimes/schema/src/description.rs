@@ -161,6 +161,18 @@ impl Description {
         items: Items,
         report: &mut dyn FnMut(Problem),
     ) {
+        self.check_given(invariant, account, items, &[], report);
+    }
+
+    /// The same where the condition uses further names.
+    pub(crate) fn check_given(
+        &self,
+        invariant: &Invariant,
+        account: &str,
+        items: Items,
+        given: &[(&str, Value)],
+        report: &mut dyn FnMut(Problem),
+    ) {
         let Invariant { field, root, condition } = invariant;
         let (header, entries) = items.split_header();
         let checked = if *root == Root::Header { Items::Listed(header.as_slice()) } else { entries };
@@ -168,7 +180,8 @@ impl Description {
         let whole = Vec::from_iter(
             header.into_iter().chain([("entries", Value::Entries(&self.schema.entry, entries))]),
         );
-        let whole = Scope::new(&whole);
+        let given = Scope::new(given);
+        let whole = given.with(&whole);
         checked.for_each(|item| {
             if Root::of(account, item.key) != Some(*root) {
                 return;

@@ -15,7 +15,9 @@ mod expression;
 mod items;
 #[cfg(feature = "native")]
 mod native;
+mod parts;
 mod plan;
+mod pots;
 mod probes;
 mod replay;
 mod review;
@@ -31,6 +33,8 @@ pub use expectations::Expectations;
 pub use items::{Entries, Items};
 #[cfg(feature = "native")]
 pub use native::check_upgrade;
+pub use parts::{InParts, UNCHECKED};
+pub use pots::{with_pots, without_pots};
 pub use review::{Review, Subject};
 pub use shape::Shape;
 pub use upgrade::Upgrade;

@@ -271,9 +271,14 @@ impl State {
         records::code(&self.tree, hash)
     }
 
-    /// Whether an upgrade has replaced this module, under a protocol that lists those.
+    /// Whether the state shows that the chain has run this module.
     pub fn is_past_code(&self, hash: &Hash) -> Result<bool, Fault> {
-        records::is_past_code(&self.tree, hash)
+        // Before protocol 5 only these are known.
+        let mut migrated =
+            self.system.migration.iter().flat_map(|it| it.converters.iter().chain([&it.old_code]));
+        Ok(self.genesis.code_hash == *hash
+            || migrated.any(|it| it == hash)
+            || records::is_past_code(&self.tree, hash)?)
     }
 
     /// A module that is on chain, compiled.

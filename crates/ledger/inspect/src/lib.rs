@@ -8,8 +8,8 @@ mod wasm;
 
 pub use section::{describe, embed};
 pub use stepwise_schema::{
-    Description, Entries, Expectations, Item, Items, Problem, Review, Schema, Shape, Upgrade, Value, accepts,
-    accepts_in_call, changed_outcome, is_same_error, is_trap,
+    Description, Entries, Expectations, InParts, Item, Items, Problem, Review, Schema, Shape, UNCHECKED,
+    Upgrade, Value, accepts, accepts_in_call, changed_outcome, is_same_error, is_trap,
 };
 
 use stepwise_schema::Subject;

@@ -3,7 +3,7 @@
 use crate::undone::Undone;
 use bytes::Bytes;
 use stepwise_engine::{Conversion, Converter, Fault, Inverse, State, Unfolded, item::Item};
-use stepwise_inspect::{Problem, Upgrade, accepts, describe};
+use stepwise_inspect::{Problem, UNCHECKED, Upgrade, accepts, describe};
 use stepwise_state::Range;
 use stepwise_types::{Hash, account_in_words, api::TrialFinding, reason::in_words};
 use stepwise_vm::Runtime;
@@ -83,7 +83,7 @@ impl Candidate {
 
     /// An author without a schema cannot declare a difference, so it is only shown.
     pub fn finding(&self, place: String, Problem { kind, reason, .. }: Problem) -> TrialFinding {
-        TrialFinding { blocks: kind == FAILS || self.compares(), kind, place, reason }
+        TrialFinding { blocks: kind == FAILS || self.compares() && kind != UNCHECKED, kind, place, reason }
     }
 
     pub fn worker(&self) -> Result<Worker<'_>, Fault> {

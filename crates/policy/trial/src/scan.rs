@@ -3,10 +3,10 @@
 //! Each step reads the latest state, so a long trial keeps no old files on the disk. What calls write behind a lane's
 //! cursor is converted by the shadow run.
 
-use crate::candidate::{Candidate, Room, Stored, Worker, failure, item, record_in_words};
+use crate::candidate::{Candidate, Room, Stored, Worker, failure, item, record_in_words, records};
 use bytes::Bytes;
 use stepwise_engine::{Fault, PartialFold, misreading, registers::Recount};
-use stepwise_inspect::Problem;
+use stepwise_inspect::{InParts, Problem, accepts};
 use stepwise_state::{Range, Tree};
 use stepwise_types::api::TrialFinding;
 
@@ -38,9 +38,18 @@ pub struct Lane {
 
 /// A large account. It is read from one state, since a fold must find its header and its entries in agreement.
 struct Large {
+    tree: Tree,
+    pass: Pass,
+    items: u64,
+    new_header: Option<Stored>,
+    /// Present in a second pass. The invariants need the new header, which a fold gives last.
+    invariants: Option<InParts>,
+}
+
+/// One pass over a large account's entries.
+struct Pass {
     header: Stored,
     entries: Box<dyn Iterator<Item = stepwise_state::Result<Stored>> + Send>,
-    items: u64,
     fold: PartialFold,
 }
 
@@ -80,7 +89,7 @@ impl Lane {
                     self.large = Some(Large::new(tree, stored.clone())?);
                 } else {
                     items += account.len() as u64;
-                    problems = try_items(&mut worker, id, &account, true)?;
+                    problems = try_items(&mut worker, id, &account)?;
                 }
             }
             if let Some(large) = &mut self.large
@@ -97,50 +106,110 @@ impl Lane {
     }
 }
 
-impl Large {
+impl Pass {
     fn new(tree: &Tree, header: Stored) -> Result<Self, Fault> {
         let prefix = item(&header)?.entry_prefix(0)?;
         let entries = tree.items(Range::Entries, &prefix);
         let own = entries.take_while(move |it| it.as_ref().map_or(true, |(key, _)| key.starts_with(&prefix)));
-        Ok(Self { header, entries: Box::new(own), items: 0, fold: PartialFold::default() })
+        Ok(Self { header, entries: Box::new(own), fold: PartialFold::default() })
     }
 
-    /// Tries its next entries, and says whether it is done.
-    fn step(&mut self, worker: &mut Worker, id: &str, problems: &mut Vec<Problem>) -> Result<bool, Fault> {
+    /// The header with the next entries, and whether they are the last.
+    fn next_part(&mut self) -> Result<(Vec<Stored>, bool), Fault> {
         let (mut old, mut room) = (vec![self.header.clone()], Room::default());
         while let Some(entry) = (!room.is_exceeded()).then(|| self.entries.next()).flatten().transpose()? {
             room.take(&entry.1);
             old.push(entry);
         }
-        let (is_first, is_last, candidate) = (self.items == 0, !room.is_exceeded(), worker.candidate);
-        self.items += old.len() as u64 - 1;
-        let Some(converter) = worker.converter.as_mut().filter(|_| candidate.folds()) else {
-            *problems = try_items(worker, id, &old[usize::from(!is_first)..], false)?;
-            return Ok(is_last);
-        };
-        match self.fold.feed(converter, &item(&self.header)?, &old[1..], is_last)? {
-            Ok(new) => {
-                *problems = candidate.undeclared(id, [&old, &new], false)?;
-                // A part shows the fields of the entries that it pairs, and nothing about the account as a whole.
-                problems.retain(|problem| problem.kind.starts_with("entry.") || problem.kind == "entry");
-                Ok(is_last)
-            }
-            Err(reason) => {
-                problems.push(failure(None, reason));
-                Ok(true)
-            }
-        }
+        Ok((old, !room.is_exceeded()))
     }
 }
 
-fn try_items(worker: &mut Worker, id: &str, old: &[Stored], is_whole: bool) -> Result<Vec<Problem>, Fault> {
+impl Large {
+    fn new(tree: &Tree, header: Stored) -> Result<Self, Fault> {
+        Ok(Self {
+            tree: tree.clone(),
+            pass: Pass::new(tree, header)?,
+            items: 0,
+            new_header: None,
+            invariants: None,
+        })
+    }
+
+    /// Tries its next entries, and says whether it is done.
+    fn step(&mut self, worker: &mut Worker, id: &str, problems: &mut Vec<Problem>) -> Result<bool, Fault> {
+        let ((old, is_last), candidate) = (self.pass.next_part()?, worker.candidate);
+        let unseen = &old[usize::from(self.items > 0)..];
+        if self.invariants.is_none() {
+            self.items += old.len() as u64 - 1;
+        }
+        let converted = match worker.converter.as_mut().filter(|_| candidate.undone.is_none()) {
+            None => {
+                *problems = try_items(worker, id, unseen)?;
+                return Ok(is_last);
+            }
+            Some(converter) if candidate.folds() => {
+                let folded = self.pass.fold.feed(converter, &item(&old[0])?, &old[1..], is_last)?;
+                folded.map_err(|reason| failure(None, reason))
+            }
+            Some(_) => worker.convert(unseen)?,
+        };
+        let new = match converted {
+            Ok(new) => new,
+            Err(failure) => {
+                problems.push(failure);
+                self.new_header = None;
+                return Ok(is_last || candidate.folds());
+            }
+        };
+        if self.invariants.is_some() {
+            return self.check_invariants(candidate, id, new, is_last, problems).map(|()| is_last);
+        }
+        *problems = candidate.undeclared(id, [if candidate.folds() { &old } else { unseen }, &new], false)?;
+        // A fold's part shows the fields of the entries that it pairs, and nothing about the account as a whole.
+        problems.retain(|it| !candidate.folds() || it.kind.starts_with("entry.") || it.kind == "entry");
+        self.new_header = self.new_header.take().or(new.into_iter().find(|(key, _)| *key == old[0].0));
+        if is_last && self.new_header.is_some() {
+            self.invariants = candidate.upgrade.as_ref().and_then(InParts::of);
+            self.pass = Pass::new(&self.tree, old[0].clone())?;
+        }
+        Ok(is_last && self.invariants.is_none())
+    }
+
+    fn check_invariants(
+        &mut self,
+        candidate: &Candidate,
+        id: &str,
+        new: Vec<Stored>,
+        is_last: bool,
+        problems: &mut Vec<Problem>,
+    ) -> Result<(), Fault> {
+        let (Some(invariants), Some(header), Some(upgrade)) =
+            (&mut self.invariants, &self.new_header, &candidate.upgrade)
+        else {
+            return Ok(());
+        };
+        let part =
+            Vec::from_iter([header.clone()].into_iter().chain(new.into_iter().filter(|it| it.0 != header.0)));
+        let (part, report) = (records(&part)?, &mut |problem| problems.push(problem));
+        invariants.add(upgrade.new_description(), id, &part, report);
+        if is_last {
+            invariants.finish(upgrade.new_description(), id, part[0], report);
+        }
+        problems.retain(|problem| !accepts(upgrade.accepted(), &problem.kind));
+        Ok(())
+    }
+}
+
+/// If they are converted forward, `old` must be a whole account.
+fn try_items(worker: &mut Worker, id: &str, old: &[Stored]) -> Result<Vec<Problem>, Fault> {
     let candidate = worker.candidate;
     if let Some(undone) = &candidate.undone {
         return undone.try_items(worker, id, old);
     }
     match worker.convert(old)? {
         Err(failure) => Ok(vec![failure]),
-        Ok(new) if candidate.conversion.is_some() => candidate.undeclared(id, [old, &new], is_whole),
+        Ok(new) if candidate.conversion.is_some() => candidate.undeclared(id, [old, &new], true),
         Ok(_) => {
             let mut readers = [candidate.old.runtime.instance()?, candidate.new.runtime.instance()?];
             let mut recount = Recount::new(&candidate.old.definers, &candidate.new.runtime)?;

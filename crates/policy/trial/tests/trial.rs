@@ -282,8 +282,7 @@ fn a_member_cannot_keep_an_earlier_module_from_coming_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: rollback-from-protocol-4-lapses")]
-fn known_issue_a_member_cannot_keep_out_a_module_that_protocol_4_replaced() {
+fn a_member_cannot_keep_out_a_module_that_protocol_4_replaced() {
     let mut chain = Chain::on_protocol(4, &accounts(3, 0));
     for module in ["marrow-v2", "marrow-v2.1"] {
         chain.prepare(module);
@@ -291,7 +290,25 @@ fn known_issue_a_member_cannot_keep_out_a_module_that_protocol_4_replaced() {
     }
     let mut trial = begin(&mut chain, "marrow-v2");
     shadow(&mut trial, &mut chain, &[json!({"batch": {"transfers": [transfer("a1", "a2", 1)["transfer"]]}})]);
-    assert_eq!(trial.log().objection(), None, "known issue: rollback-from-protocol-4-lapses");
+    assert_eq!(trial.log().objection(), None);
+}
+
+#[test]
+fn protocol_4_keeps_no_sign_of_whether_earlier_rules_ran_or_lapsed() {
+    let roots = [0, 4].map(|ready| {
+        let mut chain = Chain::on_protocol(4, &accounts(3, 0));
+        chain.prepare("marrow-v2");
+        chain.sweep();
+        authorize(&mut chain, "faulty/marrow-v2-logic", |terms| terms);
+        let pending = chain.state.system().pending.clone().unwrap();
+        assert_eq!(chain.govern(chain.ready_for(pending.sequence, 0..ready)), usize::from(ready));
+        chain.idle_until(pending.upgrade.height);
+        assert_eq!(chain.state.system().code_hash == pending.upgrade.code_hash, ready > 0);
+        chain.prepare("marrow-v2.1");
+        chain.block(0, &[]);
+        chain.state.header().state_root()
+    });
+    assert_eq!(roots[0], roots[1]);
 }
 
 #[test]
@@ -322,12 +339,12 @@ fn calls_on_a_large_account_take_a_bounded_part_of_the_shadow_run() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large account's invariant is not checked")]
-fn known_issue_the_trial_checks_the_invariants_of_a_large_account() {
+fn the_trial_checks_the_invariants_of_a_large_account() {
     let mut chain = Chain::on_v2(&accounts(1, 3000));
     let mut trial = begin(&mut chain, "faulty/marrow-v3-half");
     convert_all(&mut trial, &chain);
-    assert!(trial.log().objection().is_some(), "known issue: a large account's invariant is not checked");
+    assert!(trial.log().objection().is_some());
+    assert!(kinds(&trial).iter().all(|kind| kind.starts_with("invariant.")), "{:?}", kinds(&trial));
 }
 
 /// A chain of `tally` with a position for each owner, and the trial of `next` on it.
@@ -439,4 +456,25 @@ fn validators_object_to_a_return_that_garbles_a_record_written_after_their_full_
         shadow(&mut trial, &mut chain, &[json!({"open": {"account": "new"}})]);
         assert_eq!((trial.coverage().calls, trial.log().objection().is_some()), (1, objects), "{name}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a return garbles a late record")]
+fn known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height() {
+    let mut chain = Chain::on_protocol(4, &accounts(3, 0));
+    chain.prepare_as("faulty/marrow-v2-mirrored", Mode::Provisional);
+    chain.block(0, &[]);
+    let terms = chain.state.system().provisional().unwrap().terms(chain.state.height() + 60);
+    assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+    let pending = chain.state.system().pending.clone().unwrap();
+    chain.govern(chain.ready_for(pending.sequence, 0..4));
+    chain.idle_until(pending.deadline);
+    chain.block(0, &[json!({"open": {"account": "new"}})]);
+    let owner = |chain: &Chain| {
+        let answer = chain.state.query(r#"{"account": {"account": "new"}}"#).unwrap();
+        serde_json::from_str::<Value>(&answer).unwrap()["owner"].take()
+    };
+    let before = owner(&chain);
+    chain.idle_until(terms.height);
+    assert_eq!(owner(&chain), before, "known issue: a return garbles a late record");
 }

@@ -1,8 +1,10 @@
 //! The expressions of `upgrade.toml`: a small part of Rust's syntax, over decoded records.
 
 mod evaluate;
+mod totals;
 
 pub(crate) use evaluate::{Scope, member_key};
+pub(crate) use totals::TOTALS;
 
 use ethnum::I256;
 use syn::{BinOp, Expr, Lit, Member, Pat, Stmt, UnOp};

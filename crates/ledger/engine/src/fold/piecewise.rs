@@ -21,7 +21,7 @@ pub struct PartialFold {
 
 impl PartialFold {
     /// Takes the account's next entries. Gives the new entries that they make, in order, or the coded reason why the
-    /// account would be parked.
+    /// account would be parked. The last of them follow the new header.
     pub fn feed(
         &mut self,
         converter: &mut Converter,
@@ -30,12 +30,18 @@ impl PartialFold {
         are_last: bool,
     ) -> Result<Result<Vec<OldEntry>, String>, Fault> {
         let mut output = Output::new(header)?;
+        let mut new_header = None;
         let mut advance = || {
             let mut fold = self.fold.take().map_or_else(|| converter.begin(0, header, &mut output), Ok)?;
             entries
                 .iter()
                 .try_for_each(|(key, value)| converter.step(&mut fold, (key, value), &mut output))?;
-            if are_last { converter.finish(fold, header, &mut output).map(|_| None) } else { Ok(Some(fold)) }
+            if !are_last {
+                return Ok(Some(fold));
+            }
+            new_header =
+                Some((header.account_key.to_vec(), converter.finish(fold, header, &mut output)?.into()));
+            Ok(None)
         };
         match advance() {
             Ok(fold) => self.fold = fold,
@@ -50,6 +56,6 @@ impl PartialFold {
             }
             self.keys.extend((self.keys.len() < REMEMBERED_KEYS).then_some(start));
         }
-        Ok(Ok(output.entries.into_items().collect()))
+        Ok(Ok(new_header.into_iter().chain(output.entries.into_items()).collect()))
     }
 }
