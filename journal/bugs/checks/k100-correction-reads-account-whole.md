@@ -8,5 +8,5 @@
 
 **Test.** `two_folds_of_a_large_account_are_compared_in_parts_with_the_same_differences`.
 
-**Still open.** `prepare` runs all of an account's calls together, to check its counts. So its memory grows with the wrong records of one account. The cure is a scratch store for that state, which was not tried.
-`known_issue_the_calls_that_correct_one_account_are_tried_in_bounded_memory` shows it.
+**The calls.** `prepare` also ran all of an account's calls together, to check its counts. It now runs 256 at a time, and commits what they leave to a scratch store.
+`the_calls_that_correct_one_account_are_tried_in_bounded_memory` bounds the waiting calls, and finds a miscount across batches. The process's memory was not measured.

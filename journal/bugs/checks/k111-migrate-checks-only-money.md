@@ -1,9 +1,11 @@
-# `migrate` passes a conversion that changes every owner (K111)
+# `migrate` passed a conversion that changes every owner (K111)
 
-**Found** by a model, by reading. It is open.
+**Found** by a model, by reading.
 
-**Cause.** `migrate` compares only the money, and says so. `runtime check`, `rehearse`, the trial and `verify` all refuse that module.
+**Cause.** It compared only the money.
 
-**Why it stays.** The full comparison [took over three times the processor time](verify-shares-the-conversion.md) in `verify`, and `migrate` would need `--accept`. It was not built. What only the new code gives [needs the author's intent](k105-planted-mistakes-pass.md).
+**Fix.** It compares every record's fields, row and answers, and checks the invariants, by the code of `verify`. It takes `--accept`. What only the new code gives [needs the author's intent](k105-planted-mistakes-pass.md).
 
-**Test.** `known_issue_migrate_refuses_a_conversion_that_changes_every_owner`.
+**Test.** `migrate_refuses_a_conversion_that_changes_every_owner`, which was an expected failure.
+
+**Cost.** On 142 MB of Marrow's shape, `migrate` took 3.1 s of processor time, up from 0.8 s, in one run each.

@@ -22,7 +22,7 @@ mod writes;
 pub use calls::{Rules, Sides, account_in, with_large_accounts_converted};
 pub use differences::{Differences, Direction, shortened};
 pub use invariants::Invariants;
-pub use modules::{NO_SCHEMA, Review};
+pub use modules::{NO_SCHEMA, Review, UNSHOWN};
 pub use terms::{Terms, code, description_of};
 
 use crate::{Error, Finding, Findings, ledger::scan::part};

@@ -9,6 +9,9 @@ use stepwise_vm::{Abort, Block, Ledger, PlaceRef, Runtime};
 /// The kind that accepts a module without a schema.
 pub const NO_SCHEMA: &str = "no-schema";
 
+/// What cannot be compared without one.
+pub const UNSHOWN: &str = "stored fields that no row or answer shows";
+
 /// A call or query that no module has. The SDK's refusal lists those that it does have.
 const UNKNOWN: &str = r#"{"?":{}}"#;
 
@@ -58,7 +61,7 @@ impl Review {
             NO_SCHEMA.to_owned(),
             format!("the {which} module has no schema, so its fields cannot be compared"),
         );
-        self.not_covered.push("stored fields that no row or answer shows".to_owned());
+        self.not_covered.push(UNSHOWN.to_owned());
         Ok(())
     }
 

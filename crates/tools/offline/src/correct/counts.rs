@@ -12,45 +12,61 @@ use rayon::prelude::*;
 use std::collections::BTreeSet;
 use stepwise_engine::{State, item::account_key};
 use stepwise_inspect::Description;
+use stepwise_state::Store;
 
 /// The accounts whose counts would not be those of their entries.
-#[derive(Default)]
 pub struct Miscounts {
     /// Those that the module's conversion counts rightly.
     pub by_merging: Findings,
     /// The others, which take a further correction.
     pub by_converting: Findings,
+    /// A scratch store of the ledger that the calls run on.
+    store: Store,
+    /// What the calls so far have left, if more of their last account's follow.
+    unfinished: Option<After>,
 }
 
+/// The ledger after some calls, unless one fails or waits. The trial of each call alone reports that.
+type After = Option<State>;
+
 impl Miscounts {
-    /// Runs `calls` on `now`. They hold all the remaining records of their accounts. `converted` is the ledger of H-1, as
-    /// the module converts it.
+    pub fn new(store: Store) -> Self {
+        Self { by_merging: Findings::default(), by_converting: Findings::default(), store, unfinished: None }
+    }
+
+    /// Runs `calls` on `now`. They hold all the remaining records of their accounts, unless the last one `goes_on`.
+    /// `converted` is the ledger of H-1, as the module converts it.
     pub fn look(
         &mut self,
-        calls: &[String],
+        (calls, goes_on): (&[String], bool),
         [now, converted]: [&State; 2],
         description: Option<&Description>,
     ) -> Result<(), Error> {
-        let try_out = |calls: &[String], in_parts| {
-            let mut state = now.clone();
-            for call in calls {
-                // The trial of each call alone reports one that fails or waits.
-                let Some(next) = state.after_operators_call(call)? else { return Ok(Vec::new()) };
-                state = next;
-            }
-            broken(&state, &accounts_in(calls), description, in_parts)
+        let judge = |after: &After, accounts: &_, in_parts| {
+            after.as_ref().map_or(Ok(Vec::new()), |state| broken(state, accounts, description, in_parts))
         };
         let (mut small, mut found) = (Vec::new(), Vec::new());
-        for group in calls.chunk_by(|first, second| share_an_account(first, second)) {
-            let sizes =
-                accounts_in(group).into_iter().map(|name| is_large(now.tree(), &account_key(&name).0));
-            match sizes.collect::<Result<Vec<_>, _>>()?.contains(&true) {
-                true => found.push(try_out(group, true)?),
-                false => small.push(group),
+        let mut groups = calls.chunk_by(|first, second| share_an_account(first, second)).peekable();
+        while let Some(group) = groups.next() {
+            let (mut accounts, is_cut) = (accounts_in(group), goes_on && groups.peek().is_none());
+            let sizes = accounts.iter().map(|name| is_large(now.tree(), &account_key(name).0));
+            if !(is_cut || self.unfinished.is_some() || sizes.collect::<Result<Vec<_>, _>>()?.contains(&true))
+            {
+                small.push((group, accounts));
+                continue;
             }
+            let after = run(self.unfinished.take().unwrap_or_else(|| Some(now.clone())), group)?;
+            if is_cut {
+                let last = group.last().and_then(|call| Record::all_in(call).pop()).unwrap_or_default();
+                accounts.remove(&last.account);
+                after.iter().try_for_each(|state| self.store.commit(state.tree(), &[]).map(drop))?;
+                self.unfinished = Some(after.clone());
+            }
+            found.push(judge(&after, &accounts, true)?);
         }
-        found
-            .extend(small.into_par_iter().map(|group| try_out(group, false)).collect::<Result<Vec<_>, _>>()?);
+        let small =
+            small.par_iter().map(|(group, accounts)| judge(&run(Some(now.clone()), group)?, accounts, false));
+        found.extend(small.collect::<Result<Vec<_>, _>>()?);
         for finding in found.concat() {
             let was_right =
                 broken(converted, &[finding.account.clone()].into(), description, true)?.is_empty();
@@ -58,6 +74,12 @@ impl Miscounts {
         }
         Ok(())
     }
+}
+
+fn run(before: After, calls: &[String]) -> Result<After, Error> {
+    calls
+        .iter()
+        .try_fold(before, |state, call| Ok(state.map_or(Ok(None), |it| it.after_operators_call(call))?))
 }
 
 fn accounts_in(calls: &[String]) -> BTreeSet<String> {

@@ -14,7 +14,7 @@ use crate::{
     Error, Finding, Findings,
     compare::{NO_SCHEMA, description_of},
     folder::Folder,
-    migrate::rivals::Rivals,
+    migrate::{reference, rivals::Rivals},
     remote::{Remote, Unusable},
     report::{show_not_covered, show_verdict},
     verify::{Meaning, Modules},
@@ -31,6 +31,7 @@ use stepwise_chain::{Snapshot, Source};
 use stepwise_client::correction::{CorrectionWriter, Seen};
 use stepwise_engine::{Bodies, State, authorized_corrections};
 use stepwise_inspect::Description;
+use stepwise_state::{Store, Writing};
 use stepwise_types::{
     Hash, Height,
     correction::{Correcting, Correction},
@@ -147,20 +148,24 @@ pub fn prepare_correction(
         return Err(refuse("the two snapshots and the node are not all of one chain"));
     }
 
-    let enacting = now.rehearsal(code, Ceiling::default(), *now.params())?.map_err(Error::Refused)?;
+    let fork = reference::fork(&recent, &scratch, "calls", Writing::Least)?.store;
+    let enacting = now
+        .with_tree(fork.latest().0)
+        .rehearsal(code, Ceiling::default(), *now.params())?
+        .map_err(Error::Refused)?;
     let enacted = enacting.draft()?.propose(0, now.header().time_ms, Vec::new(), Vec::new(), &|| true)?;
     // Only a fold can have made or dropped an entry, and only its calls keep an account's records together.
     let description = description_of(&enacted.applied.state)?;
     let counts = rivals.folds() && description.is_some();
     let converted = counts.then(|| before.read_by(code, &[code.to_vec()])).transpose()?;
-    let mut trial = Trial::new(enacted.applied.state, description, converted, past.later);
+    let mut trial = Trial::new((enacted.applied.state, fork), description, converted, past.later);
     let (mut index, is_marked) = (0, |record: &Record| past.history.is_rewritten(record));
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
         index += 1;
         if open.is_some_and(|open| open.has_run(index - 1)) { Ok(()) } else { trial.add(call) }
     })?;
-    trial.run()?;
+    trial.run(false)?;
     let meaning = Meaning::of(&before, &Modules::correcting(now, code, &right)?, &options.accepted)?;
     let untried_calls = trial.effects.unread;
 
@@ -348,27 +353,32 @@ struct Trial {
 
 impl Trial {
     fn new(
-        state: State,
+        (state, store): (State, Store),
         description: Option<Description>,
         converted: Option<State>,
         later: Option<History>,
     ) -> Self {
-        let (miscounts, waiting, failing, overlooked, effects, tried) = Default::default();
+        let (miscounts, (waiting, failing, overlooked, effects, tried)) =
+            (Miscounts::new(store), Default::default());
         Self { state, description, converted, miscounts, later, waiting, failing, overlooked, effects, tried }
     }
 
     fn add(&mut self, call: String) -> Result<(), Error> {
-        let goes_on = |last: &String| self.converted.is_some() && share_an_account(last, &call);
-        if self.waiting.len() >= TRIED_TOGETHER && !self.waiting.last().is_some_and(goes_on) {
-            self.run()?;
+        if self.waiting.len() >= TRIED_TOGETHER {
+            self.run(self.waiting.last().is_some_and(|last| share_an_account(last, &call)))?;
         }
         self.waiting.push(call);
         Ok(())
     }
 
-    fn run(&mut self) -> Result<(), Error> {
+    /// `goes_on` says that more calls follow for the last account.
+    fn run(&mut self, goes_on: bool) -> Result<(), Error> {
         if let Some(converted) = &self.converted {
-            self.miscounts.look(&self.waiting, [&self.state, converted], self.description.as_ref())?;
+            self.miscounts.look(
+                (&self.waiting, goes_on),
+                [&self.state, converted],
+                self.description.as_ref(),
+            )?;
         }
         let (state, description) = (&self.state, self.description.as_ref());
         let outcomes = self.waiting.par_iter().map(|call| match state.try_operators_call(call)? {

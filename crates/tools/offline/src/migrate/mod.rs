@@ -9,7 +9,8 @@ pub mod rivals;
 pub mod totals;
 
 use crate::{
-    Converted, Error, Uncorrected,
+    Converted, Error, Meaning, Uncorrected,
+    compare::{INTENT, UNSHOWN},
     folder::Folder,
     genesis,
     ledger::{reader::Logic, scan::ledger_bytes},
@@ -24,7 +25,7 @@ use stepwise_types::{Hash, Height, Layout};
 /// The report of [`migrate`].
 #[derive(Clone, Debug, Serialize)]
 pub struct Migrated {
-    /// Whether every item converted. Otherwise nothing was written.
+    /// Whether every item converted as declared. Otherwise nothing was written.
     pub passed: bool,
     /// Why not.
     pub problems: Vec<String>,
@@ -40,17 +41,22 @@ pub struct Migrated {
     pub ledger_root_before: Hash,
     /// The root of the converted accounts, if the migration passed.
     pub ledger_root: Option<Hash>,
+    /// How the records read before and after, if all of them convert.
+    pub meaning: Option<Meaning>,
     /// Counts, totals and failures.
     #[serde(flatten)]
     pub conversion: Converted,
 }
 
-/// What [`migrate`] does with what a genesis folder cannot hold.
+/// The settings of [`migrate`].
 #[derive(Clone, Default, clap::Args)]
 pub struct MigrateOptions {
     /// Go on although the new folder lacks these, which the operators have decided
     #[arg(long, value_name = "KIND", value_delimiter = ',')]
     pub drop: Vec<genesis::dropped::Dropped>,
+    /// A kind of change that the upgrade is meant to bring, as the report names it. Repeat it for each
+    #[arg(long = "accept", value_name = "KIND")]
+    pub accepted: Vec<String>,
     /// What to do about an unfinished correction.
     #[command(flatten)]
     pub uncorrected: Uncorrected,
@@ -83,6 +89,14 @@ pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path
         overruled::Overruled::of(state, &logic.current)?
             .and_then(|found| found.problem().or(found.warning())),
     );
+    let meaning =
+        problems.is_empty().then(|| Meaning::of_module(state, code, &options.accepted)).transpose()?;
+    let mut not_covered = vec![INTENT.to_owned(), "calls, which `rehearse` compares".to_owned()];
+    if let Some(meaning) = &meaning {
+        problems.extend(meaning.problems("the module's conversion".into()));
+        not_covered.extend(meaning.not_covered.iter().cloned());
+        not_covered.extend((!meaning.has_schemas).then(|| UNSHOWN.to_owned()));
+    }
     let tree = if problems.is_empty() { logic.counted_for_genesis(tree, writer.store())? } else { tree };
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
@@ -92,7 +106,8 @@ pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path
     Ok(Migrated {
         passed: problems.is_empty(),
         problems,
-        not_covered: vec!["anything in the records but their money; `rehearse` compares the rest".to_owned()],
+        not_covered,
+        meaning,
         height: state.height(),
         code_hash: logic.current.hash(),
         layout: logic.current.manifest().layout,
@@ -119,6 +134,7 @@ impl fmt::Display for Migrated {
         }
         write!(f, "{totals}")?;
         failing.show(f, "items that do not convert")?;
+        self.meaning.iter().try_for_each(|meaning| write!(f, "{meaning}"))?;
         show_not_covered(f, &self.not_covered)?;
         show_verdict(f, &self.problems)
     }

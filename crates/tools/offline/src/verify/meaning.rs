@@ -150,6 +150,16 @@ impl Meaning {
         Ok(Self { broken_invariants: Findings::default(), ..meaning })
     }
 
+    /// `code` converts what `state` holds, or takes over its open migration.
+    pub(crate) fn of_module(state: &State, code: &[u8], accepted: &[String]) -> Result<Self, Error> {
+        if state.system().open_migration().is_none() {
+            let modules = Modules { code: code.to_vec(), converters: vec![code.to_vec()], layout: None };
+            return Self::of(state, &modules, accepted);
+        }
+        let enacting = state.rehearsal(code, Default::default(), *state.params())?.map_err(Error::Refused)?;
+        Ok(Self::between(state, &enacting.as_enacted()?, None, accepted, Direction::Forward, |_| Ok(()))?.0)
+    }
+
     /// The two states store the same items.
     fn between<T: Send>(
         old: &State,

@@ -23,6 +23,14 @@ async fn a_new_hold_with_the_bytes_of_a_wrong_one_is_left_alone() {
     assert!(audit(&chain).await.passed);
 }
 
+#[test]
+fn only_the_blocks_show_that_a_hold_was_placed_again() {
+    let mut chain = quiet_after(V2_WRONG, 3);
+    let untouched = chain.state.header().ledger_root;
+    reuse_a_hold(&mut chain);
+    assert_eq!(chain.state.header().ledger_root, untouched);
+}
+
 /// Reuses the hold after `prepare`, as calls can if the operators give `--without-hold`.
 async fn reused_after_preparing() -> Chain {
     let mut chain = quiet_after(V2_WRONG, 3);

@@ -259,12 +259,28 @@ async fn a_file_that_is_cut_or_changed_does_not_open() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: all calls of one account wait in memory")]
-fn known_issue_the_calls_that_correct_one_account_are_tried_in_bounded_memory() {
-    let state = quiet_after(V3_WRONG, 3).state;
-    let mut trial = Trial::new(state.clone(), None, Some(state), None);
-    let call = calls::call_of(&[Record { account: "a0".into(), ..Record::default() }.text()]);
-    (0..2 * TRIED_TOGETHER).for_each(|_| trial.add(call.clone()).unwrap());
-    assert!(trial.waiting.len() <= TRIED_TOGETHER, "known issue: all calls of one account wait in memory");
+#[tokio::test(flavor = "multi_thread")]
+async fn the_calls_that_correct_one_account_are_tried_in_bounded_memory() {
+    let (mut chain, code) = (quiet_after(V3_WRONG, 3), module("marrow-v3-correction"));
+    let messages = authorized(&mut chain, &code).await;
+    let calls =
+        messages.iter().filter_map(|it| if let Message::Correction(it) = it { Some(&it.call) } else { None });
+    let records = Vec::from_iter(calls.flat_map(|call| Record::all_in(call)).filter(|it| it.account == "a1"));
+    let recent = Snapshot::open(&chain.save().await, crate::runtimes()).unwrap();
+    chain.block(messages);
+    // Calls that change nothing stand between the header and the entry that it no longer counts.
+    let idle = Record { account: "a1".into(), key: Some(calls::Bytes(vec![9; 9])), ..Record::default() };
+    for (rest, miscounted) in [(&records[1..], 0), (&[], 1)] {
+        let scratch = Folder::beside(&recent, None, 0).unwrap();
+        let store = reference::fork(&recent, &scratch, "calls", Writing::Least).unwrap().store;
+        let (state, description) =
+            (recent.state().with_tree(store.latest().0), description_of(&chain.state).unwrap());
+        let mut trial = Trial::new((state, store), description, Some(chain.state.clone()), None);
+        for record in [&records[0]].into_iter().chain([&idle; 2 * TRIED_TOGETHER]).chain(rest) {
+            trial.add(calls::call_of(&[record.text()])).unwrap();
+            assert!(trial.waiting.len() <= TRIED_TOGETHER);
+        }
+        trial.run(false).unwrap();
+        assert_eq!((trial.failing.problem("failures"), trial.miscounts.by_merging.count), (None, miscounted));
+    }
 }

@@ -474,10 +474,13 @@ fn a_genesis_folder_takes_the_code_that_the_chain_founded_on_it_would() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: `migrate` checks only the money")]
-fn known_issue_migrate_refuses_a_conversion_that_changes_every_owner() {
+fn migrate_refuses_a_conversion_that_changes_every_owner() {
     let ledger = ledger();
     let out = ledger.root.path().join("v2");
     let report = migrate(&ledger.path, &faulty("swap-owner"), Default::default(), &out).unwrap();
-    assert!(!report.passed, "known issue: `migrate` checks only the money");
+    assert!(!report.passed && !out.exists(), "{report}");
+    let accepted = Vec::from_iter(report.meaning.unwrap().changes.into_keys());
+    assert!(accepted.contains(&"header.owner".to_owned()), "{accepted:?}");
+    let options = crate::MigrateOptions { accepted, ..Default::default() };
+    assert!(migrate(&ledger.path, &faulty("swap-owner"), options, &out).unwrap().passed);
 }
