@@ -1,9 +1,13 @@
-# A call that fails only with three features at once passes (K106)
+# A call that failed only with three features at once passed (K106)
 
-**Found** by a model, by reading. It is open.
+**Found** by a model, by reading.
 
-**Cause.** The review [crosses two examples, or varies one number](two-features-at-once-pass.md), and never does both. It also matches arguments only by name.
+**Cause.** The review [crossed two examples, or varied one number](two-features-at-once-pass.md), and never did both.
 
-**Why it stays.** Each further feature multiplies the histories by the examples' calls, and any depth leaves the next. No deeper search was built.
+**Fix.** A call that is made of two examples' calls is also tried with each other number.
 
-**Test.** `known_issue_a_call_that_fails_only_with_three_features_at_once_is_found`.
+**Test.** `a_call_that_fails_only_with_three_features_at_once_is_found`, which was an expected failure.
+
+**Cost.** `runtime check` of `marrow-jobs` took 5.0 s of processor time, up from 3.7 s, in one run each.
+
+**Limit.** Any depth leaves the next, and only the author knows that two arguments name one thing. Those are mistakes [where no example goes](k105-planted-mistakes-pass.md).

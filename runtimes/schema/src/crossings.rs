@@ -20,10 +20,7 @@ pub(crate) fn crossings(subject: Subject, examples: &[&[Made]]) -> Vec<(Records,
     let tails = Vec::from_iter(tails.filter(|tail| sets_up(tail[0].2)));
     for host in &tails {
         let (before, block, call) = &host[0];
-        for variant in with_other_numbers(subject.description, before, call) {
-            let rest = host[1..].iter().map(|(_, block, step)| (*block, Step::clone(step)));
-            histories.follow(before, [(*block, variant)].into_iter().chain(rest));
-        }
+        histories.follow_varied(before, host.iter().map(|(_, block, step)| (*block, Step::clone(step))));
         let Some(after) = histories.make(before, *block, Step::clone(call)) else { continue };
         for tail in &tails {
             let graft = Graft::new(subject, [&tail[0], &host[0]]);
@@ -32,7 +29,8 @@ pub(crate) fn crossings(subject: Subject, examples: &[&[Made]]) -> Vec<(Records,
             histories.follow(&after, grafted.clone());
             // Two calls of one kind also make one call, which has the optional arguments of both.
             if tail[0].2.kind() == call.kind() {
-                histories.follow(before, grafted);
+                histories.follow(before, grafted.clone());
+                histories.follow_varied(before, grafted);
             }
         }
     }
@@ -63,6 +61,14 @@ impl Histories<'_> {
                 None if is_needed => return,
                 None => {}
             }
+        }
+    }
+
+    /// The same with each other number in the first request.
+    fn follow_varied(&mut self, ledger: &Records, mut requests: impl Iterator<Item = (Block, Step)> + Clone) {
+        let Some((block, first)) = requests.next() else { return };
+        for variant in with_other_numbers(self.subject.description, ledger, &first) {
+            self.follow(ledger, [(block, variant)].into_iter().chain(requests.clone()));
         }
     }
 

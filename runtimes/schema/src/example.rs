@@ -3,13 +3,14 @@
 use crate::description::Change;
 use crate::expectations::{Example, Step};
 use crate::expression::{Expression, Scope, member_key};
+use crate::pots::{self, POTS};
 use crate::value::as_text;
 use crate::{Item, Root, Subject, Value};
 use serde_json::Value as Json;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_abi::{Block, Signer};
 
-/// Stored bodies by account and key. A header's key is empty.
+/// Stored bodies by account and key. A header's key is empty. [`without_pots`](crate::without_pots) takes the pots out.
 pub type Records = BTreeMap<(String, Vec<u8>), Vec<u8>>;
 
 /// How the error of a panic starts.
@@ -37,6 +38,7 @@ pub(crate) fn accounts(records: &Records) -> BTreeMap<&str, Vec<Item<'_>>> {
         let key = (!key.is_empty()).then_some(key.as_slice());
         accounts.entry(account.as_str()).or_default().push(Item { key, body });
     }
+    accounts.remove(POTS);
     accounts
 }
 
@@ -68,6 +70,9 @@ impl Example {
         let (mut records, mut block) = (Records::new(), Block::default());
         for row in self.rows.iter().flatten() {
             let imported = parse(row).and_then(|fields| {
+                if fields["account"].is_null() && fields["pot"].is_string() {
+                    return pots::import(&mut records, row);
+                }
                 let account = fields["account"].as_str().ok_or("it has no `account`")?;
                 subject.module.import(&mut records, account, &with_keys(row))
             });

@@ -1,18 +1,19 @@
 //! The checks of `stepwise runtime check`, on native code.
 
-use crate::{Description, Expectations, Module, Records, Review, Subject, TRAPPED};
+use crate::{Description, Expectations, Module, Records, Review, Subject, TRAPPED, with_pots, without_pots};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use stepwise_abi::{self as abi, Block};
-use stepwise_sdk::{PublicKey, Result, Runtime, Signer, describe::Described, testing::TestLedger};
+use stepwise_sdk::{Layout, PublicKey, Result, Runtime, Signer, describe::Described, testing::TestLedger};
 
 type Outcome<T> = std::result::Result<T, String>;
 
-/// Panics unless the examples in the crate's `upgrade.toml` hold, and `New` changes only what that file declares.
+/// Panics unless the examples in the crate's `upgrade.toml` hold and cover each addition, and `New` changes only what
+/// that file declares.
 ///
 /// `convert` is [`TestLedger::upgrade`] or [`TestLedger::fold`], or calls [`TestLedger::switch`]. It is tried on
-/// several values of every field that `Old` stores. Whether each addition has its example is left to
-/// `stepwise runtime check`, which also knows the errors.
+/// several values of every field that `Old` stores. Only `stepwise runtime check` knows the errors, and demands
+/// their examples.
 #[track_caller]
 pub fn check_upgrade<Old: Described, New: Described>(
     convert: fn(&TestLedger<Old>) -> Result<TestLedger<New>>,
@@ -27,8 +28,8 @@ pub fn check_upgrade<Old: Described, New: Described>(
             Subject { description: &describe::<New>(stated)?, module: &Native(convert) },
         ))
     };
-    let Review { failed, undeclared, .. } = review().unwrap_or_else(|why| panic!("{why}"));
-    let problems = Vec::from_iter(undeclared.iter().chain(&failed).map(ToString::to_string));
+    let review = review().unwrap_or_else(|why| panic!("{why}"));
+    let problems = Vec::from_iter(review.problems().map(ToString::to_string));
     assert!(problems.is_empty(), "{}", problems.join("\n"));
 }
 
@@ -42,33 +43,40 @@ struct Native<Old, R>(fn(&TestLedger<Old>) -> Result<TestLedger<R>>);
 
 impl<Old: Runtime, R: Runtime> Module for Native<Old, R> {
     fn import(&self, records: &mut Records, account: &str, row: &str) -> Outcome<()> {
-        let mut ledger = ledger::<R>(records, Block::default());
-        caught(|| ledger.import(account, row)).map(|()| *records = ledger.into_bodies())
+        let mut ledger = ledger::<R>(records, Block::default())?;
+        caught(|| ledger.import(account, row)).map(|()| *records = stored(ledger))
     }
 
     fn call(&self, records: &mut Records, block: Block, signer: abi::Signer, call: &str) -> Outcome<()> {
-        let mut ledger = ledger::<R>(records, block);
+        let mut ledger = ledger::<R>(records, block)?;
         let ran = caught(|| match signer {
             abi::Signer::Member(key) => ledger.call(Signer::Member(PublicKey(key)), call),
             abi::Signer::Operators => ledger.call(Signer::Operators, call),
             abi::Signer::Schedule => ledger.call_due(call),
         });
-        ran.map(|()| *records = ledger.into_bodies())
+        ran.map(|()| *records = stored(ledger))
     }
 
     fn query(&self, records: &Records, block: Block, query: &str) -> Outcome<String> {
-        caught(|| ledger::<R>(records, block).query(query))
+        caught(|| ledger::<R>(records, block)?.query(query))
     }
 
     fn convert(&self, old: &Records) -> Outcome<Records> {
-        caught(|| self.0(&ledger(old, Block::default()))).map(|converted| converted.into_bodies())
+        caught(|| self.0(&ledger(old, Block::default())?)).map(stored)
     }
 }
 
-fn ledger<R: Runtime>(records: &Records, block: Block) -> TestLedger<R> {
-    let mut ledger = TestLedger::from_bodies(records.clone());
+fn ledger<R: Runtime>(records: &Records, block: Block) -> Outcome<TestLedger<R>> {
+    let (bodies, pots) = without_pots(records, R::Layout::REGISTERS)?;
+    let mut ledger = TestLedger::from_bodies(bodies);
+    *ledger.pots_mut() = pots;
     ledger.set_block(block.height, block.time_ms);
-    ledger
+    Ok(ledger)
+}
+
+fn stored<R: Runtime>(mut ledger: TestLedger<R>) -> Records {
+    let pots = std::mem::take(ledger.pots_mut());
+    with_pots(ledger.into_bodies(), pots, R::Layout::REGISTERS)
 }
 
 /// Turns a panic into an error, as the host does.

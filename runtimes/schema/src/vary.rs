@@ -3,6 +3,7 @@
 //! They show whether an invariant notices a wrong value, and what an upgrade does to values that no example or
 //! snapshot happens to have.
 
+use crate::pots::POTS;
 use crate::{Records, Root, Schema, Shape};
 use std::collections::BTreeSet;
 
@@ -52,7 +53,7 @@ fn replaced(
     others: impl Fn(&Shape, &[u8]) -> Vec<Vec<u8>>,
 ) -> Vec<Variation> {
     let mut variations = Vec::new();
-    for (place @ (account, key), body) in records {
+    for (place @ (account, key), body) in records.iter().filter(|((id, _), _)| id != POTS) {
         let Some(root) = Root::of(account, (!key.is_empty()).then_some(key)) else { continue };
         let shape = schema.shape(root);
         let (parts, mut spans) = (shape.walk(root.name()), Vec::new());

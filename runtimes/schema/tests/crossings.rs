@@ -116,9 +116,8 @@ fn a_call_is_tried_on_what_other_examples_and_other_numbers_set_up() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: three features at once pass")]
-fn known_issue_a_call_that_fails_only_with_three_features_at_once_is_found() {
+fn a_call_that_fails_only_with_three_features_at_once_is_found() {
     let calls = [r#"{"place": {"account": "ann", "hold": "a", "amount": 7, "expires": 9}}"#, EXPIRE];
     let found = problems(&calls, |hold| hold.is_foreign && hold.amount > 60_000);
-    assert_eq!(found, ["fails: mistake"], "known issue: three features at once pass");
+    assert_eq!(found, ["fails: mistake"]);
 }

@@ -143,10 +143,9 @@ fn known_issue_a_new_rule_that_is_wrong_where_no_example_goes_is_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an example has no pots")]
-fn known_issue_an_example_can_start_with_money_in_a_pot() {
+fn an_example_can_start_with_money_in_a_pot() {
     let pot =
         r#"rows = ['{"pot": "dust", "key": "02", "asset": "MRW", "bucket": "available", "amount": "56"}', "#;
     let description = described::<Account>("new", 2, &EXAMPLES.replace("rows = [", pot));
-    assert_eq!(kinds([&description; 2], Rules::Right), [""; 0], "known issue: an example has no pots");
+    assert_eq!(kinds([&description; 2], Rules::Right), [""; 0]);
 }

@@ -41,6 +41,11 @@ impl<R: Runtime> TestLedger<R> {
         self.items.0
     }
 
+    /// The money in its pots.
+    pub fn pots_mut(&mut self) -> &mut model::Pots {
+        &mut self.items.2.get_mut().pots
+    }
+
     /// Imports one JSON row of `account`.
     pub fn import(&mut self, account: &str, row: &str) -> Result<()> {
         let header = Place { account, entry: None };

@@ -3,10 +3,10 @@
 use std::{borrow::Cow, cell::RefCell, collections::BTreeSet, ops::Bound};
 use stepwise_abi::{
     self as abi, SETTINGS_ACCOUNT,
-    model::{Counted, Session},
+    model::{self, Counted, Session},
 };
 use stepwise_engine::registers::Recount;
-use stepwise_schema::{Module, Records};
+use stepwise_schema::{Module, Records, with_pots, without_pots};
 use stepwise_types::PublicKey;
 use stepwise_vm::{
     Abort, Block, Fault, Instance, Ledger, Metered, NewEntries, PlaceRef, Record, Runtime, Signer,
@@ -35,12 +35,16 @@ impl Wasm {
         ours.union(&theirs).find_map(objection).transpose()
     }
 
+    fn registers(&self) -> &[abi::Register] {
+        &self.0.manifest().registers
+    }
+
     fn instance(&self) -> Result<Instance, String> {
         self.0.instance().map_err(|fault| fault.to_string())
     }
 
     fn counted(&self, instance: &mut Instance, records: &Records) -> Result<Counted, String> {
-        let (declared, mut counted) = (&self.0.manifest().registers, Counted::default());
+        let (declared, mut counted) = (self.registers(), Counted::default());
         for ((account, key), body) in records {
             let (record, mut cells) = (record(account, key, body), Vec::new());
             output(instance.cells(record, |output| {
@@ -93,14 +97,11 @@ impl Module for Wasm {
             abi::Signer::Operators => Signer::Operators,
             abi::Signer::Schedule => Signer::Schedule,
         };
-        let (mut instance, mut guards) = (
-            self.instance()?,
-            Session::new(self.0.manifest().registers.clone(), <_>::default(), <_>::default()),
-        );
-        let mut stored = Stored(records, block, self, None);
+        let (mut instance, mut stored) = (self.instance()?, Stored::new(self, records, block)?);
         let writes = output(instance.execute_in_place(signer, call, &mut stored, true))
-            .map_err(|why| stored.3.unwrap_or(why))?;
-        let mut after = records.clone();
+            .map_err(|why| stored.stopped.unwrap_or(why))?;
+        let (mut after, mut guards) =
+            (stored.records, Session::new(self.registers().into(), <_>::default(), stored.pots));
         for (place, body) in writes.iter() {
             let place = (place.account.to_owned(), place.entry.unwrap_or_default().to_vec());
             match body {
@@ -110,32 +111,31 @@ impl Module for Wasm {
         }
         // As on a chain, a call also fails if it writes a record whose cells are faulty.
         writes.requests().for_each(|request| drop(guards.answer(request)));
-        if !self.0.manifest().registers.is_empty() {
+        if !self.registers().is_empty() {
             self.1.borrow_mut().extend(writes.iter().filter_map(|(place, body)| {
                 Some((place.account.to_owned(), place.entry.unwrap_or_default().to_vec(), body?.to_vec()))
             }));
             guards.judge(&self.counted(&mut instance, &after)?)?;
         }
-        *records = after;
+        *records = with_pots(after, guards.pots, self.registers());
         Ok(())
     }
 
     fn query(&self, records: &Records, block: Block, query: &str) -> Result<String, String> {
-        let mut stored = Stored(records, block, self, None);
-        output(self.instance()?.query(query, &mut stored)).map_err(|why| stored.3.unwrap_or(why))
+        let mut stored = Stored::new(self, records, block)?;
+        output(self.instance()?.query(query, &mut stored)).map_err(|why| stored.stopped.unwrap_or(why))
     }
 
     fn convert(&self, old: &Records) -> Result<Records, String> {
-        if self.0.manifest().folds {
-            return self.fold(old);
-        }
+        let (old, mut pots) = without_pots(old, self.registers())?;
         let mut instance = self.instance()?;
         let converted = old.iter().map(|(place @ (account, key), body)| {
-            let mut new = Vec::new();
-            output(instance.convert_giving(record(account, key, body), &mut new, &mut Vec::new()))
-                .map(|()| (place.clone(), new))
+            let (mut new, mut gifts) = (Vec::new(), Vec::new());
+            output(instance.convert_giving(record(account, key, body), &mut new, &mut gifts))?;
+            model::give(&mut pots, self.registers(), &gifts).map(|_| (place.clone(), new))
         });
-        converted.collect()
+        let new = if self.0.manifest().folds { self.fold(&old) } else { converted.collect() }?;
+        Ok(with_pots(new, pots, self.registers()))
     }
 }
 
@@ -148,17 +148,31 @@ fn output<T>(ran: Result<Metered<T>, impl ToString>) -> Result<T, String> {
     ran.map_err(|fault| fault.to_string())?.result.map_err(|failure| failure.to_string())
 }
 
-/// The last field says why it stopped a call.
-struct Stored<'a>(&'a Records, Block, &'a Wasm, Option<String>);
+struct Stored<'a> {
+    module: &'a Wasm,
+    records: Records,
+    pots: model::Pots,
+    block: Block,
+    /// Why it stopped a call.
+    stopped: Option<String>,
+}
+
+impl<'a> Stored<'a> {
+    fn new(module: &'a Wasm, ledger: &Records, block: Block) -> Result<Self, String> {
+        let (records, pots) = without_pots(ledger, module.registers())?;
+        Ok(Self { module, records, pots, block, stopped: None })
+    }
+}
 
 impl Ledger for Stored<'_> {
     fn get(&mut self, PlaceRef { account, entry }: PlaceRef<'_>) -> Result<Option<Cow<'_, [u8]>>, Abort> {
-        Ok(self.0.get(&(account.to_owned(), entry.unwrap_or_default().to_vec())).map(Into::into))
+        Ok(self.records.get(&(account.to_owned(), entry.unwrap_or_default().to_vec())).map(Into::into))
     }
 
     fn next_entry(&mut self, account: &str, after: &[u8]) -> Result<Option<(Vec<u8>, bytes::Bytes)>, Abort> {
         let start = Bound::Excluded((account.to_owned(), after.to_vec()));
-        let next = self.0.range((start, Bound::Unbounded)).next().filter(|((owner, _), _)| owner == account);
+        let next =
+            self.records.range((start, Bound::Unbounded)).next().filter(|((owner, _), _)| owner == account);
         Ok(next.map(|((_, key), body)| (key.clone(), body.clone().into())))
     }
 
@@ -167,16 +181,20 @@ impl Ledger for Stored<'_> {
         register: &abi::Register,
         request: abi::Request<'_>,
     ) -> Result<Option<Vec<u8>>, Abort> {
-        let counted = self.2.instance().and_then(|mut instance| self.2.counted(&mut instance, self.0));
+        let counted =
+            self.module.instance().and_then(|mut instance| self.module.counted(&mut instance, &self.records));
         let counted = counted.map_err(|why| {
-            self.3 = Some(why);
+            self.stopped = Some(why);
             Abort
         })?;
-        Ok(Session::new(vec![*register], counted, <_>::default()).answer(request))
+        // The host asks for none of the money that this call has taken already.
+        let is_taken = matches!(request.ask, abi::Ask::Look(money) if money.amount == 0);
+        let pots = if is_taken { model::Pots::new() } else { self.pots.clone() };
+        Ok(Session::new(vec![*register], counted, pots).answer(request))
     }
 
     fn block(&self) -> Block {
-        self.1
+        self.block
     }
 }
 
@@ -185,6 +203,7 @@ mod tests {
     use super::*;
 
     const TALLY: &[u8] = include_bytes!("../../../../runtimes/dist/faulty/tally.wasm");
+    const TAKE: &str = r#"{"collect": {"account": "ann", "key": 2, "extra": 0}}"#;
     const TAG: &str = r#"{"edit": {"account": "ann", "tag": 7}}"#;
 
     /// The test module, with cells that trap on an account which has that tag.
@@ -206,6 +225,24 @@ mod tests {
         old.call(&mut Records::new(), Block::default(), abi::Signer::Operators, open).unwrap();
         assert_eq!(same.recount(&old).unwrap(), None);
         assert!(shifted.recount(&old).unwrap().unwrap().contains("needs a new number"));
+    }
+
+    #[test]
+    fn a_call_takes_the_money_of_a_pot_once() {
+        let module = Wasm::compile(TALLY).unwrap();
+        let pots = [((6, [vec![2], b"TLY".into(), b"available".into()]), 56)];
+        let (mut records, block) =
+            (with_pots(Records::new(), pots.into(), module.registers()), Block::default());
+        let in_pot =
+            |records: &Records| module.query(records, block, r#"{"total": {"register": 6, "key": 2}}"#);
+        assert_eq!(in_pot(&records).unwrap(), "56");
+        let mut paid = Records::new();
+        let open = |cash| format!(r#"{{"open": {{"account": "ann", "owner": 1, "cash": {cash}}}}}"#);
+        module.call(&mut paid, block, abi::Signer::Operators, &open(56)).unwrap();
+        for call in [&open(0), TAKE, TAKE] {
+            module.call(&mut records, block, abi::Signer::Operators, call).unwrap();
+        }
+        assert_eq!(records, paid);
     }
 
     #[test]
