@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import time
+import urllib.parse
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
@@ -186,7 +187,10 @@ def peak_disk(samples: list[dict[str, int]], enactment_height: int) -> int:
 
 def get(url: str, body: bytes | None = None) -> Any:
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(url, body, timeout=30) as answer:
+    token = urllib.parse.urlsplit(url).password
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    request = urllib.request.Request(url.replace(f":{token}@", ""), body, headers)
+    with direct.open(request, timeout=30) as answer:
         return json.load(answer)
 
 
