@@ -307,13 +307,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k98-job-never-ends.md](bugs/checks/k98-job-never-ends.md) | Nothing checked that a long job ends (K98) |
 | [k100-correction-reads-account-whole.md](bugs/checks/k100-correction-reads-account-whole.md) | Comparing two folds held an account in memory (K100) |
 | [k105-planted-mistakes-pass.md](bugs/checks/k105-planted-mistakes-pass.md) | Planted mistakes passed every check (K105, K109) |
-| [k106-three-features-pass.md](bugs/checks/k106-three-features-pass.md) | A call that fails only with three features at once passes (K106) |
+| [k106-three-features-pass.md](bugs/checks/k106-three-features-pass.md) | A call that failed only with three features at once passed (K106) |
 | [k107-member-starves-the-shadow-run.md](bugs/checks/k107-member-starves-the-shadow-run.md) | One member made the shadow run skip blocks (K107) |
-| [k108-trial-of-large-accounts.md](bugs/checks/k108-trial-of-large-accounts.md) | The trial checks no invariant of a large account (K108) |
+| [k108-trial-of-large-accounts.md](bugs/checks/k108-trial-of-large-accounts.md) | The trial checked no invariant of a large account (K108) |
 | [k110-verify-believes-one-node.md](bugs/checks/k110-verify-believes-one-node.md) | `verify` took one node's word that it was up to date (K110) |
-| [k111-migrate-checks-only-money.md](bugs/checks/k111-migrate-checks-only-money.md) | `migrate` passes a conversion that changes every owner (K111) |
+| [k111-migrate-checks-only-money.md](bugs/checks/k111-migrate-checks-only-money.md) | `migrate` passed a conversion that changes every owner (K111) |
 | [k112-return-ignores-traps.md](bugs/checks/k112-return-ignores-traps.md) | `rehearse --provisional` ignored traps during the return (K112) |
-| [k113-examples-have-no-pots.md](bugs/checks/k113-examples-have-no-pots.md) | A call that takes from a pot can have no example (K113, K114) |
+| [k113-examples-have-no-pots.md](bugs/checks/k113-examples-have-no-pots.md) | A call that takes from a pot could have no example (K113, K114) |
 | [k115-next-layout-in-block-f.md](bugs/checks/k115-next-layout-in-block-f.md) | `verify` failed a chain whose next layout was uploaded in block F (K115) |
 | [k116-schedule-signs-members-calls.md](bugs/checks/k116-schedule-signs-members-calls.md) | The checks failed a module that drops a schedule (K116) |
 | [k99-seen-once.md](bugs/checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
@@ -543,8 +543,10 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k94-tip-misses-a-final-block.md](bugs/governance/k94-tip-misses-a-final-block.md) | A confirmed tip missed a block that one validator had applied (K94) |
 | [k101-member-blocks-rollback.md](bugs/governance/k101-member-blocks-rollback.md) | One member could make a rollback lapse (K101) |
 | [dashboard-deadline-timeline-counter.md](bugs/governance/dashboard-deadline-timeline-counter.md) | The dashboard misled about a deadline, a cancelled repair and a fold |
-| [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K89, K90, K91, K95, K96, K102) |
-| [rollback-from-protocol-4-lapses.md](bugs/governance/rollback-from-protocol-4-lapses.md) | A member can still block the rollback to a module that protocol 4 replaced (open) |
+| [pace-says-done-and-pending-upgrade-lifts-it.md](bugs/governance/pace-says-done-and-pending-upgrade-lifts-it.md) | A repeated `upgrade pace` signed nothing, and a pending upgrade lifted the ceiling |
+| [k89-leader-misuses-approvals.md](bugs/governance/k89-leader-misuses-approvals.md) | Below protocol 3, a lying leader could misuse approvals (K89) |
+| [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K90, K91, K95, K96, K102) |
+| [rollback-from-protocol-4-lapses.md](bugs/governance/rollback-from-protocol-4-lapses.md) | A member could block the rollback to a module that protocol 4 replaced |
 
 ### Import
 

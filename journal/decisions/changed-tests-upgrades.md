@@ -20,3 +20,6 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | `test_a_motions_deadline_leaves_the_notice_period` | It also reads the command's deadline | Only an assertion was added |
 | The simulator's books | They know numbers and merges, and a read of a name with two meanings must be refused | Without those, every rule is the same. Each account's number is now compared too |
 | `sim/src/check/once.rs` | A node below layout 5 may call `merge` malformed | No earlier workload sends that call, and from layout 5 on a refusal still fails |
+| The expected failures of K106, K108, K111, K113 and the rollback from protocol 4 | They are ordinary tests | Their steps and assertions are the same. Those of K108 and K111 also demand the kind of the finding |
+| The expected failure of K100 | It is an ordinary test, on a real correction's records | It has as many calls and the same bound, after every call. It also demands that a miscount is found |
+| `a_busy_node_does_not_deny_the_blocks_that_it_has_run` | It is gone, with the special case that it pinned | That kept a refusal from counting as an answer. No refusal counts now, which `validators_that_restarted_after_voting_confirm_no_tip_before_that_block` demands |

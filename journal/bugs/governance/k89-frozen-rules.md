@@ -1,14 +1,13 @@
-# Faults that no release can fix (K89, K90, K91, K95, K96, K102)
+# Faults that no release can fix (K90, K91, K95, K96, K102)
 
-Models found these. Each was read again, for a place where a node or a command could refuse.
+Models found these. [K89 was listed here, and has been fixed](k89-leader-misuses-approvals.md).
 
-| Id | Fault | Why it stays | What refuses or ends it |
+| Id | Fault | Why no node or command can refuse | Test |
 |---|---|---|---|
-| K89 | Below protocol 3, a lying leader can misuse a correction or a cancellation | Such a block is valid there. A node that refused it would fork from older releases, and could not replay stored history | [No command drafts an upgrade or a correction there](drafts-before-protocol-3.md) |
-| K96 | Below protocol 4, new items can outrun a ceiling | The cursor is part of each block's result | There is no ceiling by default. [`upgrade pace` or `upgrade protocol` ends it](../budget/new-holds-starve-the-sweep.md) |
-| K90 | A running module without `stepwise-buckets` can create money | Such a module declares no issue, so a check of totals would fail its sound calls too | [No such module is proposed or stored any more](../corrections/known16-unchecked-module-mints.md) |
-| K95 | A huge hold traps in 0.6.0's modules | The error is in the block's receipts. The call fails either way | [Every later module has the fix](../clients/huge-hold-traps.md) |
-| K91 | A correction can overwrite a record that was written again with equal bytes | Without the blocks and the hold, the two ledgers are the same bytes | [The commands refuse](../corrections/reused-hold-id.md), unless an operator gives `--assume-untouched` or `--without-hold` |
-| K102 | A cancellation can miss the lock height | No bound on delays holds, so any deadline can be missed | The command then fails, and names the lock height |
+| K90 | A running module without `stepwise-buckets` can create money | Its sound `issue` and a faulty payment both raise a total, are signed by a member and declare nothing. One must run, and the other must not. [No such module is stored any more](../corrections/known16-unchecked-module-mints.md) | `a_sound_module_without_buckets_issues_money_and_declares_none` |
+| K91 | With `--assume-untouched` or `--without-hold`, a correction overwrites a record that was written again with equal bytes | The untouched ledger and the rewritten one have one root, and need opposite writes. Only the blocks tell them apart, and those options are for blocks that are gone or yet to come. [Without them the commands refuse](../corrections/reused-hold-id.md) | `only_the_blocks_show_that_a_hold_was_placed_again` |
+| K95 | A huge hold traps in 0.6.0's modules | The host cannot tell this trap from one that means something else, so it cannot supply the error. The call fails either way. [Later modules have the fix](../clients/huge-hold-traps.md), and the review fails the old ones | `the_overflow_of_a_huge_hold_in_0_6_0_is_found` |
+| K96 | Below protocol 4, new items can outrun a ceiling | A block that passes more items is invalid there. What is left is to refuse sound calls, or to take the brake from the operators. No ceiling is set by default, and [protocol 4 has the fix](../budget/new-holds-starve-the-sweep.md) | `a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass` |
+| K102 | A cancellation can miss the lock height | Up to that height, a chain whose cancellation is still on its way has the same blocks as one with none. The second must go ahead. The command fails and says so | `test_a_cancellation_that_comes_too_late_fails` |
 
 K102's wait of 20 s on a node of 0.6.0 is gone, with the code that served such nodes.

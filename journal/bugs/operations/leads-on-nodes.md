@@ -10,7 +10,7 @@ Models that wrote none of the code suspected these from reading. None has been s
 | Compiled modules and their idle instances are never freed | That is so, until a restart. It is one module for each upgrade, with as many instances as have run at once, and 128 at most |
 | A node with an archive never prunes headers | That is intended: they link the archive to the tip. Its other blocks give way to them |
 | Each page of the feed decodes its whole block | That is so. It costs time in a bounded lane, and no answer |
-| Changes of roster lapsed on a very busy machine | Not traced. A change that too few report ready for must lapse, and then changes nothing |
+| Changes of roster lapsed on a very busy machine | [The newcomer had not caught up](../checks/k99-seen-once.md). A change that too few report ready for must lapse, and then changes nothing |
 
 These were seen on real processes, and did no harm there. None was traced.
 

@@ -223,6 +223,19 @@ fn a_module_whose_totals_nothing_checks_is_not_stored() {
 }
 
 #[test]
+fn a_sound_module_without_buckets_issues_money_and_declares_none() {
+    let mut chain = Chain::on_protocol(2, &accounts(2, 0));
+    chain.prepare("../released/marrow-v2");
+    chain.sweep();
+    assert!(chain.state.runtime().unwrap().manifest().buckets.is_none());
+    let issuer = stepwise_fixtures::ledger::member().public();
+    let add = serde_json::json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": issuer}});
+    assert_eq!(chain.decide(Action::Call(add.to_string())), None);
+    let issue = serde_json::json!({"issue": {"currency": "USD", "to": "a1", "amount": "4242"}});
+    assert_eq!(chain.block(0, &[issue]), [stepwise_types::Outcome::Succeeded]);
+}
+
+#[test]
 fn a_change_of_roster_counts_only_those_who_confirm_shortly_before_it_locks_in() {
     for (confirming, epoch) in [(0..4, 0), (0..5, 1)] {
         let mut chain = Chain::new(&accounts(2, 0));

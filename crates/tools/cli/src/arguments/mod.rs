@@ -14,7 +14,7 @@ use stepwise_types::governance::Ceiling;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct CeilingOptions {
-    /// The most items that the sweep may pass in one block
+    /// The most items that the sweep may pass in one block. In a fold, a small account counts as one with its entries
     #[arg(long, value_name = "N", value_parser = positive())]
     items_per_block: Option<u64>,
     /// The most sweep steps in one block
