@@ -365,6 +365,12 @@ def test_a_mistake_in_a_second_upgrade_is_named(tmp_path, env, second_upgrade, e
     assert kind in problems(folder, env, edits, folder / "dist/freezer.wasm")
 
 
+def test_cargo_test_demands_a_missing_example(tmp_path, env, second_upgrade):
+    folder = shutil.copytree(second_upgrade, tmp_path / "freezer")
+    replace(folder / "upgrade.toml", 'writes = { "header[ann].available" = "94"', "# ")
+    assert "call.transfer.writes.header.payments-unstated" in cargo_test(folder, env).stdout
+
+
 def test_a_field_that_no_row_shows_cannot_be_erased(tmp_path, env, rekeyed):
     """The second upgrade keeps the first one's declaration, which would allow its value."""
     folder, state = tmp_path / "tiers", tmp_path / "state"

@@ -71,8 +71,9 @@ async fn registers_that_are_built_repaired_carried_returned_from_and_retired_equ
 async fn the_one_shot_migration_an_export_and_a_successor_are_the_same_from_every_block() {
     let mut chain = opened(&[BY_OWNER]);
     let migrated = chain.ledger.root.path().join("migrated");
-    let report =
-        crate::migrate(&chain.save().await, &giving().code(), Default::default(), &migrated).unwrap();
+    let accepted = ["account.cash", "exported-account.record"].map(String::from).into();
+    let options = crate::MigrateOptions { accepted, ..Default::default() };
+    let report = crate::migrate(&chain.save().await, &giving().code(), options, &migrated).unwrap();
     let rows = exported(&open(&migrated), Format::JsonLines);
     assert!(
         rows.contains(r#"{"pot":"dust","key":"02","asset":"TLY","bucket":"available","amount":"56"}"#),
