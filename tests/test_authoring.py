@@ -379,7 +379,16 @@ def test_a_field_that_no_row_shows_cannot_be_erased(tmp_path, env, rekeyed):
     replace(folder / "src/layout.rs", "held: Integer(0)", "held: Integer(0), tier: 0")
     replace(folder / "src/convert.rs", "held: old.held", "held: old.held, tier: 7")
     code = stepwise("runtime", "build", folder, env=env)["file"]
-    stepwise("migrate", "--snapshot", rekeyed.parent / "v1", "--code", code, "--out", state)
+    stepwise(
+        "migrate",
+        "--snapshot",
+        rekeyed.parent / "v1",
+        "--code",
+        code,
+        "--out",
+        state,
+        "--accept=header.tier-unstated",
+    )
     stepwise("runtime", "next", folder)
     replace(folder / "src/convert.rs", "tier: old.tier", "tier: 0")
     replace(folder / "upgrade.toml", "from_layout = 2", "from_layout = 1")

@@ -24,3 +24,4 @@ The fees of `marrow-jobs` now gather in the treasury's bucket `owed`, and not in
 | The expected failure of K100 | It is an ordinary test, on a real correction's records | It has as many calls and the same bound, after every call. It also demands that a miscount is found |
 | `a_busy_node_does_not_deny_the_blocks_that_it_has_run` | It is gone, with the special case that it pinned | That kept a refusal from counting as an answer. No refusal counts now, which `validators_that_restarted_after_voting_confirm_no_tip_before_that_block` demands |
 | `the_one_shot_migration_an_export_and_a_successor_are_the_same_from_every_block` | Its first `migrate` accepts the lower cash, as its `verify` does | The module has no schema to declare that in, and `migrate` now refuses what is undeclared. Every assertion is the same |
+| `test_a_field_that_no_row_shows_cannot_be_erased` | Its set-up gives `migrate` an `--accept` | Its first module states no value for the added field, which `migrate` now refuses. Every assertion is the same |
