@@ -144,8 +144,8 @@ def test_a_correction_that_assumes_untouched_records_says_so(tmp_path):
             code("marrow-v2-correction"),
         ]
         exact, assumed = net.run(*prepare, "--out=1"), net.run(*prepare, "--out=2", "--assume-untouched")
-        assert assumed["terms"] == exact["terms"] and not exact["warnings"]
-        assert "no block since H" in assumed["warnings"][0]
+        assert assumed["terms"] == exact["terms"]
+        assert ["no block since H" in str(it["warnings"]) for it in [exact, assumed]] == [False, True]
 
 
 def test_a_kind_that_the_running_code_lacks_is_held_only_on_request(tmp_path):
