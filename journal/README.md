@@ -188,6 +188,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
 | [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
 | [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
+| [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
 
 ## Bugs
 

@@ -6,7 +6,7 @@
 
 **Fix.** A leader starts no scheduled call after a leap of over 15 minutes, unless its own clock ran through the leap or its operator has run `node accept-clock`. The doubt is on disk before the leap is made, so no restart ends it. Blocks that a state sync skips account for their own time. No block's validity changes, so every protocol gets this.
 
-**Tests.** `no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart`, and three beside it.
+**Tests.** `no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart`, and three beside it. On real processes, once each, the hold was gone before the fix, and could be captured after it.
 
 **Cost.** After a power cut of over 15 minutes, scheduled calls wait for one operator, and each rebooted validator shows a notice until its own operator acts.
 
