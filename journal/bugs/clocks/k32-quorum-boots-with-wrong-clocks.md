@@ -8,7 +8,7 @@
 
 **Tests.** `no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart`, and three beside it. On real processes, once each, the hold was gone before the fix, and could be captured after it.
 
-**Cost.** After a power cut of over 15 minutes, scheduled calls wait for one operator, and each rebooted validator shows a notice until its own operator acts.
+**Cost.** After a power cut of over 15 minutes, scheduled calls wait for one operator, and each rebooted validator shows a notice until its own operator acts. By reading, so does a rebooted one that is restarted again during a long state sync.
 
 **What remains.** Members' calls read the wrong time meanwhile, so a capture can fail as expired, and a `marrow-jobs` cut-off can come early. Clocks that are under 15 minutes fast are believed, and so is any time by a validator with a new home. `known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off` shows the first.
 
