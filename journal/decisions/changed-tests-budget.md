@@ -43,3 +43,5 @@ The numbers are those of [the list](restored-tests.md).
 | 8 | Three exact counts, and the lost call runs beside traffic too. **Not restored,** since the pool's rules chose otherwise: the door promises 2 of the 10, a member's calls keep their order whatever their size, a burst gets two blocks of promises, and the pool has 512 MiB |
 | 9 | The 14 seeds were run once, and [three failed](../bugs/budget/slower-validator-overruns.md#at-half-speed). They are in no test, since each change of the node changes which fail. Four of the five are expected failures, and the fifth passes with its waits |
 | 16 | An expected failure with three blocks |
+
+The fixture of `rehearse/outlook.rs` makes its pace without the margin, as a rehearsal now does. Its limits are unchanged.

@@ -15,3 +15,5 @@
 **Not built.** 45% for all. The slowest of [60 real machines](../../decisions/bad-day.md) offered 23,000 to 33,000 calls, and would no longer have carried the usual 20,000.
 
 **Test.** `full_blocks_of_fast_machines_have_a_factor_of_two_to_spare`.
+
+**A bug of the fix.** `rehearse` scales one machine's capacity to a slower one's, but the margin is not in proportion to speed. It reported a headroom of 2.9 for 4.6, which three existing tests caught. A rehearsal now measures without the margin, and adds it only for traffic that would meet it.

@@ -112,6 +112,21 @@ pub struct Pace {
     call_weight: u64,
     /// The last commit, if it wrote too little to show a cost. The next takes as long, whatever it adds.
     bare_commit: Duration,
+    /// Whether calls beyond a payday's get only [`SAFE_PERCENT`].
+    keeps_margin: bool,
+}
+
+fn needed_calls(budget: Duration) -> u64 {
+    NEEDED_CALLS_PER_SECOND * budget.as_millis() as u64 / 1000
+}
+
+/// How many calls a validator must be able to take [without its margin](Pace::without_margin), to offer so many.
+pub fn room_to_offer(calls: u32, budget: Duration) -> u32 {
+    if u64::from(calls) <= needed_calls(budget) {
+        calls
+    } else {
+        calls.saturating_mul(TARGET_PERCENT) / SAFE_PERCENT
+    }
 }
 
 /// How a leader builds its block.
@@ -148,7 +163,13 @@ impl Pace {
             sweep_bytes: 0,
             call_weight: TYPICAL_TRANSACTION,
             bare_commit: Duration::ZERO,
+            keeps_margin: true,
         }
+    }
+
+    /// One whose capacity is in proportion to the machine's speed, so that a rehearsal can scale it to another's.
+    pub fn without_margin(params: &Params) -> Self {
+        Self { keeps_margin: false, ..Self::new(params) }
     }
 
     /// Plans the coming blocks for this budget. The calls that arrive for each change in proportion.
@@ -336,7 +357,7 @@ impl Pace {
     fn room(&self, percent: u32) -> impl Fn(Sweep) -> Option<u32> {
         let (target, writing_ns) = (nanos(self.share(percent)), self.writing.expected());
         let call_ns = self.call.expected() + writing_ns;
-        let needed = NEEDED_CALLS_PER_SECOND * self.budget.as_millis() as u64 / 1000;
+        let needed = if self.keeps_margin { needed_calls(self.budget) } else { u64::MAX };
         let safe = needed.max(nanos(self.share(SAFE_PERCENT)) / call_ns);
         move |sweep| {
             let calls = target.checked_sub(self.cost_ns(&sweep, writing_ns))? / call_ns;

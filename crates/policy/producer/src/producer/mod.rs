@@ -75,14 +75,15 @@ enum Running {
 impl Producer {
     /// A producer that has no state yet. A follower has no identity.
     pub fn new(genesis: &Genesis, identity: Option<PublicKey>) -> Self {
+        let is_alone = genesis.validators.is_empty();
         Self {
             params: genesis.params,
             forks: Forks::default(),
             staging: None,
-            pace: Pace::new(&genesis.params),
+            pace: if is_alone { Pace::without_margin(&genesis.params) } else { Pace::new(&genesis.params) },
             peers: Peers::new(identity, genesis.validators.iter().map(|it| it.identity)),
             carried_before: 0,
-            is_alone: genesis.validators.is_empty(),
+            is_alone,
             standing: Standing::default(),
             fell_behind_at: 0,
             proposals: (0, 0),

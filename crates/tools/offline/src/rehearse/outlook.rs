@@ -5,7 +5,7 @@
 
 use indicatif::HumanCount;
 use std::{ops::Range, time::Duration};
-use stepwise_producer::pace::Capacity;
+use stepwise_producer::pace::{Capacity, room_to_offer};
 use stepwise_types::Params;
 
 /// How many times as long the slowest validator is taken to need. Among 60 machines of one kind it needed
@@ -51,7 +51,7 @@ pub struct Outlook {
 
 impl Outlook {
     pub fn of(slots: &[Slot], params: &Params) -> Self {
-        let headroom = headroom(slots);
+        let headroom = headroom(slots, params);
         let thin = headroom.filter(|&headroom| headroom < SOUND_HEADROOM);
         let percent = thin.map_or(100, |headroom| (20.0 * headroom / SOUND_HEADROOM) as u32 * 5);
         let lasting = thin.map(|headroom| {
@@ -75,9 +75,10 @@ impl Outlook {
 }
 
 /// How many times as long a validator may need, and still have room for the calls in three blocks of four.
-fn headroom(slots: &[Slot]) -> Option<f64> {
+fn headroom(slots: &[Slot], params: &Params) -> Option<f64> {
     let busy = slots.iter().filter(|slot| slot.arriving > 0);
-    let mut ratios = Vec::from_iter(busy.map(|slot| slot.room(1.0) / f64::from(slot.arriving)));
+    let needed = |slot: &Slot| f64::from(room_to_offer(slot.arriving, params.budget()));
+    let mut ratios = Vec::from_iter(busy.map(|slot| slot.room(1.0) / needed(slot)));
     ratios.sort_by(f64::total_cmp);
     ratios.get(ratios.len() / 4).map(|ratio| (ratio.min(MOST_HEADROOM) * 10.0).floor() / 10.0)
 }
@@ -157,7 +158,7 @@ mod tests {
 
     fn staged_outlook(converting: Duration, microseconds: impl Fn(u32) -> u64) -> Outlook {
         let params = Params::for_devnet(Duration::from_secs(6), 2);
-        let (mut pace, mut slots) = (Pace::new(&params), Vec::new());
+        let (mut pace, mut slots) = (Pace::without_margin(&params), Vec::new());
         let steps = [Step { time: Duration::from_millis(20), ..Step::default() }; 100];
         for block in 0..40 {
             let execution = Duration::from_micros(20_000 * microseconds(block));
