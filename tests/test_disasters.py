@@ -307,7 +307,7 @@ def test_an_old_home_leaves_its_connections_to_its_successor(site: Site) -> None
     assert node(0)["condition"] == "halted"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="consensus needs the block as it was proposed")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="consensus needs the block as proposed")
 def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site) -> None:
     site.go_on(0)
     site.run("devnet", "down", "--dir=net")
@@ -324,4 +324,5 @@ def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_ha
     first = site.apis[0].removeprefix("http://")
     eventually("the last block", lambda: height_of(first) >= height)
     time.sleep(15)
-    assert height_of(first) > height
+    if height_of(first) <= height:
+        pytest.fail("no block follows")

@@ -68,8 +68,7 @@ class Bucket:
         return urllib3.request("PUT", f"{self.files}/{name}", body=content, timeout=HANG_SECONDS)
 
     def write(self, name, content):
-        answer = self.put(name, content)
-        assert answer.status == 201, answer.data
+        eventually("a write", lambda: self.put(name, content).status == 201 and self.read(name) == content)
 
     def remove(self, name):
         urllib3.request("DELETE", f"{self.files}/{name}")
@@ -152,6 +151,8 @@ def test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive(ar
         results = [fetch(f"{it}/v1/blocks/{calls[0]['height']}/results") for it in [api, devnet.apis[0]]]
         assert results[0] == results[1] and json.loads(results[0])["postings"]
 
+        # The node keeps the last block that it read from the archive, which must not be the one to be damaged.
+        assert fetch(f"{api}/v1/blocks/50/results")
         name = archived()[0]
         original = archive.read(name)
         middle = 44 + int.from_bytes(original[8:12], "little") + 9

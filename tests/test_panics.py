@@ -27,10 +27,12 @@ def test_a_validator_halts_when_consensus_panics_and_votes_again_by_itself(devne
         with running(command, log, restore_signals=False) as node:
             eventually("its votes", lambda: node_says("voting"))
             # Once no block is under way, consensus is the first to write.
-            with frozen(devnet.pids[1]), frozen(devnet.pids[2]):
-                eventually("the chain to stand", lambda: node_says("condition") == "stale")
-                resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
-            eventually("a panic", lambda: any("halted: consensus failed" in line for line in said))
+            # The fourth stays frozen, so that no block becomes final without this one.
+            with frozen(devnet.pids[3]):
+                with frozen(devnet.pids[2]):
+                    eventually("the chain to stand", lambda: node_says("condition") == "stale")
+                    resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
+                eventually("a panic", lambda: any("halted: consensus failed" in line for line in said))
             eventually("it to stand down", lambda: not node_says("voting"))
             resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (resource.RLIM_INFINITY,) * 2)
             eventually("its votes again", lambda: node_says("voting"))
