@@ -189,6 +189,9 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
 | [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
 | [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
+| [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
+| [fourth-reading-of-changed-tests.md](decisions/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
+| [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
 
 ## Bugs
 
