@@ -440,6 +440,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
 | [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
 | [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
+| [cancelled-upgrade-stops-every-member.md](bugs/clients/cancelled-upgrade-stops-every-member.md) | Bringing an upgrade forward stopped every member's feed |
 
 ### Clocks
 

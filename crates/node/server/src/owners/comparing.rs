@@ -128,12 +128,7 @@ impl Comparisons {
 
     fn survey(&self, state: &State, history: &History) -> Result<Upgrades, Error> {
         let (mut upgrades, mut unknown) = (Upgrades::default(), Vec::<Upgrade>::new());
-        for number in 0..state.system().ballots.sequence {
-            let decided = state.decision(number)?.filter(|it| it.refusal.is_none());
-            let Some(Action::Upgrade(terms @ Upgrade { height, .. })) = decided.map(|it| it.motion.action)
-            else {
-                continue;
-            };
+        for (number, terms @ Upgrade { height, .. }) in decided_upgrades(state)? {
             // Before postings, no block can be filtered anyway.
             if height > state.height() || !state.has_postings_at(height) {
                 continue;
@@ -196,6 +191,21 @@ impl Comparisons {
         };
         write_record(&OsDisk::create_folder(&self.dir)?, &file_name(state, number), &stored)
     }
+}
+
+/// The upgrades that may have been enacted, by the numbers of their decisions. Only one can be pending, so one was
+/// dropped if the next was decided before its height.
+fn decided_upgrades(state: &State) -> Result<Vec<(u64, Upgrade)>, Error> {
+    let mut upgrades = Vec::<(u64, Upgrade)>::new();
+    for number in 0..state.system().ballots.sequence {
+        if let Some(decision) = state.decision(number)?.filter(|it| it.refusal.is_none())
+            && let Action::Upgrade(terms) = decision.motion.action
+        {
+            upgrades.pop_if(|(_, earlier)| decision.height < earlier.height);
+            upgrades.push((number, terms));
+        }
+    }
+    Ok(upgrades)
 }
 
 fn file_name(state: &State, number: u64) -> String {

@@ -34,7 +34,7 @@ impl Upgrades {
         if let Some(upgrade) = self.unknown.filter(is_needed) {
             let detail = format!(
                 "it cannot tell who owned an account before the upgrade in block {upgrade}, for which no trial vouches. Start \
-                 at block {}, or ask a node that was running then",
+                 at block {}, or ask a follower that was running then",
                 upgrade + 1
             );
             return Err(Problem::new(Cause::Pruned, detail));

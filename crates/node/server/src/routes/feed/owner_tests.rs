@@ -232,3 +232,28 @@ async fn known_issue_an_upgrade_that_passes_its_trial_does_not_give_an_accounts_
     node.compare(false).await;
     node.assert_heir_gets_no_history();
 }
+
+#[test]
+fn an_upgrade_that_was_brought_forward_stops_nobody_at_its_first_height() {
+    let mut node = Node::new();
+    let first = Upgrade { height: node.chain.state.height() + 60, ..node.chain.terms("marrow-v2") };
+    assert_eq!(node.chain.decide(Action::Upgrade(first)), None);
+    assert_eq!(node.chain.decide(Action::Cancel), None);
+    assert!(node.enact("marrow-v2", Mode::Final, false) < first.height);
+    while node.chain.state.height() <= first.height {
+        node.chain.block(0, &[]);
+    }
+    assert!(node.chain.state.system().open_migration().is_some());
+    assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, node.chain.state.height()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a missed upgrade hides the blocks before it")]
+fn known_issue_a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before() {
+    let mut node = Node::new();
+    node.enact("marrow-v2", Mode::Final, true);
+    assert!(
+        node.page((bank(), None), 1, false).is_ok(),
+        "known issue: a missed upgrade hides the blocks before it"
+    );
+}
