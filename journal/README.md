@@ -441,6 +441,8 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
 | [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
 | [cancelled-upgrade-stops-every-member.md](bugs/clients/cancelled-upgrade-stops-every-member.md) | Bringing an upgrade forward stopped every member's feed |
+| [update-takes-members-history.md](bugs/clients/update-takes-members-history.md) | Updating from 0.7.0 took members' history away |
+| [restart-in-comparison-refuses-members.md](bugs/clients/restart-in-comparison-refuses-members.md) | A node that misses a comparison of owners refuses members' earlier blocks (open) |
 
 ### Clocks
 

@@ -12,7 +12,7 @@ A model found it by reading. A wrong conversion then showed it: the bank's mirro
 | An upgrade | A node that ran its block, since it compares every owner before and after. It keeps the list in `owners/` |
 | A correction or a return | It takes a change back, so the history goes back too |
 
-A node compares only at a repair, and at an upgrade that skipped the trial or declares a new `owner`. A node that missed such an upgrade refuses members the blocks up to it.
+A node compares only at a repair, and at an upgrade that skipped the trial or declares a new `owner`. From protocol 5, a node that missed such an upgrade refuses members the blocks up to it.
 
 **Designs that lost.**
 
@@ -27,7 +27,7 @@ A node compares only at a repair, and at an upgrade that skipped the trial or de
 
 **What remains.**
 
-- Protocol 4 is frozen, so it records no call that changes an owner. No shipped module has such a call.
+- Protocol 4 is frozen, so it records no call that changes an owner. No shipped module has such a call. An upgrade under it that a node did not compare is taken to have moved nothing.
 - A call that moves money is examined only if it changes over 16 bytes of the header. It could hide a change of owner in a flag that chooses between two keys.
 - A conversion may pass the trial and still move an account that was written later.
 - A reader that passes an untried fold before a very large account is converted is not told if that account moves. Its history stays private.

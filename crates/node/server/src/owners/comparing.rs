@@ -146,6 +146,13 @@ impl Comparisons {
                     upgrades.compared.insert(height, moved);
                 }
                 Some(Comparison::Abandoned) => unknown.push(terms),
+                // 0.7.0 may have run that block, and compared nothing. Its members must keep their history.
+                _ if !state
+                    .system()
+                    .protocols
+                    .at(height)
+                    .rules()
+                    .is_ok_and(|it| it.lists_changes_of_owner) => {}
                 _ => unknown.extend((!self.is_vouched(state, &terms, parent.as_ref())?).then_some(terms)),
             }
         }

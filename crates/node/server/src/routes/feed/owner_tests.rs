@@ -257,3 +257,10 @@ fn known_issue_a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_befor
         "known issue: a missed upgrade hides the blocks before it"
     );
 }
+
+#[test]
+fn members_keep_the_blocks_before_an_untried_upgrade_of_protocol_4() {
+    let mut node = Node::of(Chain::on_protocol(4, &accounts(3, 0)));
+    let height = node.enact("marrow-v2", Mode::Final, true);
+    assert_eq!(node.page((bank(), None), 1, false).unwrap(), (2, height));
+}
