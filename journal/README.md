@@ -624,7 +624,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
 | [old-checkpoint-freezes-follower.md](bugs/operations/old-checkpoint-freezes-follower.md) | One query froze a follower's whole API while its bucket was silent |
 | [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
-| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushed its whole filesystem |
+| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushes its whole filesystem (open) |
 | [members-fill-a-lane.md](bugs/operations/members-fill-a-lane.md) | Many members together could fill a lane (also K103) |
 | [k4-panic-in-a-request.md](bugs/operations/k4-panic-in-a-request.md) | A panic in any request's handler aborted the node |
 | [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |

@@ -3,12 +3,16 @@
 import os
 import subprocess
 
+import pytest
 from harness import PROGRAM, eventually, fetch, follower, running
 
 SPY = '#include <stdio.h>\nint syncfs(int file) { return fputs("syncfs\\n", stderr) < 0; }'
 
 
-def test_a_starting_node_flushes_only_its_own_files(shared_devnet, tmp_path):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the consensus library has no other way to start"
+)
+def test_known_issue_a_starting_node_flushes_only_its_own_files(shared_devnet, tmp_path):
     subprocess.run(
         ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "spy.so"], input=SPY, text=True, check=True
     )

@@ -24,7 +24,7 @@ No assertion, workload or limit changed.
 
 | Test | Change |
 |---|---|
-| `the_chain_outlasts_newcomers_that_die_just_after_confirming`, `test_the_refusal_of_long_headers_names_the_chain`, `test_a_starting_node_flushes_only_its_own_files` | They are no longer expected to fail |
+| `the_chain_outlasts_newcomers_that_die_just_after_confirming`, `test_the_refusal_of_long_headers_names_the_chain` | They are no longer expected to fail |
 | `the_frames_of_arm64_are_read` | The same, with six more prologues |
 | `a_heavy_block_that_nobody_staged_is_not_swept_in_memory` | The same. It calls `stage_if_heavy`, as the two callers now do, and runs two blocks on a larger ledger. Its bound is unchanged |
 | `each_member_leaves_room_for_the_next_and_all_leave_some_for_operators` | It pinned that an eleventh member gets nothing. A hundred now get some |

@@ -14,7 +14,7 @@ This goes with [the list of tests](restored-tests.md).
 
 | Bug | State |
 |---|---|
-| A starting node flushes its whole filesystem | [Fixed](../bugs/operations/start-flushes-whole-filesystem.md) |
+| A starting node flushes its whole filesystem | [Open](../bugs/operations/start-flushes-whole-filesystem.md) |
 | `devnet upgrade` lapses | [Fixed](../bugs/checks/k162-devnet-upgrade-lapses.md) |
 | `status` fails behind a balancer | [Fixed](../bugs/clients/status-behind-a-balancer.md) |
 | 113% of the budget at a return | Open: `known_issue_a_validator_that_has_just_caught_up_keeps_its_budget` has the deleted limit of 75% |

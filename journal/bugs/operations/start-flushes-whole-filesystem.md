@@ -1,11 +1,11 @@
-# A starting node flushed its whole filesystem
+# A starting node flushes its whole filesystem (open)
 
 **Found by** the tests, when [commits waited 5 to 8 s](../../decisions/ci-in-lanes.md) beside starting nodes.
 
 **Cause.** The consensus library calls `syncfs`, so that it never reads what a killed process wrote and a power cut could still undo. It has no setting for that.
 
-**Fix.** The program defines `syncfs` itself, and flushes only the folder that the library names. State and history had gained from the wider flush, as after a restore with `cp`, so the node flushes those and the home's own files too. A fork of the library, or storage of our own for it, would be far more code.
+**A fix that was undone.** The program defined `syncfs` itself, and flushed only its consensus data, state and history. A model that tested it copied a pruning follower's home, started it and cut the power. The index of statements was gone, two times of two, where 0.7.0 kept it.
 
-**Test.** `test_a_starting_node_flushes_only_its_own_files`.
+That is worse than a slow start. A longer list of folders could miss others, such as the home's parents or an archive, so [the patch](../../../experiments/narrow-flush) stays out.
 
-**Cost.** One `fsync` for each of those files at a start.
+**Test.** `test_known_issue_a_starting_node_flushes_only_its_own_files`.

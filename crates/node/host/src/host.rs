@@ -55,7 +55,7 @@ enum Running<T: Send + 'static> {
 impl Host {
     /// Runs `main` on a new tokio runtime, and ends every task when it returns.
     ///
-    /// Starting calls `syncfs` on the folder, and waits while another process
+    /// Starting flushes the whole filesystem that holds the folder, and waits while another process
     /// holds that folder. A panic in any task of this host ends the others and is raised here.
     pub fn run<F: Future>(config: HostConfig, main: impl FnOnce(Host) -> F) -> F::Output {
         // Connections have their own timeouts, which count silence rather than whole messages.
