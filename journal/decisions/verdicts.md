@@ -2,7 +2,7 @@
 
 Models listed these 168 from the journal, the manual, failed seeds and their own trials. A row that is fixed only in part counts as open.
 
-Fixed: 103, Open: 30, Impossible: 24, Does not happen: 11.
+Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
 
 | Row | Verdict | Why | Test |
 |---|---|---|---|
@@ -104,7 +104,7 @@ Fixed: 103, Open: 30, Impossible: 24, Does not happen: 11.
 | K96 | Impossible | [Protocol 4 has the fix, and a faster block is invalid before it](../bugs/governance/k89-frozen-rules.md) | `a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass` |
 | K97 | Fixed | [A block weight must fit the next migration's steps](../bugs/governance/light-blocks-stall-next-migration.md) | `a_block_weight_must_fit_the_steps_of_the_next_migration` |
 | K98 | Fixed | [The review repeats each scheduled call of the examples](../bugs/checks/k98-job-never-ends.md) | `a_job_that_never_ends_is_found` |
-| K99 | Does not happen | [One run at a quarter of the size, with a cold cache but no cap on memory, migrated in 72 s](../bugs/checks/k99-seen-once.md) | None |
+| K99 | Open | Not reproduced. [One run at a quarter of the size, with a cold cache but no cap on memory, migrated in 72 s](../bugs/checks/k99-seen-once.md) | None |
 | K100 | Fixed | [An account and its calls are read in parts](../bugs/checks/k100-correction-reads-account-whole.md) | `the_calls_that_correct_one_account_are_tried_in_bounded_memory` |
 | K101 | Fixed | [No call blocks a module that the state shows to have run, and the rest is proved impossible](../bugs/governance/rollback-from-protocol-4-lapses.md) | `a_member_cannot_keep_out_a_module_that_protocol_4_replaced` |
 | K102 | Impossible | [A late cancellation looks like none, and the command fails](../bugs/governance/k89-frozen-rules.md) | `test_a_cancellation_that_comes_too_late_fails` |
