@@ -780,6 +780,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k147-given-up-block-in-consensus-storage.md](bugs/recovery/k147-given-up-block-in-consensus-storage.md) | A returning validator applied a given-up block from its consensus storage (K147) |
 | [redraft-calls-unproven-end-safe.md](bugs/recovery/redraft-calls-unproven-end-safe.md) | A second draft called an end safe that the first could not prove |
 | [kept-last-block-of-epoch-called-left-out.md](bugs/recovery/kept-last-block-of-epoch-called-left-out.md) | A node halted over an epoch's last block, although a loss had kept it |
+| [snapshot-save-closes-last-survivor.md](bugs/recovery/snapshot-save-closes-last-survivor.md) | Saving a snapshot halted a last survivor that had a damaged block |
 
 ### Restarts
 

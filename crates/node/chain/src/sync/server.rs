@@ -29,6 +29,11 @@ impl Server {
                 tracing::warn!(reason, "a peer was not given an archived block");
                 Ok(Response::Unavailable)
             }
+            // The state needs no body, and may be the last copy.
+            Err(Error::Damaged(reason)) if matches!(request, Request::Piece { part: Part::Body, .. }) => {
+                tracing::error!(reason, "a peer was not given a damaged block");
+                Ok(Response::Pruned)
+            }
             answer => answer.inspect(|response| self.note_catching_up(request, response, now)),
         }
     }

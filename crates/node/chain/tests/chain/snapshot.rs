@@ -1,11 +1,12 @@
 //! Snapshot folders.
 
 use std::{fs, path::Path};
-use stepwise_chain::{Disks, Error, Snapshot};
+use stepwise_chain::{Disks, Error, Options, Retention, Snapshot};
 use stepwise_fixtures::chain::{
-    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, assert_state, genesis_folder, honest, peers, saved, simulate,
-    unadopted,
+    CHAIN, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
+    simulate, unadopted,
 };
+use stepwise_state::Disk;
 use tempfile::TempDir;
 
 fn check(dir: &Path) -> Result<(), Error> {
@@ -111,4 +112,19 @@ fn a_restored_node_gives_its_last_blocks_to_one_that_is_a_little_behind() {
     });
     assert_state(&behind.state().unwrap(), LAST);
     assert!((1..=LAST).all(|height| behind.history().block(height).unwrap().is_some()));
+}
+
+#[test]
+fn a_damaged_body_costs_a_snapshot_only_the_blocks_up_to_it() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(0));
+    let retention = Retention { max_bytes: 0, ..Retention::default() };
+    let source = machine.open_with(Options { retention, ..Options::default() }).unwrap();
+    advance(&source, LAST).unwrap();
+    let name = format!("bodies-{:020}.log", LAST - 1);
+    assert!(machine.history.flip(&name, machine.history.read(&name).unwrap().len() as u64 - 1));
+    assert!(matches!(source.history().block(LAST - 1), Err(Error::Damaged(_))));
+    let saved = simulate(0, async |host| {
+        peers(host, [honest(host, &source)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await
+    });
+    assert_eq!(saved.unwrap().history().first(), Some(LAST));
 }
