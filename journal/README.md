@@ -98,7 +98,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
 | [tools-that-stream.md](decisions/tools-that-stream.md) | Offline tools that need little disk |
 | [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
-| [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.7.0, and the test that pins it |
+| [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.8.0, and the test that pins it |
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
 | [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |

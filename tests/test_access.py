@@ -360,6 +360,7 @@ def test_a_list_that_vanishes_readmits_nobody_at_the_next_start(net):
     assert status_after_a_start() == 200
     path.write_text((net.folder / "spare.crt").read_text())
     assert status_after_a_start() == 403
+    assert (home / "withdrawn.seen").exists()
     path.unlink()
     assert status_after_a_start() == 503
     path.write_text("# The bank's spare key was here\n")

@@ -353,6 +353,12 @@ def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment(nodes, key):
     assert not nodes[0].asked(SEND)
 
 
+def test_the_bytes_by_which_a_nonce_names_its_start_are_pinned():
+    named = bytes.fromhex(CHAIN_ID + Key(SEED).member + "0000000000000005")
+    nonce = Key(SEED).sign(CALL, CHAIN_ID, 900, starts=5).nonce
+    assert nonce[:16] == "57e9315e" + hashlib.sha256(named).hexdigest()[:8]
+
+
 def test_what_may_repeat_a_long_lived_payment_of_0_7_0_without_its_start_is_not_sent(nodes, key):
     ended = send(nodes, key, "--timeout=20s", *own_nonce(900, "22" * 16))
     assert ended.returncode != 0 and "--signed" in ended.stderr and not nodes[0].asked(SEND)

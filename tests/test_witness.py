@@ -180,6 +180,8 @@ def test_a_clients_checkpoint_stops_vouching_for_a_backup_even_after_a_restart(d
     with running([PROGRAM, *query, api], devnet.folder / "query.log", signal.SIGKILL):
         waits(api, "shown a final block")
     eventually("the seal on its disk", (backup / "shown-seal").exists)
+    sealed = bytes.fromhex((devnet.folder / "seen").read_text().split("-")[-1])
+    assert (backup / "shown-seal").read_bytes() == bytes(4) + sealed
     stop(backup)
     machines.start(backup)
     refused = machines.node("vouch", backup)
@@ -399,6 +401,8 @@ def test_a_checkpoint_from_a_later_term_stops_vouching_for_a_backup(devnet, mach
 def test_a_checkpoint_from_a_later_term_stops_vouching_after_a_restart(devnet, machines):
     backup = backup_that_was_shown_a_later_term(devnet, machines)
     stop(backup)
+    height = int((devnet.folder / "seen").read_text().split()[1].split("-")[0])
+    assert (backup / "claimed-height").read_bytes() == height.to_bytes(8, "little")
     machines.start(backup)
     eventually("its API", lambda: node(devnet.apis[0]))
     refused = machines.node("vouch", backup)

@@ -1,4 +1,4 @@
-# Every format of 0.7.0, and the test that pins it
+# Every format of 0.8.0, and the test that pins it
 
 [The manual](../../docs/reference/formats.md) lists the main formats. This is the whole list, for whoever changes one.
 
@@ -25,6 +25,9 @@ A change here forks a chain, so the version is part of what is hashed, as in `st
 | Also in protocol 4: a transaction that a later key signed has the top bit of its call's length set, and that key after its signature. A change of keys (`stepwise-keys-v1`) has the tag 8, and its result is stored under `keys/`. A successor's genesis document ends in `member_keys`, if there are any | `engine/tests/engine/keys.rs` |
 | Also in protocol 4: cells, whose root (`stepwise-cells-v1`) joins the ledger root, a state's offer and a proof only while there are some. The catalog of registers is in the system record, and a merge's progress under `filing` | `state/tests/suite/golden.rs`, `engine/tests/engine/golden_4.rs`, and for pots `engine/tests/engine/registers/cases.rs` |
 | Also in protocol 4: the message `Due`, with the tag 9, a schedule's number, the count of records passed, and the positions of those skipped | `engine/tests/engine/golden_4.rs` |
+| The paths on which protocols 1 to 4 differ from each other and from a later one | `engine/tests/engine/golden_corners.rs` |
+| Protocol 5: its row, what its blocks do, and its records `past-code/`, `former-owner/` and `changed-accounts/` | `types/src/protocol.rs`, `engine/tests/engine/golden_5.rs`, released. Its rule on nonces after a loss changes no bytes, and `sim/tests/nodes/void.rs` tests it |
+| The first 8 bytes of a client's nonce, which name the chain, the member and any start. No node reads them | The outside test `test_paying.py` |
 | A validator's signed answer (`stepwise-answer-v1`) | `types/src/api/proof.rs` |
 | The motions of protocol 2, and the records of an epoch and of a correction | `types/tests/golden.rs` |
 | A correction's calls, with their Merkle tree (`stepwise-correction-call`, `stepwise-correction-pair`). A later correction of a migration pairs that root with the earlier one's mark (`stepwise-correction-follows`), which protocol 3 stores under `correction-follows`. The protocol is their version | The same |
@@ -43,12 +46,15 @@ A release that changes an existing one says so in its upgrade steps.
 | A proposed block and its shards | `trust/src/envelope.rs` |
 | The channels' numbers | `consensus/src/network/tests.rs` |
 | The roll call and its answers, a join (`stepwise-join-v1`), and a newcomer's inquiry | `consensus/src/roll_call/tests.rs` |
+| Since 0.8.0 the roll call has the tag 10 for a witness that is down, and no longer reads 0.6.0's tags 0 to 4 | The same |
+| An operator's word for one run of a validator, in `POST /v1/witness`, since 0.8.0 | `witness/src/tests.rs` |
 | The 16-byte tag before each consensus message of a later term than the first. A moved validator's address has one too, on the roll call's channel | `consensus/src/network/terms.rs` |
 | Forwarded transactions and governance messages | `node/src/gossip/leaders.rs` |
 | The protocols that a binary has, on the governance link after four bytes `ff` | `node/src/protocols.rs` |
 | What a validator's trial has covered, on the same link after `feffffff` | `node/src/membership/coverage.rs` |
 | A pace report, and on the same link a validator's clock and its staged steps | `node/tests/golden.rs` |
 | Sync requests and responses, for changed pages, handovers, proposed recoveries and leave to stop too; state chunks | `chain/tests/chain/golden.rs`, `chain/tests/chain/epochs.rs`, `state/tests/suite/golden.rs`, `node/src/links/exchange.rs` |
+| Since 0.8.0, the sync requests 15 to 18: a seal with its recoveries, those who leave with a witness, the next block held, and the last block run. The responses 13 and 14 answer the last two | `chain/tests/chain/golden.rs` |
 | The HTTP API | openapi.json, which must equal what a node serves |
 | Votes, certificates and the handshake | The exact version of commonware in `Cargo.toml` |
 
@@ -79,12 +85,21 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | A recovery's draft and signed copies; the file of `correction prepare` | Not marked | `consensus/tests/network/recovery.json`, `client/src/correction.rs` |
 | `genesis.json`; a proposal, approval or signed transaction | Not marked | `types/tests/golden.json`, `types/tests/golden-2.json` |
 | A ceremony's card and charter | `format` | `home/src/ceremony.rs` |
-| `halted.json` | `version` | `node/src/run/record.rs`, `node/tests/golden.rs` |
+| `halted.json`, with `fork` and `unlinked` since 0.8.0 | `version` | `node/src/run/record.rs`, `node/tests/golden.rs` |
 | `halted.differences` | `stepwise-differences-v1` | `chain/tests/chain/golden.rs` |
 | A proof | Its first byte | `engine/tests/engine/golden.rs`, `state/tests/suite/golden.rs` |
 | The index of statements, which is a fjall database | `v1-` in its folder's name | `statements/src/store.rs`, released |
+| Since 0.8.0 that index also has a numbered mark of each write, and the block at which each answered time fell. A replaced index ends in `.retired-N` | The same | `statements/src/soundness.rs`, `statements/src/cutoffs.rs`, released |
+| `owners/v1-CHAIN-DECISION`, since 0.8.0: the accounts that an upgrade moved, in Borsh with its SHA-256 | `v1-` in its name | `server/src/routes/feed/owner_tests.rs`, released |
+| `history/archived`, since 0.8.0: where a node archives and which blocks it has seen there, in Borsh with its SHA-256 | Not marked | `chain/tests/chain/history_archive.rs` |
+| `shares`, since 0.8.0: a SHA-256, and the members' usual volumes in Borsh. A damaged one is ignored | Not marked | `pool/src/tests/outage.rs` |
+| `trusted-time` and `claimed-height`, since 0.8.0: a number in 8 little-endian bytes. `shown-seal`: recoveries and a sealed header | Not marked | `sim/tests/nodes/clocks.rs`, and the outside test `test_witness.py` |
+| Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests.rs` |
+| `withdrawn.seen`, since 0.8.0, of which only the name counts | Not marked | The outside test `test_access.py` |
+| The rows of `export`, with those of members since 0.8.0. The lines of `snapshot balances`, whose last has `end` since 0.8.0 | Not marked | Released |
 | `devnet.json` | `format` | Released |
-| The record of `load` | `format` in its first event. 2 adds checksums | `lab/src/judge/tests/records.rs`, released |
+| The record of `load` | `format` in its first event. 2 adds checksums. 0.8.0 adds the events `sound` and `own_rules` to it | `lab/src/judge/tests/records.rs`, released |
 | A digest | `format` | `lab/src/digest.rs` |
 
 The marks of an unfinished install or download (`installing`, `stepwise-download-v1`) are not pinned. Peers can replace what they mark.
+Nor are two files in a machine's memory: a mark's `.writer`, and a clock that is `.unconfirmed`.

@@ -23,6 +23,14 @@ fn the_other_words_are_pinned_and_cannot_be_taken_for_a_report() {
 }
 
 #[test]
+fn a_state_that_could_not_be_linked_is_pinned() {
+    let text = r#"{"cause":"fault","height":7,"reason":"why","damaged":false,"unlinked":true}"#;
+    let halt = Halt::Fault { height: 7, reason: "why".into(), damaged: false, unlinked: true };
+    assert_eq!(serde_json::to_string(&halt).unwrap(), text);
+    assert_eq!(serde_json::from_str::<Halt>(text).unwrap(), halt);
+}
+
+#[test]
 fn a_recorded_fault_is_pinned() {
     let text = r#"{"cause":"fault","height":7,"reason":"why","damaged":true}"#;
     let halt = Halt::Fault { height: 7, reason: "why".into(), damaged: true, unlinked: false };

@@ -57,3 +57,15 @@ fn key(time_ms: u64) -> Vec<u8> {
 fn read(record: Option<Guard>) -> Result<Option<Cutoff>> {
     record.map(|record| Ok(borsh::from_slice(&record.value()?)?)).transpose()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cutoff_is_pinned() {
+        let cutoff = Cutoff { earliest_ms: 1, latest_ms: 2, next: (3, Hash([4; 32])) };
+        assert_eq!(key(2), b"ends\0\0\0\0\0\0\0\x02");
+        assert_eq!(encode(&cutoff), encode(&([1u64, 2, 3], [4u8; 32])));
+    }
+}

@@ -229,3 +229,15 @@ fn move_journals(folder: &Path, aside: &Path) -> io::Result<()> {
     }
     File::open(folder)?.sync_all()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_and_the_name_of_a_retired_index_are_pinned() {
+        assert_eq!(mark_key(2), b"\xff\xff\xff\xff\0\0\0\0\0\0\0\x02");
+        assert_eq!(encode(&Mark { run: RunId(3), heights: Some((4, 5)) }), encode(&(3u32, 1u8, [4u64, 5])));
+        assert_eq!(numbered(Path::new("v1-ab"), RETIRED).next(), Some("v1-ab.retired-1".into()));
+    }
+}

@@ -451,6 +451,38 @@ fn marks_messages_and_files_keep_their_format() {
     }
 }
 
+#[test]
+fn a_word_is_pinned() {
+    use stepwise_types::encode;
+    let (key, run, nonce) = (SecretKey::from_seed([1; 32]), Hash([2; 32]), Hash([3; 32]));
+    for (saying, tag) in [(Saying::Latest, 0u8), (Saying::Released, 1)] {
+        let signature = wire::Claim::Word { saying, run, nonce }.sign(&key);
+        let signed = [&b"stepwise-witness-v1\x04"[..], &[tag], &run.0, &nonce.0].concat();
+        assert_eq!(
+            encode(&wire::Ask::Tell { saying, nonce, signature }),
+            encode(&([3, tag], nonce, key.sign(&signed)))
+        );
+    }
+}
+
+#[test]
+fn wards_a_marks_writer_and_a_trails_number_are_pinned() {
+    let (home, identity) = (tempdir().unwrap(), SecretKey::from_seed([1; 32]).public());
+    let (wards, chain_id) = (Wards::of(home.path()), Hash([2; 32]));
+    wards.admit(identity).unwrap();
+    wards.note_served(Owner { chain_id, identity }).unwrap();
+    for name in [format!("wards/{identity}"), format!("wards/{identity}-on-{chain_id}")] {
+        assert_eq!(fs::read(home.path().join(name)).unwrap(), b"");
+    }
+
+    assert_eq!(Mark { token: *b"run:writerrandom", ..mark(7) }.writer(), Some(*b"writer"));
+
+    let trail = serde_json::json!({
+        "holder": { "machine": chain_id }, "stay": chain_id, "is_released": false, "number": 7,
+    });
+    assert_eq!(serde_json::json!(serde_json::from_value::<trail::Trail>(trail.clone()).unwrap()), trail);
+}
+
 #[tokio::test]
 async fn a_release_at_a_remote_witness_fails_unless_it_erases_a_mark() {
     let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());

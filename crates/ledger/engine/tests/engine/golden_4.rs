@@ -11,13 +11,13 @@ use stepwise_types::{
     governance::{Action, Message, Mode},
 };
 
-fn enact(chain: &mut Chain, name: &str, mode: Mode) {
+pub fn enact(chain: &mut Chain, name: &str, mode: Mode) {
     chain.prepare_as(&format!("../released/{name}"), mode);
     assert_eq!(chain.block(1, &[transfer("a1", "a2", 5), transfer("a3", "a4", 5000)]).len(), 2);
 }
 
 #[track_caller]
-fn assert_stored(chain: &Chain, prefix: &str) {
+pub fn assert_stored(chain: &Chain, prefix: &str) {
     let first = chain.state.tree().items(Range::System, prefix.as_bytes()).next();
     assert!(first.unwrap().unwrap().0.starts_with(prefix.as_bytes()));
 }
@@ -58,9 +58,8 @@ fn pay_with_a_later_key_and_a_long_life(chain: &mut Chain) {
     assert_eq!(chain.finalize(chain.propose(0, Vec::new(), vec![payment]).block), [Outcome::Succeeded]);
 }
 
-#[test]
-fn protocol_4_is_pinned() {
-    let chain = &mut Chain::on_protocol(4, &accounts(200, 20));
+/// Takes a chain from layout 1 through all that protocol 4 added, and gives the hashes of its last header and of a proof.
+pub fn use_every_feature(chain: &mut Chain) -> [String; 2] {
     return_and_confirm(chain);
     build_registers(chain);
     run_scheduled_calls(chain);
@@ -72,8 +71,13 @@ fn protocol_4_is_pinned() {
     // Each header names its parent, so the last one pins them all.
     let position = json!({"position": {"owner": member().public()}}).to_string();
     let pins = [chain.state.header().hash(), Hash::of(&chain.state.prove_query(&position).unwrap().1)];
+    pins.map(|hash| hash.to_string())
+}
+
+#[test]
+fn protocol_4_is_pinned() {
     assert_eq!(
-        pins.map(|hash| hash.to_string()),
+        use_every_feature(&mut Chain::on_protocol(4, &accounts(200, 20))),
         [
             "96a3b1324e0ce378f291607cf47ff785237b763fee4d0a015eee35688f77b67f",
             "5bc4e616d7c9cecf18d38b5ff12a38f455039e02067badb63da55ece2bc8fa0c"

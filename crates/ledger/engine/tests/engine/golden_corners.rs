@@ -10,7 +10,7 @@ use stepwise_types::{
 };
 
 /// Each header names its parent, so the last one pins them all.
-fn pin(chain: &Chain) -> String {
+pub fn pin(chain: &Chain) -> String {
     chain.state.header().hash().to_string()
 }
 
@@ -22,7 +22,7 @@ fn migrate(chain: &mut Chain, modules: &[&str]) {
 }
 
 /// A fold parks small and large accounts. A ceiling is set while its repair is pending, and another is then demanded.
-fn repaired_fold(protocol: u32) -> Chain {
+pub fn repaired_fold(protocol: u32) -> Chain {
     let marked = |id: &str, holds: usize| (id.to_owned(), 9, [vec![1; holds], vec![424_242]].concat());
     let all = [accounts(600, 2000), vec![marked("small", 1), marked("large", 300)]].concat();
     let mut chain = Chain::on_protocol(protocol, &all);
@@ -62,7 +62,7 @@ fn a_repair_in_a_fold_is_pinned_under_every_released_protocol() {
 }
 
 /// Members open accounts faster than the ceiling lets the sweep pass them.
-fn outrun_sweep(protocol: u32) -> Chain {
+pub fn outrun_sweep(protocol: u32) -> Chain {
     let mut chain = Chain::on_protocol(protocol, &accounts(40, 0));
     chain.prepare(if protocol < 3 { "../released/marrow-v2" } else { "../released/0.7.0/marrow-v2" });
     chain.block(0, &[]);
@@ -112,10 +112,10 @@ fn objections_and_a_light_block_are_pinned_under_protocol_4() {
     assert_eq!(pin(chain), "1b6f1ac8efd248c938021529ae3f6360b96e7b02c2dcb6fdadd920b7767e0db1");
 }
 
-#[test]
-fn fees_a_merge_and_a_change_of_currency_are_pinned_under_protocol_4() {
+/// The pin of a chain on which a release's `marrow-jobs` takes fees, merges accounts and changes a currency.
+pub fn pin_of_jobs(protocol: u32, module: &str) -> String {
     let chain =
-        &mut Chain::on_protocol(4, &[accounts(30, 40), vec![("treasury".into(), 0, vec![])]].concat());
+        &mut Chain::on_protocol(protocol, &[accounts(30, 40), vec![("treasury".into(), 0, vec![])]].concat());
     migrate(chain, &["0.7.0/marrow-v2", "0.7.0/marrow-v3", "0.7.0/marrow-v4"]);
     for currency in ["HRK", "EUR"] {
         let call =
@@ -127,10 +127,18 @@ fn fees_a_merge_and_a_change_of_currency_are_pinned_under_protocol_4() {
         json!({"place_hold": {"account": "a1", "hold": 1, "amount": 77, "currency": "HRK"}}),
     ];
     assert_eq!(chain.block(0, &kuna), vec![Outcome::Succeeded; 2]);
-    migrate(chain, &["0.7.0/marrow-jobs"]);
+    migrate(chain, &[module]);
     assert_eq!(chain.block(0, &[json!({"merge": {"account": "a0", "into": "a2"}})]), [Outcome::Succeeded]);
     while !due::run(chain, 0, 20, &[transfer("a3", "a4", 1)]).is_empty() {}
     let supply = chain.state.query(r#"{"currency": {"currency": "EUR"}}"#).unwrap();
     assert!(chain.balance("a9") < 1000 && supply.contains("663"), "{supply}");
-    assert_eq!(pin(chain), "1ddc5254d8a1484d83d429396b994a0b446d6a4bffa1f44946683f0f878bfad7");
+    pin(chain)
+}
+
+#[test]
+fn fees_a_merge_and_a_change_of_currency_are_pinned_under_protocol_4() {
+    assert_eq!(
+        pin_of_jobs(4, "0.7.0/marrow-jobs"),
+        "1ddc5254d8a1484d83d429396b994a0b446d6a4bffa1f44946683f0f878bfad7"
+    );
 }

@@ -9,6 +9,7 @@ mod due;
 mod fold;
 mod golden;
 mod golden_4;
+mod golden_5;
 mod golden_corners;
 mod keys;
 mod loading;

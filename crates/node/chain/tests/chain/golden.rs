@@ -89,6 +89,10 @@ fn responses() {
         hex::encode(encode(&Request::Show(sealed.clone().into()))),
         format!("0c{header_hex}0100000009")
     );
+    assert_eq!(
+        hex::encode(encode(&Request::ShowAfter(Vec::new(), sealed.clone().into()))),
+        format!("0f00000000{header_hex}0100000009")
+    );
     let offer = Offer {
         sealed: None,
         roots: [Hash([1; 32]), Hash([1; 32]), Hash([1; 32]), stepwise_state::empty_root()],

@@ -433,6 +433,14 @@ fn small_blocks_in_a_row_are_fetched_by_one_request() {
 }
 
 #[test]
+fn the_note_of_an_archive_is_pinned() {
+    let machine = Machine::at(7);
+    archive_and_prune(&follower(&machine, &MemDisk::new()), true).unwrap();
+    let note = b"\x09\0\0\0in memory\x07\0\0\0\0\0\0\0\x01\0\0\0\0\0\0\0";
+    assert_eq!(machine.history.read("archived").unwrap(), [&note[..], &Hash::of(note).0].concat());
+}
+
+#[test]
 fn an_archive_of_the_first_format_is_pinned() {
     let (chain, blocks) = (include_bytes!("archive-1/chain.bin"), include_bytes!("archive-1/blocks.bin"));
     let disk = MemDisk::new();

@@ -7,6 +7,19 @@ fn every_payment_of_a_long_outage_gets_in_if_blocks_carry_the_traffic() {
     all_get_in_after(30, |_| (100, 105));
 }
 
+#[test]
+fn the_record_of_the_shares_is_pinned() {
+    let mut node = queue_among(4);
+    let height = node.height();
+    let content = stepwise_types::encode(&(height, 1u32, key(7), [2u64, 3], [4u64, 5, 6]));
+    let record = [&Hash::of(&content).0[..], &content].concat();
+    node.queue.recall(height, &[], &record);
+    node.queue.is_crowded = true;
+    let again = node.queue.record().unwrap();
+    // The last number, which every member has beside its usual volume, is worked out afresh.
+    assert_eq!((again.len(), &again[32..108]), (116, &record[32..108]));
+}
+
 /// The first blocks hold under half of what the node expects.
 #[test]
 fn a_long_first_queue_after_an_outage_shuts_out_none_of_the_oldest() {

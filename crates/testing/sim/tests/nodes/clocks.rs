@@ -385,6 +385,20 @@ fn no_scheduled_call_follows_clocks_that_booted_wrong_however_often_they_restart
     }
 }
 
+#[test]
+fn the_file_of_the_trusted_time_is_pinned() {
+    simulate(36, async |cluster| {
+        cluster.reach(8, ALL).await;
+        reboot(cluster, ALL, DECADE).await;
+        let folders = cluster.sites[1].folders.copy();
+        let stored = stepwise_state::Disk::read(&folders.home, "trusted-time").unwrap();
+        let history = stepwise_chain::History::open(folders.disks().history, Default::default()).unwrap();
+        let stamps = Vec::from_iter((1..).map_while(|height| Some(history.header(height).unwrap()?.time_ms)));
+        let mut before_the_leap = stamps.iter().filter(|stamp| **stamp < stamps[0] + HOUR as u64);
+        assert!(before_the_leap.any(|stamp| stored == stamp.to_le_bytes()));
+    });
+}
+
 /// Stops every validator's process for so long.
 async fn restart_after(cluster: &mut Cluster, outage: Duration) {
     let last = height(cluster);

@@ -145,6 +145,18 @@ async fn an_upgrade_that_moves_an_account_stops_both_members_and_its_history_sta
     }
 }
 
+#[tokio::test]
+async fn the_file_of_a_comparison_is_pinned() {
+    let mut node = Node::new();
+    node.enact("../released/faulty/marrow-v2-mirrored", Mode::Final, true);
+    node.compare(false).await;
+    let state = &node.chain.state;
+    let moved = ["a0", "a1", "a2"].map(|account| (account, 1u8, bank()));
+    let record = stepwise_types::encode(&(1u8, state.header().hash(), 1u8, 3u32, moved));
+    let file = std::fs::read(node.folder.path().join(format!("v1-{}-0", state.chain_id()))).unwrap();
+    assert_eq!(file, [&record[..], &stepwise_types::Hash::of(&record).0].concat());
+}
+
 #[test]
 fn so_does_a_call_on_any_node() {
     let mut node = Node::new();

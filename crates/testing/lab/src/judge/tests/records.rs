@@ -141,6 +141,8 @@ fn the_format_of_a_record_is_pinned() {
         json!([start.format, added]),
         json!([2, [{"down": {"node": 1}}, {"checksum": "01".repeat(32)}]])
     );
+    let later = [Event::Sound { reads: vec![("a".into(), 7)] }, Event::OwnRules];
+    assert_eq!(json!(later), json!([{"sound": {"reads": [["a", 7]]}}, "own_rules"]));
     let text = serde_json::to_string(&(Start { format: 1, ..start }, events)).unwrap();
     assert_eq!(
         Hash::of(text.as_bytes()).to_string(),
