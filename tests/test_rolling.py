@@ -36,6 +36,13 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
 
         return eventually(what, look)
 
+    def await_payments(height, node=0):
+        def look():
+            page = json.loads(fetch(f"{nodes[node]['api']}/v1/feed?from={height}") or "{}")
+            return any(call["status"] == "succeeded" for call in page.get("calls", []))
+
+        eventually(f"a payment from block {height} on", look)
+
     with ExitStack() as stack:
         for host in hosts:
             stack.callback(stepwise, "deploy", "down", f"--dir=net/{host}", cwd=tmp_path)
@@ -56,7 +63,8 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         code = [f"--code={ROOT}/runtimes/released/0.7.0/marrow-v2.wasm", f"--node={urls[0]}"]
         old("upgrade", "propose", *code, "--height=+40", "--items-per-block=1", "--key=operators")
         old("upgrade", "upload", *code)
-        status_when("the migration", lambda status: status["migration"]["phase"] == "migrating")
+        begun = status_when("the migration", lambda status: status["migration"]["phase"] == "migrating")
+        await_payments(begun["height"])
         change = ["upgrade", "protocol", "--height=+40", "--key=operators"]
 
         for index, node in enumerate(nodes):
@@ -75,6 +83,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
             eventually("it to be ready", lambda node=node: fetch(f"{node['api']}/readyz"))
             rolled = status_when("its status", lambda it: it["protocol"] == first, index)["height"]
             status_when("more blocks", lambda it, rolled=rolled: it["height"] > rolled + 4, index)
+            await_payments(rolled + 1, index)
 
         height = stepwise(*change, **options)["decision"]["motion"]["action"]["protocol"]["height"]
 
@@ -83,6 +92,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
             return status["protocol"] > first
 
         assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
+        await_payments(height)
         stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)
         end = status_when("the finish", lambda status: status["migration"]["phase"] == "finished")
 
@@ -90,6 +100,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         report = json.loads(load.communicate(timeout=HANG_SECONDS)[0])
         assert report["writes"]["final"] > 0
         assert (report["writes"]["lost"], report["reads"]["wrong"], report["roots_agree"]) == (0, 0, True)
+        assert [it for it in report["problems"] if it["check"] in ("enactment", "answers", "migration")] == []
         audit = stepwise("verify", "--snapshot=genesis", f"--chain-id={end['chain_id']}", **options)
         assert audit["offline_root_matches"]
     for index in range(4):
