@@ -39,6 +39,7 @@ release!(v0_4_0, "0.4.0", recorded_writes: 66);
 release!(v0_5_0, "0.5.0", recorded_writes: 66);
 release!(v0_6_0, "0.6.0", recorded_writes: 66);
 release!(v0_7_0, "0.7.0", recorded_writes: 66);
+release!(v0_8_0, "0.8.0", recorded_writes: 66);
 
 #[test]
 fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replaced() {
@@ -172,8 +173,27 @@ fn check_follower(network: &Network) {
     for part in ["opening", "calls", "closing"] {
         assert_eq!(again.json[part], given[part]);
     }
+    if network.path().join("balance.json").exists() {
+        check_closed_period_and_owners(network, &api.to_string());
+    }
     network
         .run(&format!("archive check blocks --chain-id {}", network.manifest["chain_id"].as_str().unwrap()));
+}
+
+/// The feed begins before an upgrade that skipped the trial, so only the stored comparison of owners allows it.
+fn check_closed_period_and_owners(network: &Network, api: &str) {
+    let [balance, feed]: [Value; 2] = ["balance.json", "feed.json"]
+        .map(|name| serde_json::from_slice(&fs::read(network.path().join(name)).unwrap()).unwrap());
+    let ask = |command: String| {
+        let attempt = || network.start(&format!("{command} --node {api}")).wait();
+        eventually(&command, || Some(attempt()).filter(|it| it.code == Some(0))).json
+    };
+    let again = ask(format!("balance giant --at {}", balance["at"].as_str().unwrap()));
+    for part in ["height", "block_hash", "balances"] {
+        assert_eq!(again[part], balance["answer"][part]);
+    }
+    let (owner, first) = (feed["owner"].as_str().unwrap(), count(&feed["calls"][0]["height"]));
+    assert_eq!(ask(format!("feed --owner {owner} --from {first} --limit 5"))["calls"], feed["calls"]);
 }
 
 fn check_files(version: &str, writes: u64) {
@@ -191,5 +211,10 @@ fn check_files(version: &str, writes: u64) {
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
     assert_eq!(rows(&export.stdout), right);
+    if let Ok(balances) = fs::read(dir.join("balances.jsonl")) {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_stepwise"));
+        let again = command.args(["snapshot", "balances", "snapshot"]).current_dir(dir).output().unwrap();
+        assert_eq!(rows(&again.stdout), rows(&balances));
+    }
     assert_eq!(start(dir, "load --judge record.jsonl").wait().sound_report()["writes"]["final"], writes);
 }
