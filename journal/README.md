@@ -1,13 +1,16 @@
 # Journal
 
-One file for each [bug](#bugs), and one for each key decision: the problem, the options with their numbers, what failed, and the choice. Figures here are
+One file for each bug, and one for each key decision: the problem, the options with their numbers, what failed, and the choice. Figures here are
 those of the day of the decision. [docs/](../docs) has the current ones, and [experiments/](../experiments) the designs that lost.
+
+- The design: [decisions](#decisions), [measurements](#measurements).
+- The checks: [trials, reviews and verdicts](#trials-reviews-and-verdicts); [changed tests](#changed-tests).
+- [Bugs](#bugs): [budget](#budget), [checks](#checks), [clients](#clients), [clocks](#clocks), [corrections](#corrections), [followers](#followers), [governance](#governance), [import](#import), [membership](#membership), [modules](#modules), [operations](#operations), [pool](#pool), [recovery](#recovery), [restarts](#restarts), [storage](#storage).
+
+## Decisions
 
 | File | Decision |
 |---|---|
-| [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
-| [changed-tests-clocks.md](decisions/changed-tests-clocks.md) | Changed tests: clocks and proofs |
-| [changed-tests-upgrades.md](decisions/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
 | [lazy-or-scheduled.md](decisions/lazy-or-scheduled.md) | Convert items both on access and by a sweep |
 | [fold.md](decisions/fold.md) | Convert a small account at once, and a large one by a job that only its own requests wait for |
 | [correction.md](decisions/correction.md) | Correct a wrong conversion by operators' calls that are computed from the ledger of H-1 |
@@ -62,74 +65,116 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [schemas-and-expectations.md](decisions/schemas-and-expectations.md) | Modules carry a schema and their author's expectations |
 | [signer.md](decisions/signer.md) | The right to sign rests on a mark in memory |
 | [two-urls.md](decisions/two-urls.md) | With two URLs both nodes decide, and the feed needs witnesses |
-| [verdicts-on-forks.md](decisions/verdicts-on-forks.md) | Which suspected forks remain open |
 | [what-a-draft-can-prove.md](decisions/what-a-draft-can-prove.md) | A draft says "none lost" only if that holds against f liars |
 | [checks-know-a-networks-rules.md](decisions/checks-know-a-networks-rules.md) | One comparison for every network's records, calls and queries |
 | [where-marks-are-kept.md](decisions/where-marks-are-kept.md) | Where marks are kept, and how operators handle them |
 | [one-simulator.md](decisions/one-simulator.md) | One simulator, and seeded disasters on whole nodes |
 | [ci-in-lanes.md](decisions/ci-in-lanes.md) | CI in lanes |
-| [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
 | [last-gaps-in-marks.md](decisions/last-gaps-in-marks.md) | Three gaps that marks left open |
 | [pool-rules.md](decisions/pool-rules.md) | The pool in six rules |
 | [damaged-staged-files.md](decisions/damaged-staged-files.md) | Damaged staged files, and heavy blocks without a stager |
-| [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
 | [one-timekeeper.md](decisions/one-timekeeper.md) | One set of rules for the budget and for returns |
 | [a-way-back.md](decisions/a-way-back.md) | A way back from an upgrade |
 | [pace-for-those-present.md](decisions/pace-for-those-present.md) | The pace follows the validators that are present |
 | [fold-item-cost.md](decisions/fold-item-cost.md) | Fold accounts in runs, and read their pages once |
 | [fold-unnoticed.md](decisions/fold-unnoticed.md) | Start a fold with its giants, and take its census before H |
 | [item-cost.md](decisions/item-cost.md) | The cost of an item |
-| [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
 | [member-keys.md](decisions/member-keys.md) | Members that outlive their keys |
 | [privacy.md](decisions/privacy.md) | Privacy between members |
 | [real-migrations.md](decisions/real-migrations.md) | Which of 34 real migrations fit |
 | [scheduled-calls.md](decisions/scheduled-calls.md) | Scheduled calls, and a changeover made of calls |
 | [capacity.md](decisions/capacity.md) | Twice the payments |
-| [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
 | [changing-the-block-time.md](decisions/changing-the-block-time.md) | The block time changes by a motion, and a transaction can outlive 100 blocks |
 | [fewer-syncs.md](decisions/fewer-syncs.md) | A block makes about a dozen syncs, and waits for three |
 | [postings.md](decisions/postings.md) | Postings ride with the receipts, and the sweep makes none |
 | [statements.md](decisions/statements.md) | The index of statements is a seed plus postings, in fjall |
-| [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
 | [short-blocks.md](decisions/short-blocks.md) | The sweep between short blocks |
 | [keeping-history.md](decisions/keeping-history.md) | Packing the history, and archiving it |
 | [sync-in-place.md](decisions/sync-in-place.md) | A state sync that works in place, over several connections |
 | [registers.md](decisions/registers.md) | Indexes, sums and pots in the host |
-| [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
 | [tools-that-stream.md](decisions/tools-that-stream.md) | Offline tools that need little disk |
-| [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
 | [pinned-formats.md](decisions/pinned-formats.md) | Every format of 0.8.0, and the test that pins it |
 | [a-manual-for-strangers.md](decisions/a-manual-for-strangers.md) | A manual for strangers |
 | [dashboard.md](decisions/dashboard.md) | One page for upgrade day |
-| [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
-| [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
-| [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
-| [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
-| [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
-| [feature-times.md](decisions/feature-times.md) | The time that each feature of 0.7.0 takes |
-| [seeds-of-the-release.md](decisions/seeds-of-the-release.md) | The simulator's seeds for 0.7.0 |
+| [steady-tests.md](decisions/steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
+| [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
+| [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
+| [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
+| [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
 
-| File | Findings of |
+## Measurements
+
+| File | Subject |
 |---|---|
+| [cost-of-marks-and-schemas.md](decisions/cost-of-marks-and-schemas.md) | What marks, steady clocks and schemas cost the main job |
+| [bad-day.md](decisions/bad-day.md) | The bad day on 60 machines |
+| [cost-of-a-peer.md](decisions/cost-of-a-peer.md) | What each peer costs |
+| [whole-job-at-marrows-size.md](decisions/whole-job-at-marrows-size.md) | The whole job on 120 million accounts |
+| [read-speed.md](decisions/read-speed.md) | Reads and proofs on one core |
+| [runs-from-0.5-to-0.7.md](decisions/runs-from-0.5-to-0.7.md) | Measurements of 0.5.0, and of the builds that led to 0.7.0 |
+| [thousand-validators-again.md](decisions/thousand-validators-again.md) | A thousand validators on 0.7.0 |
+| [feature-times.md](decisions/feature-times.md) | The time that each feature of 0.7.0 takes |
 | [first-version.md](decisions/first-version.md) | Timing the first version, which later ones are measured against |
 | [cost-of-0.6.md](decisions/cost-of-0.6.md) | Timing the fixes of 0.6.0 against 0.5.0 |
 | [earlier-runs.md](decisions/earlier-runs.md) | Benchmarks of earlier versions: Marrow's size, high rates, the Polkadot SDK, a fold's blocks, the store and the tools |
 | [upgrade-day.md](decisions/upgrade-day.md) | Playing through an upgrade on real processes, with timed scenarios |
 | [sixty-validators.md](decisions/sixty-validators.md) | Migrating 20 million accounts on 60 two-core machines |
+| [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
+| [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
+| [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
+| [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
+
+## Trials, reviews and verdicts
+
+| File | Subject |
+|---|---|
+| [verdicts-on-forks.md](decisions/verdicts-on-forks.md) | Which suspected forks remain open |
+| [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
+| [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
+| [newcomer-developer.md](decisions/newcomer-developer.md) | A newcomer's trial: a bank's developer |
+| [newcomer-author.md](decisions/newcomer-author.md) | An author's trial of a way back and a pot |
+| [seeds-of-the-release.md](decisions/seeds-of-the-release.md) | The simulator's seeds for 0.7.0 |
 | [bugs-found-by-simulation.md](decisions/bugs-found-by-simulation.md) | Simulating whole clusters from a seed |
 | [changes-of-roster-by-seed.md](decisions/changes-of-roster-by-seed.md) | Changing the roster from a seed, with crashes at an epoch's end |
 | [bugs-found-by-chaos.md](decisions/bugs-found-by-chaos.md) | Injecting faults into real processes |
 | [wide-area-faults.md](decisions/wide-area-faults.md) | Injecting faults on separate machines in four regions |
-| [steady-tests.md](decisions/steady-tests.md) | Reserving a devnet's ports, and making overload in tests certain |
 | [fuzzing.md](decisions/fuzzing.md) | Fuzzing the parsers and the rewriter, and testing the fuzzer with planted bugs |
 | [review-findings.md](decisions/review-findings.md) | A model's reading of code that it had not written |
 | [review-of-0.5.md](decisions/review-of-0.5.md) | A model's review of the change from 0.4.0: how time is counted, and which tests changed |
-| [review-of-changed-tests.md](decisions/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
-| [changed-tests-forks.md](decisions/changed-tests-forks.md) | Tests that changed with the rules for words and marks |
 | [contradictions.md](decisions/contradictions.md) | A model's list of places where the manual contradicted itself |
 | [dependencies-runtime.md](decisions/dependencies-runtime.md) | Reading the runtime, the signatures and the API beside their libraries' source |
 | [dependencies-consensus.md](decisions/dependencies-consensus.md) | A model's reading of consensus and the node against commonware's source |
 | [newcomer-trials.md](decisions/newcomer-trials.md) | A model's trials as an author and an operator, from the docs alone |
+| [trial-of-authoring.md](decisions/trial-of-authoring.md) | A trial of the authoring guide |
+| [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
+| [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
+| [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
+| [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
+| [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
+| [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
+| [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
+| [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
+| [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
+| [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
+| [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
+| [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
+| [contradictions-in-the-manual.md](decisions/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |
+| [forced-triggers.md](decisions/forced-triggers.md) | Tests for triggers that no test forced (K166) |
+| [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
+| [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
+| [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
+| [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
+
+## Changed tests
+
+| File | Subject |
+|---|---|
+| [changed-tests-history.md](decisions/changed-tests-history.md) | The tests that the fixes to backups and archives changed |
+| [changed-tests-clocks.md](decisions/changed-tests-clocks.md) | Changed tests: clocks and proofs |
+| [changed-tests-upgrades.md](decisions/changed-tests-upgrades.md) | Tests that changed with the fixes to upgrades |
+| [check-of-the-pace-tests.md](decisions/check-of-the-pace-tests.md) | A check of the tests that the new pace replaced |
+| [review-of-changed-tests.md](decisions/review-of-changed-tests.md) | A model's reading of the tests that fixes changed |
+| [changed-tests-forks.md](decisions/changed-tests-forks.md) | Tests that changed with the rules for words and marks |
 | [replaced-tests-node.md](decisions/replaced-tests-node.md) | Tests that changed when the node's state got owners |
 | [replaced-tests-clients.md](decisions/replaced-tests-clients.md) | Tests that were replaced or deleted with the clients' and the dashboard's fixes |
 | [replaced-tests-marks.md](decisions/replaced-tests-marks.md) | Tests that were replaced when marks took the place of birthmarks |
@@ -139,28 +184,16 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [replaced-tests-simulation.md](decisions/replaced-tests-simulation.md) | Tests that were replaced when the simulators became one |
 | [replaced-tests-witness.md](decisions/replaced-tests-witness.md) | Tests that were replaced when witnesses took the place of birthmarks |
 | [review-of-replaced-tests.md](decisions/review-of-replaced-tests.md) | Review of the replaced tests and the safety argument |
-| [trial-of-authoring.md](decisions/trial-of-authoring.md) | A trial of the authoring guide |
-| [trial-of-clients-and-commands.md](decisions/trial-of-clients-and-commands.md) | A trial of the clients and the operators' commands |
-| [trial-of-witnesses.md](decisions/trial-of-witnesses.md) | A trial of witnesses and recovery by a careless operator |
-| [trial-of-the-promises.md](decisions/trial-of-the-promises.md) | A trial of the promises under faults |
 | [replaced-tests-disasters.md](decisions/replaced-tests-disasters.md) | Checks that changed with the fixes to the seeded disasters |
 | [replaced-tests-pace.md](decisions/replaced-tests-pace.md) | Tests that were replaced with the pace |
-| [full-trial-and-shadow-run.md](decisions/full-trial-and-shadow-run.md) | The full trial and the shadow run |
 | [replaced-tests-trial.md](decisions/replaced-tests-trial.md) | Tests that the full trial changed |
 | [replaced-tests-pool.md](decisions/replaced-tests-pool.md) | Tests that changed with the pool's rules |
-| [trial-of-the-way-back.md](decisions/trial-of-the-way-back.md) | A trial of the way back and of the validators' trial |
 | [replaced-tests-fold.md](decisions/replaced-tests-fold.md) | Tests that changed when giants got their jobs at H |
 | [replaced-tests-checkers.md](decisions/replaced-tests-checkers.md) | Two checkers that were wrong |
-| [trial-of-the-pace-and-the-pool.md](decisions/trial-of-the-pace-and-the-pool.md) | A trial of the pace, the pool and the fold |
-| [second-trial-of-authoring.md](decisions/second-trial-of-authoring.md) | Second trial of authoring |
 | [replaced-tests-sync.md](decisions/replaced-tests-sync.md) | Tests that changed when state sync stopped starting over |
 | [replaced-tests-postings.md](decisions/replaced-tests-postings.md) | Tests that postings changed |
 | [replaced-tests-tools.md](decisions/replaced-tests-tools.md) | Tests that were replaced when the tools began to stream |
-| [trial-of-syncs-and-archive.md](decisions/trial-of-syncs-and-archive.md) | A trial of fewer syncs, sync in place, the archive and the block time |
-| [trial-of-a-banks-day.md](decisions/trial-of-a-banks-day.md) | A trial of a bank's day |
-| [trial-of-work-across-accounts.md](decisions/trial-of-work-across-accounts.md) | A new author's trial of work across accounts |
 | [replaced-tests-dashboard.md](decisions/replaced-tests-dashboard.md) | Tests that the new dashboard changed |
-| [trial-of-the-promises-on-60-machines.md](decisions/trial-of-the-promises-on-60-machines.md) | The promises under faults on 60 machines, for 0.7.0 |
 | [replaced-tests-seeds.md](decisions/replaced-tests-seeds.md) | Seeded tests and checkers that changed for the release |
 | [review-of-late-test-edits.md](decisions/review-of-late-test-edits.md) | A second reading of late edits to tests |
 | [changed-tests-access.md](decisions/changed-tests-access.md) | Tests that changed with the closed default, and the second reading of all changes |
@@ -168,30 +201,15 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-books.md](decisions/changed-tests-books.md) | Tests that changed with the fixes to a bank's books |
 | [changed-tests-archive.md](decisions/changed-tests-archive.md) | Tests that changed with the fixes to the history archive and to halts |
 | [changed-tests-budget.md](decisions/changed-tests-budget.md) | Tests that changed with the fixes of the budget and the pool |
-| [cost-of-the-members-fixes.md](decisions/cost-of-the-members-fixes.md) | What the fixes against one member's calls cost |
 | [changed-tests-node.md](decisions/changed-tests-node.md) | Tests that changed with protocol 5 and the end of 0.6.0, and weakened ones that were restored |
 | [second-reading-of-later-tests.md](decisions/second-reading-of-later-tests.md) | Second reading of the tests that changed with protocol 5's later fixes |
-| [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
-| [leads-of-the-fixes-testers.md](decisions/leads-of-the-fixes-testers.md) | What the testers of the fixes suspected and did not try |
 | [restored-tests.md](decisions/restored-tests.md) | The 26 tests that 0.7.0 weakened |
-| [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
-| [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 | [third-reading-of-changed-tests.md](decisions/third-reading-of-changed-tests.md) | A second reading of the changed tests, from 7d249d29 to ec56d9c3 |
-| [leads-on-the-later-fixes.md](decisions/leads-on-the-later-fixes.md) | What readers and testers of the later fixes suspected |
 | [changed-tests-clocks-and-history.md](decisions/changed-tests-clocks-and-history.md) | Changes to existing tests of clocks and history |
-| [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
 | [changed-tests-tests.md](decisions/changed-tests-tests.md) | Changes to the simulator's tests and checkers |
-| [contradictions-in-the-manual.md](decisions/contradictions-in-the-manual.md) | The twelve contradictions in 0.7.0's manual |
-| [forced-triggers.md](decisions/forced-triggers.md) | Tests for triggers that no test forced (K166) |
 | [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
 | [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
-| [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
-| [what-is-still-untried.md](decisions/what-is-still-untried.md) | What 0.7.0 had never tried, and what still is untried (K156, K167, K168) |
-| [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
-| [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
-| [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
 | [fourth-reading-of-changed-tests.md](decisions/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
-| [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
 
 ## Bugs
 
@@ -201,114 +219,59 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
-| [budget-in-simulation.md](bugs/budget/budget-in-simulation.md) | Seeds of the simulation passed the budget (open in part) |
+| [budget-in-simulation.md](bugs/budget/budget-in-simulation.md) | Seeds of the simulation passed the budget |
 | [burst-of-holds.md](bugs/budget/burst-of-holds.md) | A burst of holds passed the budget |
 | [cleaner-falls-behind.md](bugs/budget/cleaner-falls-behind.md) | Under holds with memos, the state took 1.8 times its live size |
-| [dear-step.md](bugs/budget/dear-step.md) | One very dear step passes the budget if it is not staged (open in part) |
-| [half-speed-in-fold.md](bugs/budget/half-speed-in-fold.md) | A validator at half speed overran block H |
-| [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
-| [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget (open in part) |
-| [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (open) |
-| [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
-| [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
-| [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending (open) |
-| [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
-| [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
-| [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
-| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
-| [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager failed passed its budget |
-| [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
-| [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
-| [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
-| [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
-| [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
-| [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that cannot be staged passes the budget (open) |
-| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
+| [dear-step.md](bugs/budget/dear-step.md) | One very dear step passes the budget if it is not staged |
 | [escaped-memos-overrun-every-validator.md](bugs/budget/escaped-memos-overrun-every-validator.md) | 600 dear calls overran validators |
 | [expiring-holds-shut-out-payments.md](bugs/budget/expiring-holds-shut-out-payments.md) | Expiring holds left room for only 500 payments |
-| [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
-| [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
+| [failing-stager.md](bugs/budget/failing-stager.md) | A validator whose stager failed passed its budget |
+| [half-speed-in-fold.md](bugs/budget/half-speed-in-fold.md) | A validator at half speed overran block H |
+| [index-overrun.md](bugs/budget/index-overrun.md) | A block passed the budget while an index was built |
 | [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
-| [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
-| [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
 | [k145-swept-passes-the-ceiling.md](bugs/budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
+| [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
+| [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
+| [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
+| [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted) |
+| [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
+| [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
+| [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
+| [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending |
+| [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
+| [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
+| [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
+| [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
+| [replay-overruns-after-absence.md](bugs/budget/replay-overruns-after-absence.md) | Full blocks had too little margin on any machine (fixed for fast ones) |
+| [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
+| [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
+| [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
+| [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
+| [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
+| [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
+| [wrong-limiter.md](bugs/budget/wrong-limiter.md) | The status named the wrong limit on the pace, or none |
 
 ### Checks
 
 | File | Bug |
 |---|---|
+| [a-scheduled-call-that-stays-due.md](bugs/checks/a-scheduled-call-that-stays-due.md) | A scheduled call that forgot its date was repeated without end |
+| [any-treasury.md](bugs/checks/any-treasury.md) | Any member could own the treasury of `marrow-jobs` (K86) |
 | [archive-check-misses-first-files.md](bugs/checks/archive-check-misses-first-files.md) | `archive check` passed without the oldest files |
-| [verify-skips-records-of-new-rules.md](bugs/checks/verify-skips-records-of-new-rules.md) | `verify` compared no records for new rules |
-| [verify-fails-fix-in-return.md](bugs/checks/verify-fails-fix-in-return.md) | `verify` failed a sound chain with a fix during a return |
-| [trial-skips-scheduled-calls.md](bugs/checks/trial-skips-scheduled-calls.md) | The trial repeated no scheduled call |
-| [rehearse-fails-after-key-rotation.md](bugs/checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
-| [fixed-sum-stays-wrong.md](bugs/checks/fixed-sum-stays-wrong.md) | A mended sum was enacted and ignored |
-| [declared-refusal-lapses-upgrade.md](bugs/checks/declared-refusal-lapses-upgrade.md) | One failing call made `marrow-v4` lapse |
 | [build-hash-follows-cargo-config.md](bugs/checks/build-hash-follows-cargo-config.md) | `runtime build` gave another hash under a folder with a Cargo profile |
+| [calibrate-assumes-its-budget.md](bugs/checks/calibrate-assumes-its-budget.md) | `calibrate` assumed a budget of two seconds |
+| [chaos-misses-last-step.md](bugs/checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
 | [chaos-passes-missed-aim.md](bugs/checks/chaos-passes-missed-aim.md) | `chaos` passed a run whose faults missed their aim |
+| [declared-refusal-lapses-upgrade.md](bugs/checks/declared-refusal-lapses-upgrade.md) | One failing call made `marrow-v4` lapse |
 | [diff-passes-damaged-state.md](bugs/checks/diff-passes-damaged-state.md) | `snapshot diff` passed a folder with a damaged record |
 | [digest-stores-password.md](bugs/checks/digest-stores-password.md) | A URL's password reached digests and messages |
+| [erased-field-passes.md](bugs/checks/erased-field-passes.md) | An upgrade that erased a stored field, or removed a call, passed every check |
+| [examples-hid-a-trap-in-the-cells.md](bugs/checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
+| [fixed-sum-stays-wrong.md](bugs/checks/fixed-sum-stays-wrong.md) | A mended sum was enacted and ignored |
+| [fold-memory-near-its-limit.md](bugs/checks/fold-memory-near-its-limit.md) | A large account's fold took nearly all the memory that its test allows |
 | [judge-passes-failed-run.md](bugs/checks/judge-passes-failed-run.md) | `load --judge` passed the record of a run that had failed |
 | [judge-passes-thinned-record.md](bugs/checks/judge-passes-thinned-record.md) | `load --judge` passed a record from which lines had been removed |
 | [judges-excuse-overruns.md](bugs/checks/judges-excuse-overruns.md) | `load` and `chaos` passed runs that broke the budget or shut payments out |
-| [known35-native-stack.md](bugs/checks/known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
-| [load-behind-misses-parked.md](bugs/checks/load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
-| [load-blames-cancelled-roster.md](bugs/checks/load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
-| [load-blames-correction.md](bugs/checks/load-blames-correction.md) | `load` blamed the nodes for what a correction did |
-| [load-blames-leading-zeros.md](bugs/checks/load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
-| [load-blames-removed-member.md](bugs/checks/load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
-| [load-calls-unswept-parked-lost.md](bugs/checks/load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
-| [load-excuses-loss-after-repair.md](bugs/checks/load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
-| [load-fails-after-lifted-hold.md](bugs/checks/load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
-| [load-ignores-error-text.md](bugs/checks/load-ignores-error-text.md) | `load` passed a chain that changed an error's text |
-| [load-lacks-genesis-currencies.md](bugs/checks/load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
-| [load-passes-cut-script.md](bugs/checks/load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
-| [load-passes-dead-nodes.md](bugs/checks/load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
-| [load-passes-on-less-than-asked.md](bugs/checks/load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
-| [load-passes-unlinked-last-block.md](bugs/checks/load-passes-unlinked-last-block.md) | `load` passed a node that showed only a made-up block past the run's end |
-| [merged-records-pass-stuck-node.md](bugs/checks/merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
-| [named-node-on-rival-history-passes.md](bugs/checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
-| [rehearse-counts-non-members.md](bugs/checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
-| [rehearse-genesis-runs-protocol-1.md](bugs/checks/rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
-| [rehearse-ignores-error-text.md](bugs/checks/rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
-| [rehearse-misses-mint-after-sample.md](bugs/checks/rehearse-misses-mint-after-sample.md) | `rehearse` passed a module that it had just seen try to create money |
-| [rehearse-on-archive-compares-new-with-new.md](bugs/checks/rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
-| [rehearse-passes-miscounting-repair.md](bugs/checks/rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
-| [rehearse-passes-wrong-additions.md](bugs/checks/rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |
-| [rehearse-recorded-empty-first-block.md](bugs/checks/rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
-| [rehearse-reports-false-damage.md](bugs/checks/rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
-| [rehearse-skips-held-calls.md](bugs/checks/rehearse-skips-held-calls.md) | `rehearse` compared no held call |
-| [soak-ends-early.md](bugs/checks/soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
-| [status-passes-gutted-archive.md](bugs/checks/status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
-| [ten-thousand-seeds.md](bugs/checks/ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
-| [tests-miss-the-notice.md](bugs/checks/tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
-| [tools-memory.md](bugs/checks/tools-memory.md) | The tools' memory grows with an account, or with a run |
-| [verify-forgets-unfinished-correction.md](bugs/checks/verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
-| [verify-never-asks-the-holder.md](bugs/checks/verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
-| [verify-passes-on-stale-node.md](bugs/checks/verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
-| [verify-shares-the-conversion.md](bugs/checks/verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
-| [verify-skips-pruned-correction.md](bugs/checks/verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
-| [verify-time-left.md](bugs/checks/verify-time-left.md) | `verify` gave a misleading time left |
-| [calibrate-assumes-its-budget.md](bugs/checks/calibrate-assumes-its-budget.md) | `calibrate` assumed a budget of two seconds |
-| [load-cannot-read-original-currency.md](bugs/checks/load-cannot-read-original-currency.md) | `load` failed a sound chain if a call tried to add or issue the original currency |
-| [load-mixes-migrations.md](bugs/checks/load-mixes-migrations.md) | `load` reported one migration's heights beside another's items |
-| [load-passes-skipping-node.md](bugs/checks/load-passes-skipping-node.md) | No fault: `load` was said to pass a node that skipped blocks or never caught up |
-| [erased-field-passes.md](bugs/checks/erased-field-passes.md) | An upgrade that erased a stored field, or removed a call, passed every check |
-| [chaos-misses-last-step.md](bugs/checks/chaos-misses-last-step.md) | `chaos` could miss the last step on any machine |
-| [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
-| [two-features-at-once-pass.md](bugs/checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
-| [rehearsal-waited-for-a-quorum.md](bugs/checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
-| [a-scheduled-call-that-stays-due.md](bugs/checks/a-scheduled-call-that-stays-due.md) | A scheduled call that forgot its date was repeated without end |
-| [examples-hid-a-trap-in-the-cells.md](bugs/checks/examples-hid-a-trap-in-the-cells.md) | Examples hid a trap in the cells |
-| [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
-| [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived |
-| [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
-| [any-treasury.md](bugs/checks/any-treasury.md) | Any member could own the treasury of `marrow-jobs` |
-| [moved-field-lost-its-invariant.md](bugs/checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
-| [fold-memory-near-its-limit.md](bugs/checks/fold-memory-near-its-limit.md) | A large account's fold took nearly all the memory that its test allows |
-| [tests-that-assumed-a-fast-follower.md](bugs/checks/tests-that-assumed-a-fast-follower.md) | Two tests assumed that a follower was fast |
-| [k162-devnet-upgrade-lapses.md](bugs/checks/k162-devnet-upgrade-lapses.md) | `devnet upgrade` succeeded, and its upgrade then lapsed on a busy machine (K162) |
-| [k98-job-never-ends.md](bugs/checks/k98-job-never-ends.md) | Nothing checked that a long job ends (K98) |
 | [k100-correction-reads-account-whole.md](bugs/checks/k100-correction-reads-account-whole.md) | Comparing two folds held an account in memory (K100) |
 | [k105-planted-mistakes-pass.md](bugs/checks/k105-planted-mistakes-pass.md) | Planted mistakes passed every check (K105, K109) |
 | [k106-three-features-pass.md](bugs/checks/k106-three-features-pass.md) | A call that failed only with three features at once passed (K106) |
@@ -320,152 +283,202 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k113-examples-have-no-pots.md](bugs/checks/k113-examples-have-no-pots.md) | A call that takes from a pot could have no example (K113, K114) |
 | [k115-next-layout-in-block-f.md](bugs/checks/k115-next-layout-in-block-f.md) | `verify` failed a chain whose next layout was uploaded in block F (K115) |
 | [k116-schedule-signs-members-calls.md](bugs/checks/k116-schedule-signs-members-calls.md) | The checks failed a module that drops a schedule (K116) |
-| [k99-seen-once.md](bugs/checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
 | [k157-load-and-a-modules-own-rules.md](bugs/checks/k157-load-and-a-modules-own-rules.md) | `load` failed a module's own refusals, and passed any levy (K157) |
 | [k158-load-guesses.md](bugs/checks/k158-load-guesses.md) | `load` called a parked payment lost, and passed a member's early rejection (K158) |
 | [k160-ten-blocks-sweep-nothing.md](bugs/checks/k160-ten-blocks-sweep-nothing.md) | Ten blocks swept nothing in a flood (K160) |
+| [k162-devnet-upgrade-lapses.md](bugs/checks/k162-devnet-upgrade-lapses.md) | `devnet upgrade` succeeded, and its upgrade then lapsed on a busy machine (K162) |
 | [k165-unpinned-paths.md](bugs/checks/k165-unpinned-paths.md) | The pinned chains missed most places where protocols differ (K165) |
+| [k98-job-never-ends.md](bugs/checks/k98-job-never-ends.md) | Nothing checked that a long job ends (K98) |
+| [k99-seen-once.md](bugs/checks/k99-seen-once.md) | Four faults of upgrades that were seen once (K99, K104, K117, K118) |
+| [known35-native-stack.md](bugs/checks/known35-native-stack.md) | Nothing proved that a module's calls fit the native stack |
+| [load-and-gifts.md](bugs/checks/load-and-gifts.md) | `load` took a conversion's gifts for wrong balances |
+| [load-behind-misses-parked.md](bugs/checks/load-behind-misses-parked.md) | `load` fell behind a migration with many parked items, and called waiting payments lost |
+| [load-blames-cancelled-roster.md](bugs/checks/load-blames-cancelled-roster.md) | `load` called an upgrade unauthorized after another change was cancelled |
+| [load-blames-correction.md](bugs/checks/load-blames-correction.md) | `load` blamed the nodes for what a correction did |
+| [load-blames-leading-zeros.md](bugs/checks/load-blames-leading-zeros.md) | `load` failed a right chain over the amount "007" |
+| [load-blames-removed-member.md](bugs/checks/load-blames-removed-member.md) | `load` blamed the nodes when the operators removed a member |
+| [load-calls-unswept-parked-lost.md](bugs/checks/load-calls-unswept-parked-lost.md) | `load` called a transaction lost that waited for an unswept, failing item |
+| [load-cannot-read-original-currency.md](bugs/checks/load-cannot-read-original-currency.md) | `load` failed a sound chain if a call tried to add or issue the original currency |
+| [load-excuses-loss-after-repair.md](bugs/checks/load-excuses-loss-after-repair.md) | `load` passed lost payments of any account that had ever had a parked item |
+| [load-fails-after-lifted-hold.md](bugs/checks/load-fails-after-lifted-hold.md) | `load` blamed a healthy chain after a long hold was lifted |
+| [load-ignores-error-text.md](bugs/checks/load-ignores-error-text.md) | `load` passed a chain that changed an error's text |
+| [load-lacks-genesis-currencies.md](bugs/checks/load-lacks-genesis-currencies.md) | `load` called payments wrong if their currency came with the genesis |
+| [load-mixes-migrations.md](bugs/checks/load-mixes-migrations.md) | `load` reported one migration's heights beside another's items |
+| [load-passes-cut-script.md](bugs/checks/load-passes-cut-script.md) | `load` passed a script that `--duration` had cut short |
+| [load-passes-dead-nodes.md](bugs/checks/load-passes-dead-nodes.md) | `load` passed though three of its four URLs were dead |
+| [load-passes-on-less-than-asked.md](bugs/checks/load-passes-on-less-than-asked.md) | `load` passed runs that covered much less than was asked |
+| [load-passes-skipping-node.md](bugs/checks/load-passes-skipping-node.md) | No fault: `load` was said to pass a node that skipped blocks or never caught up |
+| [load-passes-unlinked-last-block.md](bugs/checks/load-passes-unlinked-last-block.md) | `load` passed a node that showed only a made-up block past the run's end |
+| [merged-records-pass-stuck-node.md](bugs/checks/merged-records-pass-stuck-node.md) | `load --judge` passed two records, though one of them failed alone |
+| [moved-field-lost-its-invariant.md](bugs/checks/moved-field-lost-its-invariant.md) | A moved field lost its invariant |
+| [named-node-on-rival-history-passes.md](bugs/checks/named-node-on-rival-history-passes.md) | A recovery and a successor passed, though a named node was on another history |
+| [rehearsal-waited-for-a-quorum.md](bugs/checks/rehearsal-waited-for-a-quorum.md) | A rehearsal on a chain's snapshot swept at a fraction of the pace |
+| [rehearse-counts-non-members.md](bugs/checks/rehearse-counts-non-members.md) | `rehearse` failed a right module if an account's owner was no member |
+| [rehearse-fails-after-key-rotation.md](bugs/checks/rehearse-fails-after-key-rotation.md) | `rehearse` failed after a member had rotated its key |
+| [rehearse-genesis-runs-protocol-1.md](bugs/checks/rehearse-genesis-runs-protocol-1.md) | On a genesis folder, `rehearse` admitted code by the rules of protocol 1 |
+| [rehearse-ignores-error-text.md](bugs/checks/rehearse-ignores-error-text.md) | `rehearse` passed a module that changes an error's text |
+| [rehearse-misses-mint-after-sample.md](bugs/checks/rehearse-misses-mint-after-sample.md) | `rehearse` passed a module that it had just seen try to create money |
+| [rehearse-on-archive-compares-new-with-new.md](bugs/checks/rehearse-on-archive-compares-new-with-new.md) | On a snapshot of H-1, `rehearse` took the pending module for the old code |
+| [rehearse-passes-miscounting-repair.md](bugs/checks/rehearse-passes-miscounting-repair.md) | In a fold, `rehearse` failed the right repair and then passed a wrong one |
+| [rehearse-passes-wrong-additions.md](bugs/checks/rehearse-passes-wrong-additions.md) | `rehearse` passed wrong data that only the new code has |
+| [rehearse-recorded-empty-first-block.md](bugs/checks/rehearse-recorded-empty-first-block.md) | `rehearse --recorded` compared no call if the first block was empty |
+| [rehearse-reports-false-damage.md](bugs/checks/rehearse-reports-false-damage.md) | `rehearse` reported damage on an intact small ledger |
+| [rehearse-skips-held-calls.md](bugs/checks/rehearse-skips-held-calls.md) | `rehearse` compared no held call |
+| [rehearse-skips-large-accounts.md](bugs/checks/rehearse-skips-large-accounts.md) | `rehearse` passed without comparing the calls on a fold's large accounts |
+| [seeds-that-did-not-replay.md](bugs/checks/seeds-that-did-not-replay.md) | A seed could take one of several courses |
+| [soak-ends-early.md](bugs/checks/soak-ends-early.md) | `chaos --soak` passed a migration far shorter than asked |
+| [status-passes-gutted-archive.md](bugs/checks/status-passes-gutted-archive.md) | `snapshot status` passed an archive that had lost its blocks |
+| [ten-thousand-seeds.md](bugs/checks/ten-thousand-seeds.md) | Eight of 10,000 new seeds fail (open) |
+| [tests-miss-the-notice.md](bugs/checks/tests-miss-the-notice.md) | Tests on real nodes hung if validators took over 8 s to compile |
+| [tests-that-assumed-a-fast-follower.md](bugs/checks/tests-that-assumed-a-fast-follower.md) | Two tests assumed that a follower was fast |
+| [tools-memory.md](bugs/checks/tools-memory.md) | The tools' memory grows with an account, or with a run |
+| [trial-skips-scheduled-calls.md](bugs/checks/trial-skips-scheduled-calls.md) | The trial repeated no scheduled call |
+| [two-features-at-once-pass.md](bugs/checks/two-features-at-once-pass.md) | A changed call passed if it failed only on a record with two features |
+| [unchecked-write-to-a-bucket.md](bugs/checks/unchecked-write-to-a-bucket.md) | The test of the history archive assumed that its damage had arrived (K161) |
+| [verify-fails-fix-in-return.md](bugs/checks/verify-fails-fix-in-return.md) | `verify` failed a sound chain with a fix during a return |
+| [verify-forgets-unfinished-correction.md](bugs/checks/verify-forgets-unfinished-correction.md) | A later migration's correction excused an unfinished one |
+| [verify-never-asks-the-holder.md](bugs/checks/verify-never-asks-the-holder.md) | `verify` called blocks gone that one of many named nodes held |
+| [verify-passes-on-stale-node.md](bugs/checks/verify-passes-on-stale-node.md) | `verify` passed on a node that knew that it was stale |
+| [verify-shares-the-conversion.md](bugs/checks/verify-shares-the-conversion.md) | `verify` passed a wrong conversion that kept the money |
+| [verify-skips-pruned-correction.md](bugs/checks/verify-skips-pruned-correction.md) | `verify` passed over a correction in pruned blocks |
+| [verify-skips-records-of-new-rules.md](bugs/checks/verify-skips-records-of-new-rules.md) | `verify` compared no records for new rules |
+| [verify-time-left.md](bugs/checks/verify-time-left.md) | `verify` gave a misleading time left |
 
 ### Clients
 
 | File | Bug |
 |---|---|
+| [advice-for-a-future-moment.md](bugs/clients/advice-for-a-future-moment.md) | A balance for today gave advice that fits only a statement |
 | [again-after-any-number.md](bugs/clients/again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
 | [array-429-after-taken.md](bugs/clients/array-429-after-taken.md) | An array got 429 after its payment was taken |
+| [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
+| [balances-file-is-world-readable.md](bugs/clients/balances-file-is-world-readable.md) | Every local user could read the file of balances |
+| [balances-in-provisional-open-wrong-mirror.md](bugs/clients/balances-in-provisional-open-wrong-mirror.md) | A mirror that was opened in a provisional upgrade kept the wrong accounts |
+| [balances-pass-unfinished-correction.md](bugs/clients/balances-pass-unfinished-correction.md) | `snapshot balances` passed an unfinished correction |
+| [bystander-reads-references.md](bugs/clients/bystander-reads-references.md) | The owner of a fee account read other members' references |
+| [campaign-calls-late-beside-a-flood.md](bugs/clients/campaign-calls-late-beside-a-flood.md) | Beside a flood, some calls took four blocks (cause not found) |
+| [cancelled-upgrade-stops-every-member.md](bugs/clients/cancelled-upgrade-stops-every-member.md) | Bringing an upgrade forward stopped every member's feed |
 | [catching-up-node-false-success.md](bugs/clients/catching-up-node-false-success.md) | A hold through a node that was catching up reported success and held nothing |
+| [checkpoint-of-next-epoch-is-void.md](bugs/clients/checkpoint-of-next-epoch-is-void.md) | A node that had not seen a change of validators took a later checkpoint for lost |
 | [closed-stderr-hides-nonce.md](bugs/clients/closed-stderr-hides-nonce.md) | With stderr closed, `tx send` sent a payment and showed no nonce |
+| [dead-mirror-blocks-its-twin.md](bugs/clients/dead-mirror-blocks-its-twin.md) | A dead mirror's lock stopped the other copy |
+| [excerpt-shows-other-legs.md](bugs/clients/excerpt-shows-other-legs.md) | A payee could open other banks' legs of a batch, and hide their own from them |
+| [feed-cursor-names-foreign-accounts.md](bugs/clients/feed-cursor-names-foreign-accounts.md) | The feed's cursor told a member which foreign accounts paid a levy |
+| [feed-omits-corrections.md](bugs/clients/feed-omits-corrections.md) | The feed passed a correction in silence, and a bare height named no chain |
 | [feed-skips-after-accepted-loss.md](bugs/clients/feed-skips-after-accepted-loss.md) | After an accepted loss, the feed skipped later payments |
 | [feed-skips-on-successor.md](bugs/clients/feed-skips-on-successor.md) | The feed skipped a successor chain's first blocks |
+| [feed-skips-payment-by-alias.md](bugs/clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
 | [feed-two-losses.md](bugs/clients/feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
 | [forked-client-crosses-answers.md](bugs/clients/forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
 | [forked-client-misses-own-write.md](bugs/clients/forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
-| [governance-believes-one-node.md](bugs/clients/governance-believes-one-node.md) | Governance commands believed one node |
-| [kept-block-called-undone.md](bugs/clients/kept-block-called-undone.md) | The manual had members pay a kept block's payments twice |
-| [known22-python-a-third-suffices.md](bugs/clients/known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
-| [known22-tx-send-believes-expired.md](bugs/clients/known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
-| [lagging-node-false-exit-3.md](bugs/clients/lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
-| [lagging-node-false-success.md](bugs/clients/lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
-| [no-failover-after-proxy-4xx.md](bugs/clients/no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
-| [offline-signers-lack-the-tag.md](bugs/clients/offline-signers-lack-the-tag.md) | After an accepted loss, what `tx sign` signed could not run |
-| [own-nonce-on-successor.md](bugs/clients/own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
-| [pending-on-a-node-that-never-took-it.md](bugs/clients/pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
-| [python-feed-stuck-on-a-failed-call.md](bugs/clients/python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
-| [python-lowers-height-twice.md](bugs/clients/python-lowers-height-twice.md) | A late refusal of the feed made the Python client miss its own payment |
-| [python-never-confirms-expired.md](bugs/clients/python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
-| [python-one-liar-fakes-rejected.md](bugs/clients/python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
-| [python-reads-another-chain.md](bugs/clients/python-reads-another-chain.md) | The Python client used a node of another chain |
-| [python-search-stuck-on-dead-url.md](bugs/clients/python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
-| [python-stuck-after-accepted-loss.md](bugs/clients/python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
-| [python-takes-other-chains-refusal.md](bugs/clients/python-takes-other-chains-refusal.md) | The Python client took another chain's refusal |
-| [refused-call-runs.md](bugs/clients/refused-call-runs.md) | An operators' call ran, and was recorded as refused |
-| [repeat-runs-twice.md](bugs/clients/repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
-| [repeat-with-another-key.md](bugs/clients/repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
-| [rewritten-proof-called-false.md](bugs/clients/rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
-| [saved-proof-lacks-handovers.md](bugs/clients/saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
-| [true-proof-called-false-at-handover.md](bugs/clients/true-proof-called-false-at-handover.md) | `proof check` called a true proof false after a change of validators |
-| [search-believes-old-home.md](bugs/clients/search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
-| [since-accepts-former-quorum.md](bugs/clients/since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
-| [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
-| [tx-send-repeat-exits-1.md](bugs/clients/tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
-| [unprinted-nonce-pays-twice.md](bugs/clients/unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
-| [feed-omits-corrections.md](bugs/clients/feed-omits-corrections.md) | The feed passed a correction in silence, and a bare height named no chain |
-| [huge-hold-traps.md](bugs/clients/huge-hold-traps.md) | A hold that was too large trapped |
-| [openapi-empty-objects.md](bugs/clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
-| [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
-| [balancers.md](bugs/clients/balancers.md) | Requests that belong together went to different nodes behind a balancer |
-| [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
-| [excerpt-shows-other-legs.md](bugs/clients/excerpt-shows-other-legs.md) | A payee could open other banks' legs of a batch, and hide their own from them |
-| [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee lost its reference if a batch's amount equalled another party's account id |
-| [feed-cursor-names-foreign-accounts.md](bugs/clients/feed-cursor-names-foreign-accounts.md) | The feed's cursor told a member which foreign accounts paid a levy |
-| [legs-by-alias.md](bugs/clients/legs-by-alias.md) | An excerpt tells a batch's legs apart by their text |
-| [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
-| [what-a-member-could-learn.md](bugs/clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
-| [advice-for-a-future-moment.md](bugs/clients/advice-for-a-future-moment.md) | A balance for today gave advice that fits only a statement |
-| [mirror-opened-for-another-feed.md](bugs/clients/mirror-opened-for-another-feed.md) | A mirror was opened that could never run |
-| [refused-token-named-no-node.md](bugs/clients/refused-token-named-no-node.md) | A refused token named no node |
-| [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
-| [balances-file-is-world-readable.md](bugs/clients/balances-file-is-world-readable.md) | Every local user could read the file of balances |
-| [balances-pass-unfinished-correction.md](bugs/clients/balances-pass-unfinished-correction.md) | `snapshot balances` passed an unfinished correction |
-| [checkpoint-of-next-epoch-is-void.md](bugs/clients/checkpoint-of-next-epoch-is-void.md) | A node that had not seen a change of validators took a later checkpoint for lost |
-| [dead-mirror-blocks-its-twin.md](bugs/clients/dead-mirror-blocks-its-twin.md) | A dead mirror's lock stopped the other copy |
-| [feed-skips-payment-by-alias.md](bugs/clients/feed-skips-payment-by-alias.md) | A filtered feed skipped a payment that named a converting account |
-| [hsm-session-never-reopened.md](bugs/clients/hsm-session-never-reopened.md) | Python never signed again after the HSM dropped its session |
-| [keys-ignore-checkpoint.md](bugs/clients/keys-ignore-checkpoint.md) | `keys list --seen` showed a revoked key |
-| [killed-balances-open-a-mirror.md](bugs/clients/killed-balances-open-a-mirror.md) | The mirror opened on the cut output of a killed `snapshot balances` |
-| [life-refuses-its-repeat-options.md](bugs/clients/life-refuses-its-repeat-options.md) | `tx send --life` refused the options that it had printed |
-| [mirror-hangs-on-dead-database.md](bugs/clients/mirror-hangs-on-dead-database.md) | The mirror hangs in silence when its database's host goes dark, and never fails over |
-| [k44-one-of-two-fakes-a-success.md](bugs/clients/k44-one-of-two-fakes-a-success.md) | With two URLs and one down, the other could fake a success or a page |
 | [gap-on-one-of-two-stalls-mirror.md](bugs/clients/gap-on-one-of-two-stalls-mirror.md) | One follower's gap stalled the mirror, and slow round trips could too (K59) |
-| [mirror-ignores-its-authority.md](bugs/clients/mirror-ignores-its-authority.md) | The mirror ignored `--tls-ca` unless it had a certificate |
+| [governance-believes-one-node.md](bugs/clients/governance-believes-one-node.md) | Governance commands believed one node |
+| [hsm-session-never-reopened.md](bugs/clients/hsm-session-never-reopened.md) | Python never signed again after the HSM dropped its session |
+| [huge-hold-traps.md](bugs/clients/huge-hold-traps.md) | A hold that was too large trapped |
+| [k44-one-of-two-fakes-a-success.md](bugs/clients/k44-one-of-two-fakes-a-success.md) | With two URLs and one down, the other could fake a success or a page |
+| [k45-checkpoint-set-back.md](bugs/clients/k45-checkpoint-set-back.md) | One node could set a client's checkpoint back (K45) |
+| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45, K47, K58) |
+| [k46-old-answer-after-a-pause.md](bugs/clients/k46-old-answer-after-a-pause.md) | A node answered at its old height after a short pause (K46) |
+| [k48-feed-passes-a-fold.md](bugs/clients/k48-feed-passes-a-fold.md) | Before protocol 4, the feed passed an upgrade that merges or splits holds (K48) |
 | [k49-forks-share-a-slot.md](bugs/clients/k49-forks-share-a-slot.md) | Two forked Python processes could overwrite the height that one had seen |
 | [k50-final-block-not-found.md](bugs/clients/k50-final-block-not-found.md) | With short blocks a node could answer 404 for a final block |
 | [k51-answer-without-checkpoint.md](bugs/clients/k51-answer-without-checkpoint.md) | An answer came with no checkpoint that covered it |
 | [k52-proof-age-follows-genesis.md](bugs/clients/k52-proof-age-follows-genesis.md) | The default age of a proof followed the block time of the genesis |
 | [k54-damaged-table-of-index.md](bugs/clients/k54-damaged-table-of-index.md) | Damage in the index's tables was never mended, or aborted the node |
+| [k55-parked-account-stops-statements.md](bugs/clients/k55-parked-account-stops-statements.md) | One parked account stopped every statement and feed (K55) |
 | [k56-parked-account-has-no-statements.md](bugs/clients/k56-parked-account-has-no-statements.md) | An account that was parked when the index began never got statements |
-| [k46-old-answer-after-a-pause.md](bugs/clients/k46-old-answer-after-a-pause.md) | A node answered at its old height after a short pause (K46) |
-| [k45-checkpoint-set-back.md](bugs/clients/k45-checkpoint-set-back.md) | One node could set a client's checkpoint back (K45) |
-| [keys-list-believes-one-of-two.md](bugs/clients/keys-list-believes-one-of-two.md) | `keys list` believed one of two nodes |
+| [k79-history-follows-the-account.md](bugs/clients/k79-history-follows-the-account.md) | An account's history went to its new owner, and the old one was not told (K79) |
 | [k80-search-points-at-anothers-call.md](bugs/clients/k80-search-points-at-anothers-call.md) | A long search gave away the place of another member's call (K80) |
 | [k81-refusal-shows-a-setting.md](bugs/clients/k81-refusal-shows-a-setting.md) | A refusal showed that a closed setting exists (K81) |
 | [k82-own-account-by-alias.md](bugs/clients/k82-own-account-by-alias.md) | A member got 403 for its own account by its new number (K82) |
-| [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
-| [return-leaves-mirror-without-payments.md](bugs/clients/return-leaves-mirror-without-payments.md) | After a return, a member's mirror lacked a final payment |
-| [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy |
-| [k45-limits-of-clients.md](bugs/clients/k45-limits-of-clients.md) | What clients still cannot know (K45, K47, K58) |
-| [k48-feed-passes-a-fold.md](bugs/clients/k48-feed-passes-a-fold.md) | Before protocol 4, the feed passed an upgrade that merges or splits holds (K48) |
-| [k55-parked-account-stops-statements.md](bugs/clients/k55-parked-account-stops-statements.md) | One parked account stopped every statement and feed (K55) |
-| [k79-history-follows-the-account.md](bugs/clients/k79-history-follows-the-account.md) | An account's history went to its new owner, and the old one was not told (K79) |
-| [reread-in-correction-misses-payments.md](bugs/clients/reread-in-correction-misses-payments.md) | A feed that was read again during a correction lacked payments |
-| [old-correction-stops-mirror-after-next-layout.md](bugs/clients/old-correction-stops-mirror-after-next-layout.md) | A harmless correction stopped members' feeds after the next layout |
-| [balances-in-provisional-open-wrong-mirror.md](bugs/clients/balances-in-provisional-open-wrong-mirror.md) | A mirror that was opened in a provisional upgrade kept the wrong accounts |
-| [campaign-calls-late-beside-a-flood.md](bugs/clients/campaign-calls-late-beside-a-flood.md) | Beside a flood, some calls took four blocks (cause not found) |
-| [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
+| [kept-block-called-undone.md](bugs/clients/kept-block-called-undone.md) | The manual had members pay a kept block's payments twice |
+| [keys-ignore-checkpoint.md](bugs/clients/keys-ignore-checkpoint.md) | `keys list --seen` showed a revoked key |
+| [keys-list-believes-one-of-two.md](bugs/clients/keys-list-believes-one-of-two.md) | `keys list` believed one of two nodes |
+| [killed-balances-open-a-mirror.md](bugs/clients/killed-balances-open-a-mirror.md) | The mirror opened on the cut output of a killed `snapshot balances` |
+| [known22-python-a-third-suffices.md](bugs/clients/known22-python-a-third-suffices.md) | Exactly a third of the Python client's URLs could fake an outcome |
+| [known22-tx-send-believes-expired.md](bugs/clients/known22-tx-send-believes-expired.md) | `tx send` believed one node's impossible `expired` |
+| [lagging-node-false-exit-3.md](bugs/clients/lagging-node-false-exit-3.md) | Uploads and corrections exited with 3 on a lagging node's word |
+| [lagging-node-false-success.md](bugs/clients/lagging-node-false-success.md) | A hold through a lagging node reported success and held nothing |
+| [legs-by-alias.md](bugs/clients/legs-by-alias.md) | An excerpt tells a batch's legs apart by their text |
+| [life-refuses-its-repeat-options.md](bugs/clients/life-refuses-its-repeat-options.md) | `tx send --life` refused the options that it had printed |
+| [mirror-hangs-on-dead-database.md](bugs/clients/mirror-hangs-on-dead-database.md) | The mirror hangs in silence when its database's host goes dark, and never fails over |
+| [mirror-ignores-its-authority.md](bugs/clients/mirror-ignores-its-authority.md) | The mirror ignored `--tls-ca` unless it had a certificate |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
+| [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
+| [mirror-opened-for-another-feed.md](bugs/clients/mirror-opened-for-another-feed.md) | A mirror was opened that could never run |
+| [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |
-| [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee loses its reference if a batch's amount equals another party's account id (open) |
-| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other |
-| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other (open) |
-| [other-certificate-says-expired.md](bugs/clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
-| [python-gives-up-behind-a-balancer.md](bugs/clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
-| [python-statements-ignore-min-height.md](bugs/clients/python-statements-ignore-min-height.md) | Python's statements said that a confirmed payment had not run |
-| [resigned-long-lived-pays-twice.md](bugs/clients/resigned-long-lived-pays-twice.md) | A long-lived payment that was signed again was paid twice |
-| [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
-| [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
-| [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
-| [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
-| [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request names no chain (open) |
-| [bystander-reads-references.md](bugs/clients/bystander-reads-references.md) | The owner of a fee account read other members' references |
-| [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
 | [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
-| [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
-| [cancelled-upgrade-stops-every-member.md](bugs/clients/cancelled-upgrade-stops-every-member.md) | Bringing an upgrade forward stopped every member's feed |
-| [update-takes-members-history.md](bugs/clients/update-takes-members-history.md) | Updating from 0.7.0 took members' history away |
+| [no-failover-after-proxy-4xx.md](bugs/clients/no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
+| [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
+| [numeric-id-hides-reference.md](bugs/clients/numeric-id-hides-reference.md) | A payee lost its reference if a batch's amount equalled another party's account id |
+| [offline-signers-lack-the-tag.md](bugs/clients/offline-signers-lack-the-tag.md) | After an accepted loss, what `tx sign` signed could not run |
+| [old-correction-stops-mirror-after-next-layout.md](bugs/clients/old-correction-stops-mirror-after-next-layout.md) | A harmless correction stopped members' feeds after the next layout |
+| [one-bad-list-ends-mirror.md](bugs/clients/one-bad-list-ends-mirror.md) | One of two followers cannot read `withdrawn.crt`, and the clients give up instead of using the other |
+| [openapi-empty-objects.md](bugs/clients/openapi-empty-objects.md) | The OpenAPI document gave a query no fields |
+| [other-certificate-says-expired.md](bugs/clients/other-certificate-says-expired.md) | With another member's certificate, both clients called a successful payment expired |
+| [own-nonce-on-successor.md](bugs/clients/own-nonce-on-successor.md) | A repeat with the bank's own nonce paid again on a successor chain |
+| [pending-on-a-node-that-never-took-it.md](bugs/clients/pending-on-a-node-that-never-took-it.md) | A node said `pending` of a call that it never took |
+| [python-feed-stuck-on-a-failed-call.md](bugs/clients/python-feed-stuck-on-a-failed-call.md) | One failed call that is not JSON stopped every Python feed |
+| [python-gives-up-behind-a-balancer.md](bugs/clients/python-gives-up-behind-a-balancer.md) | Behind a balancer, one node's 410 ended the mirror |
+| [python-lowers-height-twice.md](bugs/clients/python-lowers-height-twice.md) | A late refusal of the feed made the Python client miss its own payment |
+| [python-misses-payment-after-loss.md](bugs/clients/python-misses-payment-after-loss.md) | After an accepted loss, the Python client could miss its own payment |
+| [python-never-confirms-expired.md](bugs/clients/python-never-confirms-expired.md) | Python's `settle` said `Unknown` for ever of an expired payment |
+| [python-one-liar-fakes-rejected.md](bugs/clients/python-one-liar-fakes-rejected.md) | One lying URL of four made the Python client say `Rejected` |
+| [python-reads-another-chain.md](bugs/clients/python-reads-another-chain.md) | The Python client used a node of another chain |
+| [python-search-stuck-on-dead-url.md](bugs/clients/python-search-stuck-on-dead-url.md) | One dead URL kept the Python client from finding an old payment |
+| [python-statements-ignore-min-height.md](bugs/clients/python-statements-ignore-min-height.md) | Python's statements said that a confirmed payment had not run |
+| [python-stuck-after-accepted-loss.md](bugs/clients/python-stuck-after-accepted-loss.md) | After an accepted loss, the Python client read nothing |
+| [python-takes-other-chains-refusal.md](bugs/clients/python-takes-other-chains-refusal.md) | The Python client took another chain's refusal |
+| [refused-call-runs.md](bugs/clients/refused-call-runs.md) | An operators' call ran, and was recorded as refused |
+| [refused-token-named-no-node.md](bugs/clients/refused-token-named-no-node.md) | A refused token named no node |
+| [repeat-runs-twice.md](bugs/clients/repeat-runs-twice.md) | A repeated `upgrade call` ran twice |
+| [repeat-with-another-key.md](bugs/clients/repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
+| [reread-in-correction-misses-payments.md](bugs/clients/reread-in-correction-misses-payments.md) | A feed that was read again during a correction lacked payments |
+| [resigned-long-lived-pays-twice.md](bugs/clients/resigned-long-lived-pays-twice.md) | A long-lived payment that was signed again was paid twice |
 | [restart-in-comparison-refuses-members.md](bugs/clients/restart-in-comparison-refuses-members.md) | A node that misses a comparison of owners refuses members' earlier blocks (open) |
+| [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
+| [return-leaves-mirror-without-payments.md](bugs/clients/return-leaves-mirror-without-payments.md) | After a return, a member's mirror lacked a final payment |
+| [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
+| [rewritten-proof-called-false.md](bugs/clients/rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
+| [saved-proof-lacks-handovers.md](bugs/clients/saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
+| [search-believes-old-home.md](bugs/clients/search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
+| [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
+| [since-accepts-former-quorum.md](bugs/clients/since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
+| [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
+| [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
+| [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy |
+| [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
+| [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
+| [true-proof-called-false-at-handover.md](bugs/clients/true-proof-called-false-at-handover.md) | `proof check` called a true proof false after a change of validators |
+| [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
+| [tx-send-repeat-exits-1.md](bugs/clients/tx-send-repeat-exits-1.md) | The documented repeat of `tx send` exited 1 for a call that succeeded |
+| [unparsed-answer-names-no-chain.md](bugs/clients/unparsed-answer-names-no-chain.md) | The refusal of an unparsed request named no chain |
+| [unprinted-nonce-pays-twice.md](bugs/clients/unprinted-nonce-pays-twice.md) | `tx send` sent a payment whose nonce it could not print |
+| [update-takes-members-history.md](bugs/clients/update-takes-members-history.md) | Updating from 0.7.0 took members' history away |
+| [what-a-member-could-learn.md](bugs/clients/what-a-member-could-learn.md) | Errors and a cursor told a member of another's business |
 
 ### Clocks
 
 | File | Bug |
 |---|---|
-| [follower-never-shows-clocks-notice.md](bugs/clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
-| [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
-| [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
-| [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
-| [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
-| [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
-| [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
-| [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
-| [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
+| [follower-never-shows-clocks-notice.md](bugs/clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
 | [k32-quorum-boots-with-wrong-clocks.md](bugs/clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32; open in part) |
+| [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
+| [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
+| [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
+| [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
+| [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
+| [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
+| [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
+| [wrong-quorum-of-clocks.md](bugs/clocks/wrong-quorum-of-clocks.md) | Timestamps follow a quorum of wrong clocks |
 
 ### Corrections
 
 | File | Bug |
 |---|---|
-| [k88-return-is-not-tried.md](bugs/corrections/k88-return-is-not-tried.md) | Validators did not try a return (K88) |
-| [return-garbles-new-owner.md](bugs/corrections/return-garbles-new-owner.md) | A return gave an account to a key that nobody has |
 | [correction-behind-a-lift.md](bugs/corrections/correction-behind-a-lift.md) | A correction was authorized just behind a lift, and overwrote a record |
 | [correction-from-given-up-branch.md](bugs/corrections/correction-from-given-up-branch.md) | A correction's file from a given-up branch passed the check of the hold |
 | [correction-writes-unchecked.md](bugs/corrections/correction-writes-unchecked.md) | `correction prepare` and `verify` passed a module that wrote the wrong values |
@@ -473,87 +486,89 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [first-module-unchecked.md](bugs/corrections/first-module-unchecked.md) | Nothing checked the totals of `marrow-v1` |
 | [from-snapshot-drops-correction.md](bugs/corrections/from-snapshot-drops-correction.md) | A successor chain dropped an unfinished correction |
 | [hold-misses-batch.md](bugs/corrections/hold-misses-batch.md) | A hold on transfers missed batches under older modules |
+| [k88-return-is-not-tried.md](bugs/corrections/k88-return-is-not-tried.md) | Validators did not try a return (K88) |
 | [known14-correction-twice.md](bugs/corrections/known14-correction-twice.md) | A correction could run twice |
 | [known16-unchecked-module-mints.md](bugs/corrections/known16-unchecked-module-mints.md) | A module without `stepwise-buckets` created money |
 | [known28-repair-waits-in-pause.md](bugs/corrections/known28-repair-waits-in-pause.md) | A repair did not reach a large parked account in a paused fold |
 | [leading-zeros-run-out-of-gas.md](bugs/corrections/leading-zeros-run-out-of-gas.md) | An amount with 100,000 leading zeros was admitted, and failed with an unlisted error |
+| [older-sdk-overwrites-field.md](bugs/corrections/older-sdk-overwrites-field.md) | `correction prepare` passed a module that guesses which fields calls have set |
 | [released-phantom-hold.md](bugs/corrections/released-phantom-hold.md) | The example correction miscounted a hold that only the wrong fold had made |
 | [repaired-call-not-woken.md](bugs/corrections/repaired-call-not-woken.md) | A call that waited for a repair could be left asleep |
 | [replaced-correction.md](bugs/corrections/replaced-correction.md) | Replacing a stopped correction corrupted the records that it had reached |
+| [return-changed-an-owner.md](bugs/corrections/return-changed-an-owner.md) | A wrong inverse changed an owner in a return |
+| [return-garbles-new-owner.md](bugs/corrections/return-garbles-new-owner.md) | A return gave an account to a key that nobody has |
 | [reused-hold-id.md](bugs/corrections/reused-hold-id.md) | A correction rewrote a new hold that had a released one's id |
 | [rewritten-after-prepare.md](bugs/corrections/rewritten-after-prepare.md) | A correction overwrote a hold that was reused after `prepare` |
 | [successor-takes-other-fix-with-correction.md](bugs/corrections/successor-takes-other-fix-with-correction.md) | `genesis from-snapshot --code` took a fixed module with another module's correction |
-| [older-sdk-overwrites-field.md](bugs/corrections/older-sdk-overwrites-field.md) | `correction prepare` passed a module that guesses which fields calls have set |
-| [return-changed-an-owner.md](bugs/corrections/return-changed-an-owner.md) | A wrong inverse changed an owner in a return |
 
 ### Followers
 
 | File | Bug |
 |---|---|
 | [apply-to-follower-exits-0.md](bugs/followers/apply-to-follower-exits-0.md) | A recovery applied to a follower reached no validator |
+| [damaged-index-denies-payments.md](bugs/followers/damaged-index-denies-payments.md) | One flipped bit made a follower deny final payments |
 | [false-handover-crashes-follower.md](bugs/followers/false-handover-crashes-follower.md) | A false handover aborted whoever checked it |
+| [flipped-bit-kills-statements.md](bugs/followers/flipped-bit-kills-statements.md) | One flipped bit stopped the index of statements for good |
 | [follower-ahead.md](bugs/followers/follower-ahead.md) | A recovery never began if a follower was one to three blocks ahead |
+| [follower-keeps-lost-term.md](bugs/followers/follower-keeps-lost-term.md) | A node kept a term that was lost |
 | [follower-pair-freezes.md](bugs/followers/follower-pair-freezes.md) | Two followers that listed each other froze |
 | [follower-serves-far-behind.md](bugs/followers/follower-serves-far-behind.md) | A follower served without bound behind an upstream node that said `syncing` |
 | [former-quorum-feeds-lagging-node.md](bugs/followers/former-quorum-feeds-lagging-node.md) | Removed validators could feed their own blocks to a node that knew of their removal |
 | [former-quorum-halts-follower.md](bugs/followers/former-quorum-halts-follower.md) | Removed validators halted a follower that had seen their removal |
-| [one-upstream-erases-follower.md](bugs/followers/one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
-| [slow-disk-serves-far-behind.md](bugs/followers/slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
-| [follower-keeps-lost-term.md](bugs/followers/follower-keeps-lost-term.md) | A follower keeps the term of a recovery that was lost (open) |
-| [damaged-index-denies-payments.md](bugs/followers/damaged-index-denies-payments.md) | One flipped bit made a follower deny final payments |
-| [flipped-bit-kills-statements.md](bugs/followers/flipped-bit-kills-statements.md) | One flipped bit stopped the index of statements for good |
 | [half-made-index-never-opens.md](bugs/followers/half-made-index-never-opens.md) | A power cut at the first start left a follower without statements |
 | [indexing-follower-claims-a-gap.md](bugs/followers/indexing-follower-claims-a-gap.md) | A follower that was still indexing answered 410 |
 | [old-archive-file-stops-statements.md](bugs/followers/old-archive-file-stops-statements.md) | One damaged old file of the archive stopped all statements |
+| [one-upstream-erases-follower.md](bugs/followers/one-upstream-erases-follower.md) | One upstream's word made a follower erase its state and history |
 | [power-cut-gaps-statements.md](bugs/followers/power-cut-gaps-statements.md) | A power cut took away statements that had been given (also K53) |
+| [slow-disk-serves-far-behind.md](bugs/followers/slow-disk-serves-far-behind.md) | A validator on a slow disk served ever older answers |
 | [statement-denies-new-account.md](bugs/followers/statement-denies-new-account.md) | A lagging follower said that a new account does not exist |
 
 ### Governance
 
 | File | Bug |
 |---|---|
-| [k14-roster-without-bound.md](bugs/governance/k14-roster-without-bound.md) | A roster could outgrow the store's records |
-| [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
-| [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
-| [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
-| [light-blocks-stall-next-migration.md](bugs/governance/light-blocks-stall-next-migration.md) | An accepted block weight left no room for a step (K97) |
-| [hold-kind-due-is-refused.md](bugs/governance/hold-kind-due-is-refused.md) | `upgrade hold --kind due` was refused |
-| [block-weight-again-does-nothing.md](bugs/governance/block-weight-again-does-nothing.md) | `upgrade block-weight` reported success and did nothing |
+| [abandoned-motion-revives-ceiling.md](bugs/governance/abandoned-motion-revives-ceiling.md) | An abandoned motion brought a lifted ceiling back |
 | [approvals-count-after-loss.md](bugs/governance/approvals-count-after-loss.md) | After an accepted loss, approvals from the lost blocks counted again |
+| [block-weight-again-does-nothing.md](bugs/governance/block-weight-again-does-nothing.md) | `upgrade block-weight` reported success and did nothing |
 | [busy-operator-blocks-submit.md](bugs/governance/busy-operator-blocks-submit.md) | One operator's eight open motions kept a signed hold off the chain |
 | [cancellation-void-when-drafted.md](bugs/governance/cancellation-void-when-drafted.md) | Under protocol 2, a cancellation could be void when it was drafted |
 | [cancelled-change-reported-decided.md](bugs/governance/cancelled-change-reported-decided.md) | A cancelled change was reported as decided |
+| [dashboard-deadline-timeline-counter.md](bugs/governance/dashboard-deadline-timeline-counter.md) | The dashboard misled about a deadline, a cancelled repair and a fold |
 | [dead-newcomer-counts-as-ready.md](bugs/governance/dead-newcomer-counts-as-ready.md) | A newcomer that had died still counted as ready |
+| [drafts-before-protocol-3.md](bugs/governance/drafts-before-protocol-3.md) | Commands drafted upgrades and corrections under protocols that do not guard them |
+| [hold-kind-due-is-refused.md](bugs/governance/hold-kind-due-is-refused.md) | `upgrade hold --kind due` was refused |
+| [k101-member-blocks-rollback.md](bugs/governance/k101-member-blocks-rollback.md) | One member could make a rollback lapse (K101) |
+| [k14-roster-without-bound.md](bugs/governance/k14-roster-without-bound.md) | A roster could outgrow the store's records |
+| [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K90, K91, K95, K96, K102) |
+| [k89-leader-misuses-approvals.md](bugs/governance/k89-leader-misuses-approvals.md) | Below protocol 3, a lying leader could misuse approvals (K89) |
+| [k94-tip-misses-a-final-block.md](bugs/governance/k94-tip-misses-a-final-block.md) | A confirmed tip missed a block that one validator had applied (K94) |
 | [known15-cancel-wrong-change.md](bugs/governance/known15-cancel-wrong-change.md) | A cancellation withdrew the wrong change |
 | [known15-old-removal.md](bugs/governance/known15-old-removal.md) | An old removal undid a newer addition |
 | [known34-identity-of-zeros.md](bugs/governance/known34-identity-of-zeros.md) | The wide signature library takes (0, 0, 0) for the identity |
 | [late-relative-height-revives.md](bugs/governance/late-relative-height-revives.md) | A late repeat of `--height +N` signed a second motion, which revived a cancelled upgrade |
+| [light-blocks-stall-next-migration.md](bugs/governance/light-blocks-stall-next-migration.md) | An accepted block weight left no room for a step (K97) |
 | [locked-change-blocks-cancel.md](bugs/governance/locked-change-blocks-cancel.md) | A locked-in change kept an older upgrade from being cancelled |
 | [lying-leader-stops-old-release.md](bugs/governance/lying-leader-stops-old-release.md) | A lying leader can stop validators on 0.4.0 |
+| [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
 | [mixed-cancel-never-adds-up.md](bugs/governance/mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
+| [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
 | [open-motions-halt.md](bugs/governance/open-motions-halt.md) | Open motions outgrew the system record |
+| [pace-says-done-and-pending-upgrade-lifts-it.md](bugs/governance/pace-says-done-and-pending-upgrade-lifts-it.md) | A repeated `upgrade pace` signed nothing, and a pending upgrade lifted the ceiling |
 | [protocol-approval-after-rollback.md](bugs/governance/protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
+| [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
 | [relative-height-never-joins.md](bugs/governance/relative-height-never-joins.md) | Operators who each gave `--height +N` never joined one motion |
 | [remove-members-typo.md](bugs/governance/remove-members-typo.md) | Removing a key that was no member exited with 0 |
+| [repair-lifts-newer-ceiling.md](bugs/governance/repair-lifts-newer-ceiling.md) | A repair's older ceiling replaced a newer one (K93) |
+| [respaced-call-runs-twice.md](bugs/governance/respaced-call-runs-twice.md) | A repeated operators' call ran again (K87) |
+| [rollback-from-protocol-4-lapses.md](bugs/governance/rollback-from-protocol-4-lapses.md) | A member could block the rollback to a module that protocol 4 replaced |
 | [roster-needed-miscounts.md](bugs/governance/roster-needed-miscounts.md) | A change of roster showed the wrong number of validators as needed |
 | [same-propose-splits-on-ceiling.md](bugs/governance/same-propose-splits-on-ceiling.md) | The same `upgrade propose` by every operator approved two motions |
 | [short-notice-in-migration.md](bugs/governance/short-notice-in-migration.md) | Changes of roster and protocol got a repair's short notice |
+| [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 | [stale-cancel.md](bugs/governance/stale-cancel.md) | A late operator's cancellation spoiled the next one |
 | [stale-removal-blocks-removal.md](bugs/governance/stale-removal-blocks-removal.md) | An outdated removal kept a member from being removed |
-| [void-motion-says-try-again.md](bugs/governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
-| [drafts-before-protocol-3.md](bugs/governance/drafts-before-protocol-3.md) | Commands drafted upgrades and corrections under protocols that do not guard them |
-| [slow-clock-believes-lagging-node.md](bugs/governance/slow-clock-believes-lagging-node.md) | A governance command believed a lagging node, and a liar could lower `+N` |
 | [the-way-back-closed-without-a-word.md](bugs/governance/the-way-back-closed-without-a-word.md) | Three wrong answers around the way back |
-| [provisional-pot.md](bugs/governance/provisional-pot.md) | A provisional upgrade with a new pot passed its motion and could not be uploaded |
-| [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
-| [abandoned-motion-revives-ceiling.md](bugs/governance/abandoned-motion-revives-ceiling.md) | An abandoned motion brought a lifted ceiling back |
-| [k94-tip-misses-a-final-block.md](bugs/governance/k94-tip-misses-a-final-block.md) | A confirmed tip missed a block that one validator had applied (K94) |
-| [k101-member-blocks-rollback.md](bugs/governance/k101-member-blocks-rollback.md) | One member could make a rollback lapse (K101) |
-| [dashboard-deadline-timeline-counter.md](bugs/governance/dashboard-deadline-timeline-counter.md) | The dashboard misled about a deadline, a cancelled repair and a fold |
-| [pace-says-done-and-pending-upgrade-lifts-it.md](bugs/governance/pace-says-done-and-pending-upgrade-lifts-it.md) | A repeated `upgrade pace` signed nothing, and a pending upgrade lifted the ceiling |
-| [k89-leader-misuses-approvals.md](bugs/governance/k89-leader-misuses-approvals.md) | Below protocol 3, a lying leader could misuse approvals (K89) |
-| [k89-frozen-rules.md](bugs/governance/k89-frozen-rules.md) | Faults that no release can fix (K90, K91, K95, K96, K102) |
-| [rollback-from-protocol-4-lapses.md](bugs/governance/rollback-from-protocol-4-lapses.md) | A member could block the rollback to a module that protocol 4 replaced |
+| [void-motion-says-try-again.md](bugs/governance/void-motion-says-try-again.md) | A motion that was void for good got "try again" |
 
 ### Import
 
@@ -561,13 +576,13 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [genesis-drops-decisions.md](bugs/import/genesis-drops-decisions.md) | Genesis folders dropped operators' decisions in silence |
 | [import-guesses-amounts.md](bugs/import/import-guesses-amounts.md) | `genesis import` read `1,000` as 1, and two stray quotes swallowed rows |
+| [import-keeps-escapes-and-guards.md](bugs/import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
 | [import-padded-split-number.md](bugs/import/import-padded-split-number.md) | `genesis import` still read `1,000` as 1 after a space |
 | [import-revives-revoked-key.md](bugs/import/import-revives-revoked-key.md) | Export and import revived a revoked key |
+| [import-split-hold-id-and-whole-quotes.md](bugs/import/import-split-hold-id-and-whole-quotes.md) | `genesis import` took a split hold id, and dropped a memo's own quotes |
+| [import-split-number-in-a-short-row.md](bugs/import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
 | [known23-killed-export-imports.md](bugs/import/known23-killed-export-imports.md) | An interrupted `export` imported as a smaller ledger |
 | [tools-choose-state.md](bugs/import/tools-choose-state.md) | Tools chose which state to notice |
-| [import-keeps-escapes-and-guards.md](bugs/import/import-keeps-escapes-and-guards.md) | `genesis import` stored other programs' escapes and guards as data |
-| [import-split-number-in-a-short-row.md](bugs/import/import-split-number-in-a-short-row.md) | `genesis import` read `1,000` as 1 in a row without a memo |
-| [import-split-hold-id-and-whole-quotes.md](bugs/import/import-split-hold-id-and-whole-quotes.md) | `genesis import` took a split hold id, and dropped a memo's own quotes |
 
 ### Membership
 
@@ -577,6 +592,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [known37-honest-peer-ignored.md](bugs/membership/known37-honest-peer-ignored.md) | An honest validator was ignored for forwarding 65 invalid calls |
 | [last-block-without-seal.md](bugs/membership/last-block-without-seal.md) | A crash of all at an epoch's last block left the chain stopped |
 | [leavers-hold-last-block.md](bugs/membership/leavers-hold-last-block.md) | The next roster hung up on the only holders of an epoch's last blocks |
+| [may-stop-ignores-witness.md](bugs/membership/may-stop-ignores-witness.md) | `may-stop` allowed the stop of a witness that the chain needed |
 | [move-with-slow-clock.md](bugs/membership/move-with-slow-clock.md) | A second move, to a machine whose clock was behind, was ignored |
 | [moved-at-handover.md](bugs/membership/moved-at-handover.md) | A moved home never signed if the chain stopped on an epoch's last block |
 | [moved-newcomer-unknown-to-latecomer.md](bugs/membership/moved-newcomer-unknown-to-latecomer.md) | A move was dropped by a validator that did not know the mover yet |
@@ -587,138 +603,136 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [removed-founders-block-sync.md](bugs/membership/removed-founders-block-sync.md) | Removed founders under `[peers]` kept a validator from fetching the state |
 | [smaller-roster-strands-validator.md](bugs/membership/smaller-roster-strands-validator.md) | A validator that missed a removal waited for a quorum of the old roster |
 | [stored-moves-override-peers.md](bugs/membership/stored-moves-override-peers.md) | A stored announcement overrode a corrected `[peers]` for ever |
-| [may-stop-ignores-witness.md](bugs/membership/may-stop-ignores-witness.md) | `may-stop` allowed the stop of a witness that the chain needed |
 | [validator-that-cannot-vote-counts-as-ready.md](bugs/membership/validator-that-cannot-vote-counts-as-ready.md) | A validator that could not vote reported ready for a roster |
 
 ### Modules
 
 | File | Bug |
 |---|---|
-| [number-pays-another-member.md](bugs/modules/number-pays-another-member.md) | A payment to an account's number went to another member |
-| [merged-payee-cannot-exchange.md](bugs/modules/merged-payee-cannot-exchange.md) | A merged account could not accept an offer |
-| [merge-hides-holds.md](bugs/modules/merge-hides-holds.md) | After a merge, `holds` omitted holds |
 | [euro-calls-fail-beside-kuna.md](bugs/modules/euro-calls-fail-beside-kuna.md) | Calls in euros failed beside kuna |
+| [merge-hides-holds.md](bugs/modules/merge-hides-holds.md) | After a merge, `holds` omitted holds |
+| [merged-payee-cannot-exchange.md](bugs/modules/merged-payee-cannot-exchange.md) | A merged account could not accept an offer |
+| [number-pays-another-member.md](bugs/modules/number-pays-another-member.md) | A payment to an account's number went to another member |
 
 ### Operations
 
 | File | Bug |
 |---|---|
+| [bad-withdrawn-list-stops-validators.md](bugs/operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
+| [busy-peer-denies-its-blocks.md](bugs/operations/busy-peer-denies-its-blocks.md) | A busy peer's refusal counted as its word that it had run no later block |
 | [damaged-home-stops-deploy.md](bugs/operations/damaged-home-stops-deploy.md) | One damaged home stopped `deploy up --genesis` for its whole machine |
 | [dashboard-misleads.md](bugs/operations/dashboard-misleads.md) | The dashboard and `upgrade ready` gave false times and wrong advice |
+| [dashboard-wrong-answers.md](bugs/operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
 | [deploy-starts-backups.md](bugs/operations/deploy-starts-backups.md) | `deploy up` started backups in place of their homes |
 | [devnet-recover-accepts-loss.md](bugs/operations/devnet-recover-accepts-loss.md) | `devnet recover` signed away a final payment unasked |
 | [devnet-recover-races.md](bugs/operations/devnet-recover-races.md) | `devnet recover` gave up while one node was a block behind |
 | [devnet-recover-waits-with-no-home.md](bugs/operations/devnet-recover-waits-with-no-home.md) | `devnet recover` waited three minutes when every home was lost |
 | [down-signals-other-namespace.md](bugs/operations/down-signals-other-namespace.md) | `deploy down` signalled an unrelated process |
+| [error-texts-outgrow-memory.md](bugs/operations/error-texts-outgrow-memory.md) | One member took a validator past its 3 GiB (K5, K6) |
 | [false-not-ready.md](bugs/operations/false-not-ready.md) | Under protocol 2 a healthy change of roster showed as failing |
+| [feed-halts-on-failed-operators-call.md](bugs/operations/feed-halts-on-failed-operators-call.md) | Reading a failed operators' call halted every node |
 | [halt-quotes-a-fork.md](bugs/operations/halt-quotes-a-fork.md) | A halt that quoted certain words counted as a fork |
+| [halts-told-by-their-words.md](bugs/operations/halts-told-by-their-words.md) | Halts were told apart by their words |
 | [interrupted-at-once.md](bugs/operations/interrupted-at-once.md) | A command that was interrupted at once left its output folder |
+| [ipv6-name-never-connects.md](bugs/operations/ipv6-name-never-connects.md) | A validator whose name has only an IPv6 address could not be dialled |
+| [k01-replayed-greeting.md](bugs/operations/k01-replayed-greeting.md) | A replayed greeting kept validators from connecting |
+| [k10-a-call-halts-every-leader.md](bugs/operations/k10-a-call-halts-every-leader.md) | A call that met a bug halted every leader |
+| [k15-modules-are-never-freed.md](bugs/operations/k15-modules-are-never-freed.md) | Compiled modules were never freed |
+| [k159-spare-ignores-pending-roster.md](bugs/operations/k159-spare-ignores-pending-roster.md) | A node counted on validators that were about to leave (K159) |
+| [k4-panic-in-a-request.md](bugs/operations/k4-panic-in-a-request.md) | A panic in any request's handler aborted the node |
+| [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
+| [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |
+| [k83-headers-past-the-limit.md](bugs/operations/k83-headers-past-the-limit.md) | Long headers passed, or got no problem document |
+| [k84-rebuilt-home-strands-followers.md](bugs/operations/k84-rebuilt-home-strands-followers.md) | A rebuilt home's new token stranded its followers |
+| [k85-follower-keeps-old-certificate.md](bugs/operations/k85-follower-keeps-old-certificate.md) | A follower took up a renewed certificate only at a restart |
 | [known33-handshakes-from-many-addresses.md](bugs/operations/known33-handshakes-from-many-addresses.md) | Several addresses could take every place for handshakes |
 | [lacks-protocol-aborts-in-migration.md](bugs/operations/lacks-protocol-aborts-in-migration.md) | In a migration, a node that lacked the next protocol aborted |
 | [lacks-protocol-says-catching-up.md](bugs/operations/lacks-protocol-says-catching-up.md) | A node that lacked the next protocol said that it was catching up |
 | [lagging-validator-runs-out-of-files.md](bugs/operations/lagging-validator-runs-out-of-files.md) | A validator that lagged kept every block of the lag in consensus's storage |
+| [late-view-lowers-height-run.md](bugs/operations/late-view-lowers-height-run.md) | A late verdict made a validator understate the blocks that it had run |
 | [leads-on-nodes.md](bugs/operations/leads-on-nodes.md) | Leads on nodes that led to no change |
 | [leave-and-leave-behind.md](bugs/operations/leave-and-leave-behind.md) | One leave to stop, a change of roster and `--leave-behind` together stopped the chain |
-| [member-stops-chain-through-witness.md](bugs/operations/member-stops-chain-through-witness.md) | One member's junk kept validators from their witnesses |
-| [member-locks-out-operator.md](bugs/operations/member-locks-out-operator.md) | One member's junk kept an operator from its own node |
-| [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
-| [old-checkpoint-freezes-follower.md](bugs/operations/old-checkpoint-freezes-follower.md) | One query froze a follower's whole API while its bucket was silent |
-| [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
-| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushes its whole filesystem (open) |
-| [members-fill-a-lane.md](bugs/operations/members-fill-a-lane.md) | Many members together could fill a lane (also K103) |
-| [k4-panic-in-a-request.md](bugs/operations/k4-panic-in-a-request.md) | A panic in any request's handler aborted the node |
-| [k78-help-shows-token.md](bugs/operations/k78-help-shows-token.md) | `node --help` printed the token in `STEPWISE_UPSTREAM` |
-| [k85-follower-keeps-old-certificate.md](bugs/operations/k85-follower-keeps-old-certificate.md) | A follower took up a renewed certificate only at a restart |
-| [bad-withdrawn-list-stops-validators.md](bugs/operations/bad-withdrawn-list-stops-validators.md) | A flawed list of withdrawn certificates kept validators from starting |
-| [error-texts-outgrow-memory.md](bugs/operations/error-texts-outgrow-memory.md) | One member took a validator past its 3 GiB |
+| [leave-lapses-while-asked-for.md](bugs/operations/leave-lapses-while-asked-for.md) | A validator stopped counting as leaving while it still asked for leave |
+| [ledger-is-world-readable.md](bugs/operations/ledger-is-world-readable.md) | Every local user could read the ledger's files |
 | [long-polls-take-every-connection.md](bugs/operations/long-polls-take-every-connection.md) | Waiting for outcomes shut out every other request |
 | [may-stop-counts-stuck-validator.md](bugs/operations/may-stop-counts-stuck-validator.md) | `node may-stop` counted a validator that a change of protocol had left behind |
 | [may-stop-counts-syncing-validator.md](bugs/operations/may-stop-counts-syncing-validator.md) | `node may-stop` counted a validator that was far behind |
+| [may-stop-forgets-wards.md](bugs/operations/may-stop-forgets-wards.md) | The ward of a stopped witness still counted |
 | [may-stop-halted-reserves-nothing.md](bugs/operations/may-stop-halted-reserves-nothing.md) | A halted validator's yes from `node may-stop` reserved nothing |
 | [may-stop-ignores-roster-change.md](bugs/operations/may-stop-ignores-roster-change.md) | `node may-stop` said yes across a change of roster, and the chain stopped |
-| [may-stop-in-roll-trusts-0.5.md](bugs/operations/may-stop-in-roll-trusts-0.5.md) | In a roll from 0.5.0, `node may-stop` passes on the old node's false yes (open) |
+| [may-stop-in-roll-trusts-0.5.md](bugs/operations/may-stop-in-roll-trusts-0.5.md) | `node may-stop` counted a validator that had stopped applying blocks, and passed on an old node's yes |
 | [may-stop-misses-broken-link.md](bugs/operations/may-stop-misses-broken-link.md) | `node may-stop` said yes while two other validators could not reach each other |
 | [may-stop-never-after-removal.md](bugs/operations/may-stop-never-after-removal.md) | A removed validator never got a yes from `node may-stop` |
 | [may-stop-never-on-0.4.md](bugs/operations/may-stop-never-on-0.4.md) | The documented roll from 0.4.0 never got its permission to stop |
 | [may-stop-reserves-nothing.md](bugs/operations/may-stop-reserves-nothing.md) | Two operators could both get a yes from `node may-stop` |
+| [member-locks-out-operator.md](bugs/operations/member-locks-out-operator.md) | One member's junk kept an operator from its own node |
+| [member-stops-chain-through-witness.md](bugs/operations/member-stops-chain-through-witness.md) | One member's junk kept validators from their witnesses |
+| [members-fill-a-lane.md](bugs/operations/members-fill-a-lane.md) | Many members together could fill a lane (also K103) |
+| [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
+| [old-checkpoint-freezes-follower.md](bugs/operations/old-checkpoint-freezes-follower.md) | One query froze a follower's whole API while its bucket was silent |
 | [program-needs-the-builders-processor.md](bugs/operations/program-needs-the-builders-processor.md) | The program needed its builder's processor |
 | [proposal-halts-voters.md](bugs/operations/proposal-halts-voters.md) | A proposal that met a bug halted every voter |
 | [proxy-refuses-recovery.md](bugs/operations/proxy-refuses-recovery.md) | The shipped proxy refused a recovery that kept over 4 MiB of blocks |
 | [proxy-spools-bodies.md](bugs/operations/proxy-spools-bodies.md) | The shipped proxy let one client spool 32 GiB |
+| [readmitting-last-certificate-bars-all.md](bugs/operations/readmitting-last-certificate-bars-all.md) | Readmitting the last certificate barred everybody |
 | [ready-answers-for-another-follower.md](bugs/operations/ready-answers-for-another-follower.md) | `node ready` passed a follower's home that had never run |
 | [ready-ignores-memory-limit.md](bugs/operations/ready-ignores-memory-limit.md) | `node ready` did not see a container's memory limit |
+| [ready-overstates-memory.md](bugs/operations/ready-overstates-memory.md) | `node ready` overstated memory under a shared or soft limit |
 | [ready-strict-after-restart.md](bugs/operations/ready-strict-after-restart.md) | `node ready` failed a node for one late block after a restart |
 | [ready-without-a-record.md](bugs/operations/ready-without-a-record.md) | A newcomer was ready with a record that it had not earned, or with none |
 | [replace-interrupted-orphans-node.md](bugs/operations/replace-interrupted-orphans-node.md) | Ctrl-C in `devnet replace` orphaned a node |
 | [restore-as-root-bricks-service.md](bugs/operations/restore-as-root-bricks-service.md) | A restore as root left a node that could not start |
-| [trial-panics-on-unknown-protocol.md](bugs/operations/trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
-| [ipv6-name-never-connects.md](bugs/operations/ipv6-name-never-connects.md) | A validator whose name has only an IPv6 address could not be dialled |
-| [ledger-is-world-readable.md](bugs/operations/ledger-is-world-readable.md) | Every local user could read the ledger's files |
-| [ready-overstates-memory.md](bugs/operations/ready-overstates-memory.md) | `node ready` overstated memory under a shared or soft limit |
-| [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
-| [dashboard-wrong-answers.md](bugs/operations/dashboard-wrong-answers.md) | Seven wrong answers of the dashboard |
-| [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
-| [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
-| [memory-creeps.md](bugs/operations/memory-creeps.md) | Memory grows by about 1 KiB a block |
-| [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counted too few remote witnesses (K43) |
-| [feed-halts-on-failed-operators-call.md](bugs/operations/feed-halts-on-failed-operators-call.md) | Reading a failed operators' call halted every node |
-| [k75-open-by-default.md](bugs/operations/k75-open-by-default.md) | A home without `api_open` served the ledger to anybody (K75) |
-| [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
 | [shorter-blocks-leave-nodes-syncing.md](bugs/operations/shorter-blocks-leave-nodes-syncing.md) | After blocks got shorter, nodes refused clients until they restarted |
-| [halts-told-by-their-words.md](bugs/operations/halts-told-by-their-words.md) | Halts were told apart by their words |
-| [k10-a-call-halts-every-leader.md](bugs/operations/k10-a-call-halts-every-leader.md) | A call that met a bug halted every leader |
-| [k15-modules-are-never-freed.md](bugs/operations/k15-modules-are-never-freed.md) | Compiled modules were never freed |
-| [k01-replayed-greeting.md](bugs/operations/k01-replayed-greeting.md) | A replayed greeting kept validators from connecting |
-| [k83-headers-past-the-limit.md](bugs/operations/k83-headers-past-the-limit.md) | Long headers passed, or got no problem document |
-| [k84-rebuilt-home-strands-followers.md](bugs/operations/k84-rebuilt-home-strands-followers.md) | A rebuilt home's new token stranded its followers |
-| [vanished-withdrawn-list.md](bugs/operations/vanished-withdrawn-list.md) | A vanished list readmitted every certificate at the next start |
+| [silent-bucket-stops-feed.md](bugs/operations/silent-bucket-stops-feed.md) | Two unanswered requests to the bucket stopped the live feed |
+| [slow-start-is-killed.md](bugs/operations/slow-start-is-killed.md) | systemd could kill a node that started slowly |
+| [start-flushes-whole-filesystem.md](bugs/operations/start-flushes-whole-filesystem.md) | A starting node flushes its whole filesystem (open) |
+| [stranger-takes-every-tls-connection.md](bugs/operations/stranger-takes-every-tls-connection.md) | One address with no valid certificate shut every member out |
 | [three-members-fill-a-lane.md](bugs/operations/three-members-fill-a-lane.md) | Three members could take all of a lane |
+| [time-left-misleads.md](bugs/operations/time-left-misleads.md) | The time left in a fold was over 100 times too long, and then far too short |
+| [trial-panics-on-unknown-protocol.md](bugs/operations/trial-panics-on-unknown-protocol.md) | A module and an unknown protocol at one height crashed every validator |
+| [uncounted-remote-witness.md](bugs/operations/uncounted-remote-witness.md) | A restarted validator counted too few remote witnesses (K43) |
+| [url-taken-for-a-path.md](bugs/operations/url-taken-for-a-path.md) | `snapshot save --out s3://bucket/x` wrote a local folder |
+| [vanished-withdrawn-list.md](bugs/operations/vanished-withdrawn-list.md) | A vanished list readmitted every certificate at the next start |
+| [withdrawn-certificate-still-pays.md](bugs/operations/withdrawn-certificate-still-pays.md) | A withdrawn certificate kept its open requests and the witness |
 | [witness-forgets-its-wards.md](bugs/operations/witness-forgets-its-wards.md) | A witness forgot its wards in a stall |
-| [may-stop-forgets-wards.md](bugs/operations/may-stop-forgets-wards.md) | The ward of a stopped witness still counted |
-| [readmitting-last-certificate-bars-all.md](bugs/operations/readmitting-last-certificate-bars-all.md) | Readmitting the last certificate barred everybody |
-| [k159-spare-ignores-pending-roster.md](bugs/operations/k159-spare-ignores-pending-roster.md) | A node counted on validators that were about to leave (K159) |
-| [busy-peer-denies-its-blocks.md](bugs/operations/busy-peer-denies-its-blocks.md) | A busy peer's refusal counted as its word that it had run no later block |
-| [leave-lapses-while-asked-for.md](bugs/operations/leave-lapses-while-asked-for.md) | A validator stopped counting as leaving while it still asked for leave |
-| [late-view-lowers-height-run.md](bugs/operations/late-view-lowers-height-run.md) | A late verdict made a validator understate the blocks that it had run |
 | [word-for-a-node-of-0.7.0.md](bugs/operations/word-for-a-node-of-0.7.0.md) | A word for a running node of 0.7.0 failed with an obscure error |
 
 ### Pool
 
 | File | Bug |
 |---|---|
+| [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expired in 250 ms blocks |
+| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waited for half of its life |
 | [batch-loads-before-weighing.md](bugs/pool/batch-loads-before-weighing.md) | A leader loaded all that its candidates name before it weighed any |
 | [batch-on-large-accounts-expires.md](bugs/pool/batch-on-large-accounts-expires.md) | A call demanded its large accounts one at a time |
 | [burst-on-parked-item-shuts-out-others.md](bugs/pool/burst-on-parked-item-shuts-out-others.md) | A burst of calls on a parked account made a node refuse everybody |
 | [calls-on-failing-item-shut-out-others.md](bugs/pool/calls-on-failing-item-shut-out-others.md) | Calls on an item that fails to convert made a node refuse everybody |
-| [early-resend-expires-others.md](bugs/pool/early-resend-expires-others.md) | A resend that ran early made other accepted payments expire (open in part) |
+| [early-resend-expires-others.md](bugs/pool/early-resend-expires-others.md) | A resend that ran early made other accepted payments expire |
+| [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 | [fold-runs-waiting-calls-out-of-order.md](bugs/pool/fold-runs-waiting-calls-out-of-order.md) | With over 64 large accounts awaited, calls ran out of order |
 | [follower-array-out-of-order.md](bugs/pool/follower-array-out-of-order.md) | A follower ran a large array out of order |
-| [known27-demands-delay-payment.md](bugs/pool/known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
-| [known37-relay-starts-over.md](bugs/pool/known37-relay-starts-over.md) | A follower's relay started over at any 429 |
-| [lasting-overload-expires-accepted.md](bugs/pool/lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
-| [near-expiry-flood-keeps-others-out.md](bugs/pool/near-expiry-flood-keeps-others-out.md) | After an outage, one member's flood kept a few other members out |
-| [one-member-flood.md](bugs/pool/one-member-flood.md) | One member's flood shut out the other busy members |
-| [outage-in-fold.md](bugs/pool/outage-in-fold.md) | After an outage, a quarter of the payments never got in (open in part) |
-| [outage-line.md](bugs/pool/outage-line.md) | After an outage, a node could not see what it kept out |
-| [several-flooders.md](bugs/pool/several-flooders.md) | Several floods kept the other members' payments out (open in part) |
-| [sudden-overload-expires-accepted.md](bugs/pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
-| [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
-| [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
-| [accepted-expire-in-short-blocks.md](bugs/pool/accepted-expire-in-short-blocks.md) | Accepted payments expired in 250 ms blocks |
-| [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expired just after it |
-| [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
-| [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
-| [accepted-wait-half-their-life.md](bugs/pool/accepted-wait-half-their-life.md) | In an overload, an accepted payment waited for half of its life (fixed in part) |
-| [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that was accepted with one or two blocks left expired |
-| [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (open) |
-| [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarts in a flood takes it for the usual volume (open) |
-| [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments |
 | [k05-pool-of-large-calls.md](bugs/pool/k05-pool-of-large-calls.md) | A pool full of large calls took a validator past 3 GiB |
-| [first-traffic-is-queued.md](bugs/pool/first-traffic-is-queued.md) | The first leader under new traffic queued payments (fixed in part) |
-| [queued-counted-as-accepted.md](bugs/pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
+| [k119-expiries-on-60-validators.md](bugs/pool/k119-expiries-on-60-validators.md) | 340 accepted payments expired on 60 validators |
+| [k121-accepted-sleepers.md](bugs/pool/k121-accepted-sleepers.md) | An accepted call expires while it sleeps (fixed in part) |
+| [k124-accepted-near-expiry.md](bugs/pool/k124-accepted-near-expiry.md) | A payment that was accepted with one or two blocks left expired |
+| [k126-shares-after-a-restart.md](bugs/pool/k126-shares-after-a-restart.md) | A node that restarted in a flood took it for the usual volume (fixed in part) |
 | [k139-shares-by-size.md](bugs/pool/k139-shares-by-size.md) | A flood of heavy calls delays other members (open) |
 | [k140-uneven-waits.md](bugs/pool/k140-uneven-waits.md) | In a backlog some payments wait far longer than others (open) |
-| [k119-expiries-on-60-validators.md](bugs/pool/k119-expiries-on-60-validators.md) | 340 accepted payments expired on 60 validators |
+| [known27-demands-delay-payment.md](bugs/pool/known27-demands-delay-payment.md) | Unsigned demands made a payment wait |
+| [known37-relay-starts-over.md](bugs/pool/known37-relay-starts-over.md) | A follower's relay started over at any 429 |
+| [large-calls-delay-other-members.md](bugs/pool/large-calls-delay-other-members.md) | One member's flood delayed the others |
+| [lasting-overload-expires-accepted.md](bugs/pool/lasting-overload-expires-accepted.md) | In a lasting overload, accepted payments expired |
+| [late-waking.md](bugs/pool/late-waking.md) | A call that waited for a repair expired just after it |
+| [near-expiry-flood-keeps-others-out.md](bugs/pool/near-expiry-flood-keeps-others-out.md) | After an outage, one member's flood kept a few other members out |
+| [new-key-copy-dropped.md](bugs/pool/new-key-copy-dropped.md) | A payment that was signed again got 202, and was dropped |
+| [one-member-flood.md](bugs/pool/one-member-flood.md) | One member's flood shut out the other busy members |
+| [outage-in-fold.md](bugs/pool/outage-in-fold.md) | After an outage, a quarter of the payments never got in |
+| [outage-line.md](bugs/pool/outage-line.md) | After an outage, a node could not see what it kept out |
+| [queued-counted-as-accepted.md](bugs/pool/queued-counted-as-accepted.md) | The pool's totals counted some queued calls as accepted |
+| [several-flooders.md](bugs/pool/several-flooders.md) | Several floods kept the other members' payments out |
+| [sleepers-overbook.md](bugs/pool/sleepers-overbook.md) | Calls on a converting account were accepted without a bound |
+| [sudden-overload-expires-accepted.md](bugs/pool/sudden-overload-expires-accepted.md) | A sudden overload was accepted, and expired |
+| [transfer-between-large-accounts-is-overtaken.md](bugs/pool/transfer-between-large-accounts-is-overtaken.md) | A transfer between two large accounts was overtaken |
 
 ### Recovery
 
@@ -726,61 +740,61 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 |---|---|
 | [accept-loss-cannot-pass-lost-blocks.md](bugs/recovery/accept-loss-cannot-pass-lost-blocks.md) | Accepting a loss did not get past blocks that were gone |
 | [apply-of-old-recovery-exits-0.md](bugs/recovery/apply-of-old-recovery-exits-0.md) | `recover apply` with an earlier recovery's file exited with 0 |
+| [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
+| [damaged-handovers-look-like-a-loss.md](bugs/recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
 | [draft-ignores-certificate.md](bugs/recovery/draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [draft-offers-needless-loss.md](bugs/recovery/draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
 | [expired-runs-after-accepted-loss.md](bugs/recovery/expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
 | [from-snapshot-drops-voted-block.md](bugs/recovery/from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
 | [from-snapshot-ignores-fixed-module.md](bugs/recovery/from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
 | [given-up-epoch.md](bugs/recovery/given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
+| [guide-restore-gaps-every-feed.md](bugs/recovery/guide-restore-gaps-every-feed.md) | A restore by the recovery guide took the last payments out of other nodes' feeds |
 | [half-led-home-never-halts.md](bugs/recovery/half-led-home-never-halts.md) | A new home that heard an old one first neither halted nor joined |
-| [k73-damaged-handovers-raise-no-doubt.md](bugs/recovery/k73-damaged-handovers-raise-no-doubt.md) | A home with damaged handovers was not compared with a successor's snapshot (K73) |
 | [halted-old-home-locks-out-its-successor.md](bugs/recovery/halted-old-home-locks-out-its-successor.md) | A halted old home locked out the validator that replaced it |
+| [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
+| [k147-given-up-block-in-consensus-storage.md](bugs/recovery/k147-given-up-block-in-consensus-storage.md) | A returning validator applied a given-up block from its consensus storage (K147) |
+| [k23-unproven-needs-no-word.md](bugs/recovery/k23-unproven-needs-no-word.md) | Operators could sign a recovery that was not proven safe without saying so (K23) |
+| [k24-join-replaces-live-mark.md](bugs/recovery/k24-join-replaces-live-mark.md) | An old home that joined an abandoned quorum replaced the live mark (K24) |
+| [k30-loss-of-an-early-release.md](bugs/recovery/k30-loss-of-an-early-release.md) | Lost payments ran again after a loss that 0.5.0 or 0.6.0 signed (K30) |
+| [k38-waits-for-a-lost-height.md](bugs/recovery/k38-waits-for-a-lost-height.md) | A node that learnt of a loss and a later term at once waited for a lost height (K38) |
+| [k73-damaged-handovers-raise-no-doubt.md](bugs/recovery/k73-damaged-handovers-raise-no-doubt.md) | A home with damaged handovers was not compared with a successor's snapshot (K73) |
 | [kept-block-not-spread.md](bugs/recovery/kept-block-not-spread.md) | A recovery spread without its kept block |
-| [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [kept-block-runs-expired-payment.md](bugs/recovery/kept-block-runs-expired-payment.md) | A kept block ran a payment that had expired (K29) |
-| [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
-| [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
-| [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
+| [kept-last-block-of-epoch-called-left-out.md](bugs/recovery/kept-last-block-of-epoch-called-left-out.md) | A node halted over an epoch's last block, although a loss had kept it |
+| [kept-rival.md](bugs/recovery/kept-rival.md) | A loss named too few heights when it kept a block that never became final |
 | [known25-protocol-3-unpinned.md](bugs/recovery/known25-protocol-3-unpinned.md) | Little held protocol 3 to its behaviour |
 | [known26-testimony-memory.md](bugs/recovery/known26-testimony-memory.md) | A testimony took many times its blocks in memory |
 | [loss-across-a-term.md](bugs/recovery/loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
+| [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
+| [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
+| [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
+| [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
+| [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
+| [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
 | [recovery-past-roster-change.md](bugs/recovery/recovery-past-roster-change.md) | A recovery dropped the next roster's blocks, and said that nothing was lost |
+| [redraft-calls-unproven-end-safe.md](bugs/recovery/redraft-calls-unproven-end-safe.md) | A second draft called an end safe that the first could not prove |
 | [refused-recovery-halts-all.md](bugs/recovery/refused-recovery-halts-all.md) | A refused recovery halted every validator |
 | [relay-after-accepted-loss.md](bugs/recovery/relay-after-accepted-loss.md) | A follower relayed an expired payment after an accepted loss |
-| [remade-never-level.md](bugs/recovery/remade-never-level.md) | Homes at different blocks before a lost change of roster never get level (open) |
+| [remade-never-level.md](bugs/recovery/remade-never-level.md) | Homes at different blocks before a lost change of roster never got level |
 | [restore-wipes-rival-history.md](bugs/recovery/restore-wipes-rival-history.md) | A restore destroyed the only copy of final blocks |
 | [restore-without-state-forgets-height.md](bugs/recovery/restore-without-state-forgets-height.md) | A home without its state forgot how far it had come |
+| [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
 | [restored-peers-make-holder-erase.md](bugs/recovery/restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
 | [rival-draft-strands-validator.md](bugs/recovery/rival-draft-strands-validator.md) | A validator that took a rival draft never came back |
 | [same-recovery-twice.md](bugs/recovery/same-recovery-twice.md) | Two recoveries from the same backups signed alike |
 | [second-recovery-drops-kept-block.md](bugs/recovery/second-recovery-drops-kept-block.md) | A second recovery dropped the block that the first one kept |
 | [serves-below-kept-block.md](bugs/recovery/serves-below-kept-block.md) | After an accepted loss, nodes served before the kept block had run again |
 | [slow-clocks-unvoid.md](bugs/recovery/slow-clocks-unvoid.md) | With two slow clocks of four, a lost payment was not void |
+| [snapshot-save-closes-last-survivor.md](bugs/recovery/snapshot-save-closes-last-survivor.md) | Saving a snapshot halted a last survivor that had a damaged block |
 | [stale-recovery-strands-its-taker.md](bugs/recovery/stale-recovery-strands-its-taker.md) | A validator that alone took a recovery stayed out for good |
+| [state-put-aside.md](bugs/recovery/state-put-aside.md) | Validators put their states aside for one that was lost |
 | [successor-beside-restored-home.md](bugs/recovery/successor-beside-restored-home.md) | `genesis from-snapshot` took a given-up snapshot beside a restored home |
 | [successor-drops-decisions.md](bugs/recovery/successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](bugs/recovery/successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
-| [void-comes-back.md](bugs/recovery/void-comes-back.md) | A later outage made new payments void |
-| [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
-| [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
-| [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
-| [invalid-kept-block.md](bugs/recovery/invalid-kept-block.md) | A recovery that kept an invalid block stopped the chain for good |
-| [apply-without-a-quorum.md](bugs/recovery/apply-without-a-quorum.md) | `recover apply` succeeded though only two of four could take the recovery |
-| [damaged-handovers-look-like-a-loss.md](bugs/recovery/damaged-handovers-look-like-a-loss.md) | Damaged handovers made a past recovery look like a loss |
-| [state-put-aside.md](bugs/recovery/state-put-aside.md) | Validators put their states aside for one that was lost |
 | [unsealed-download.md](bugs/recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
+| [void-comes-back.md](bugs/recovery/void-comes-back.md) | A later outage made new payments void |
+| [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
 | [waits-for-lost-tip.md](bugs/recovery/waits-for-lost-tip.md) | A node kept waiting for a tip that a loss had given up |
-| [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
-| [k24-join-replaces-live-mark.md](bugs/recovery/k24-join-replaces-live-mark.md) | An old home that joined an abandoned quorum replaced the live mark (K24) |
-| [k23-unproven-needs-no-word.md](bugs/recovery/k23-unproven-needs-no-word.md) | Operators could sign a recovery that was not proven safe without saying so (K23) |
-| [k38-waits-for-a-lost-height.md](bugs/recovery/k38-waits-for-a-lost-height.md) | A node that learnt of a loss and a later term at once waited for a lost height (K38) |
-| [guide-restore-gaps-every-feed.md](bugs/recovery/guide-restore-gaps-every-feed.md) | A restore by the recovery guide took the last payments out of other nodes' feeds |
-| [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
-| [k30-loss-of-an-early-release.md](bugs/recovery/k30-loss-of-an-early-release.md) | Lost payments ran again after a loss that 0.5.0 or 0.6.0 signed (K30) |
-| [k147-given-up-block-in-consensus-storage.md](bugs/recovery/k147-given-up-block-in-consensus-storage.md) | A returning validator applied a given-up block from its consensus storage (K147) |
-| [redraft-calls-unproven-end-safe.md](bugs/recovery/redraft-calls-unproven-end-safe.md) | A second draft called an end safe that the first could not prove |
-| [kept-last-block-of-epoch-called-left-out.md](bugs/recovery/kept-last-block-of-epoch-called-left-out.md) | A node halted over an epoch's last block, although a loss had kept it |
-| [snapshot-save-closes-last-survivor.md](bugs/recovery/snapshot-save-closes-last-survivor.md) | Saving a snapshot halted a last survivor that had a damaged block |
 
 ### Restarts
 
@@ -789,58 +803,57 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [aged-0.5-homes.md](bugs/restarts/aged-0.5-homes.md) | Original homes of 0.5.0 counted as old images |
 | [backup-started-by-0.5.md](bugs/restarts/backup-started-by-0.5.md) | Backups that 0.5.0 had started testified as intact |
 | [backups-from-before-growth-fork.md](bugs/restarts/backups-from-before-growth-fork.md) | Founders put back to before a growth forked the chain |
+| [client-cannot-stop-vouch-after-new-term.md](bugs/restarts/client-cannot-stop-vouch-after-new-term.md) | A checkpoint from a later term stopped no false word (open in part) |
+| [client-cannot-stop-vouch.md](bugs/restarts/client-cannot-stop-vouch.md) | No client could stop a false word |
 | [cure-counts-founders-clocks.md](bugs/restarts/cure-counts-founders-clocks.md) | In a smaller roster, one slow clock made a validator discard its vote record |
+| [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
 | [doubted-for-good.md](bugs/restarts/doubted-for-good.md) | A moved home stayed a copy if the change of roster lapsed |
+| [follower-cannot-stop-vouch-after-recovery.md](bugs/restarts/follower-cannot-stop-vouch-after-recovery.md) | A follower could not stop a word for a backup from before a recovery |
 | [founded-twice.md](bugs/restarts/founded-twice.md) | Founders that are all made again found the chain anew |
 | [founder-joined-again.md](bugs/restarts/founder-joined-again.md) | A founder that joined again passed as an original |
 | [hot-backup-passes-as-original.md](bugs/restarts/hot-backup-passes-as-original.md) | A backup of a running home passed as an original |
+| [hot-backups-stop-the-chain.md](bugs/restarts/hot-backups-stop-the-chain.md) | Two restored hot backups stopped the chain (also K69, K7) |
+| [interrupted-vouch-leaves-its-word.md](bugs/restarts/interrupted-vouch-leaves-its-word.md) | An interrupted `node vouch` left its word for the next home (K20) |
 | [join-twice-never-starts.md](bugs/restarts/join-twice-never-starts.md) | Joining twice kept a new chain from starting |
 | [joined-again-from-safe.md](bugs/restarts/joined-again-from-safe.md) | A newcomer that joined again from its untouched keys forked the chain |
+| [k146-votes-before-catching-up.md](bugs/restarts/k146-votes-before-catching-up.md) | A restored validator voted before it had the latest blocks (K146) |
+| [k18-restart-forgets-a-claim.md](bugs/restarts/k18-restart-forgets-a-claim.md) | A restart forgot a client's checkpoint from a later term (K18) |
+| [k25-peers-without-marks.md](bugs/restarts/k25-peers-without-marks.md) | Peers of 0.6.0 counted without a mark (K25) |
+| [k26-memory-folder.md](bugs/restarts/k26-memory-folder.md) | The memory folder could be on a disk, or be taken by another user (K26, K9) |
+| [k77-witness-and-validator-trust-anybody.md](bugs/restarts/k77-witness-and-validator-trust-anybody.md) | A validator trusted any witness, and a witness served anybody (K77, K3) |
 | [known10-disk-images-revert.md](bugs/restarts/known10-disk-images-revert.md) | A quorum of disk images reverted a payment |
 | [known11-cut-record-passes-as-intact.md](bugs/restarts/known11-cut-record-passes-as-intact.md) | A vote record that was cut short testified as intact |
 | [known11-two-flipped-bits-fork.md](bugs/restarts/known11-two-flipped-bits-fork.md) | A flipped bit in each of two vote records reverted a payment |
 | [known30-missed-founding.md](bugs/restarts/known30-missed-founding.md) | A validator that misses the founding cannot stand in for one that stops |
+| [last-block-without-its-seal.md](bugs/restarts/last-block-without-its-seal.md) | The only validator with the state could not offer it |
 | [left-behind-homes.md](bugs/restarts/left-behind-homes.md) | Homes that were left behind reverted a payment |
+| [move-back-needs-no-release.md](bugs/restarts/move-back-needs-no-release.md) | After a move back, `node vouch` asked for no release |
 | [no-birth-time-backup-forks.md](bugs/restarts/no-birth-time-backup-forks.md) | Without creation times, a backup passed as an original |
 | [old-blocks-discard-records.md](bugs/restarts/old-blocks-discard-records.md) | Old blocks made failing validators discard their vote records |
 | [old-home-poisons-memory.md](bugs/restarts/old-home-poisons-memory.md) | Starting a given-up home cost the live home its vote record |
 | [old-recovery-releases-backups.md](bugs/restarts/old-recovery-releases-backups.md) | An old recovery let copied homes fork the chain |
+| [power-cut-after-first-vote-denies-loss.md](bugs/restarts/power-cut-after-first-vote-denies-loss.md) | A power cut after a joiner's first vote hid the gap in its record (K22) |
 | [release-erases-successors-mark.md](bugs/restarts/release-erases-successors-mark.md) | `node release` on a home left behind erased its successor's mark |
+| [release-succeeds-without-erasing.md](bugs/restarts/release-succeeds-without-erasing.md) | `node release` succeeded in the wrong memory folder |
+| [released-home-takes-its-receipt.md](bugs/restarts/released-home-takes-its-receipt.md) | A released home took its own receipt |
 | [remade-home-releases-backups.md](bugs/restarts/remade-home-releases-backups.md) | A home that was made again released a quorum of backups |
 | [restart-makes-backup-intact.md](bugs/restarts/restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
 | [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
-| [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refilled a rebooted witness, and forked the chain |
-| [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
-| [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
-| [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
-| [damaged-joins-stop-recovery.md](bugs/restarts/damaged-joins-stop-recovery.md) | Damaged join numbers on every validator stopped even a recovery |
-| [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
-| [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | A truthful word dropped a joined validator's floor |
-| [unreachable-witnesses-called-lost-marks.md](bugs/restarts/unreachable-witnesses-called-lost-marks.md) | Unreachable witnesses were reported as lost marks (K41) |
 | [silent-upstream-hides-follower-from-vouch.md](bugs/restarts/silent-upstream-hides-follower-from-vouch.md) | One silent upstream node kept a follower from stopping a false word |
-| [follower-cannot-stop-vouch-after-recovery.md](bugs/restarts/follower-cannot-stop-vouch-after-recovery.md) | A follower could not stop a word for a backup from before a recovery |
-| [client-cannot-stop-vouch.md](bugs/restarts/client-cannot-stop-vouch.md) | No client could stop a false word |
-| [client-cannot-stop-vouch-after-new-term.md](bugs/restarts/client-cannot-stop-vouch-after-new-term.md) | A checkpoint from a later term stopped no false word (open in part) |
+| [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refilled a rebooted witness, and forked the chain |
+| [true-word-refused-in-passing.md](bugs/restarts/true-word-refused-in-passing.md) | `node vouch` refused a true word while the node applied its last block |
+| [unreachable-witnesses-called-lost-marks.md](bugs/restarts/unreachable-witnesses-called-lost-marks.md) | Unreachable witnesses were reported as lost marks (K41) |
+| [unseen-vote.md](bugs/restarts/unseen-vote.md) | A restored disk contradicted a vote that nobody saw |
+| [updated-witness-refuses-its-validator.md](bugs/restarts/updated-witness-refuses-its-validator.md) | An updated witness refused its validator, and called itself ready |
+| [voting-after-panic.md](bugs/restarts/voting-after-panic.md) | A validator said that it voted after consensus had panicked |
 | [vouch-overrules-a-joiners-mark.md](bugs/restarts/vouch-overrules-a-joiners-mark.md) | A word made a rejoined backup's record intact (K21) |
-| [release-succeeds-without-erasing.md](bugs/restarts/release-succeeds-without-erasing.md) | `node release` succeeded in the wrong memory folder |
-| [move-back-needs-no-release.md](bugs/restarts/move-back-needs-no-release.md) | After a move back, `node vouch` asked for no release |
-| [power-cut-after-first-vote-denies-loss.md](bugs/restarts/power-cut-after-first-vote-denies-loss.md) | A power cut after a joiner's first vote hid the gap in its record (K22) |
-| [interrupted-vouch-leaves-its-word.md](bugs/restarts/interrupted-vouch-leaves-its-word.md) | An interrupted `node vouch` left its word for the next home (K20) |
+| [vouch-past-a-follower.md](bugs/restarts/vouch-past-a-follower.md) | `vouch` succeeded for images while a follower held later blocks |
+| [wait-ends-with-its-term.md](bugs/restarts/wait-ends-with-its-term.md) | A restored validator served an old block as it entered the next epoch |
+| [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark |
+| [word-forgets-the-floor.md](bugs/restarts/word-forgets-the-floor.md) | A truthful word dropped a joined validator's floor |
 | [word-needs-shared-memory.md](bugs/restarts/word-needs-shared-memory.md) | `node vouch` failed unless it shared the memory folder of its node |
 | [word-passes-to-restored-backup.md](bugs/restarts/word-passes-to-restored-backup.md) | A true word passed to a backup that was restored later |
-| [hot-backups-stop-the-chain.md](bugs/restarts/hot-backups-stop-the-chain.md) | Two restored hot backups stopped the chain (also K69, K7) |
-| [k25-peers-without-marks.md](bugs/restarts/k25-peers-without-marks.md) | Peers of 0.6.0 counted without a mark (K25) |
-| [released-home-takes-its-receipt.md](bugs/restarts/released-home-takes-its-receipt.md) | A released home took its own receipt |
 | [word-waits-for-a-stopped-home.md](bugs/restarts/word-waits-for-a-stopped-home.md) | A word waited for a stopped home while it became untrue |
-| [k77-witness-and-validator-trust-anybody.md](bugs/restarts/k77-witness-and-validator-trust-anybody.md) | A validator trusted any witness, and a witness served anybody (K77, K3) |
-| [k26-memory-folder.md](bugs/restarts/k26-memory-folder.md) | The memory folder could be on a disk, or be taken by another user (K26, K9) |
-| [k18-restart-forgets-a-claim.md](bugs/restarts/k18-restart-forgets-a-claim.md) | A restart forgot a client's checkpoint from a later term (K18) |
-| [k146-votes-before-catching-up.md](bugs/restarts/k146-votes-before-catching-up.md) | A restored validator voted before it had the latest blocks (K146) |
-| [last-block-without-its-seal.md](bugs/restarts/last-block-without-its-seal.md) | The only validator with the state could not offer it |
-| [updated-witness-refuses-its-validator.md](bugs/restarts/updated-witness-refuses-its-validator.md) | An updated witness refused its validator, and called itself ready |
-| [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark (open) |
-| [true-word-refused-in-passing.md](bugs/restarts/true-word-refused-in-passing.md) | `node vouch` refused a true word while the node applied its last block |
-| [witness-image-costs-running-validator-its-mark.md](bugs/restarts/witness-image-costs-running-validator-its-mark.md) | A witness that boots an older image costs its validator the mark |
 
 ### Storage
 
@@ -849,6 +862,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-copies-damage.md](bugs/storage/archive-copies-damage.md) | A follower archived a damaged state in silence |
 | [archive-damage-halts-follower.md](bugs/storage/archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
 | [archive-disk-unmounted.md](bugs/storage/archive-disk-unmounted.md) | A follower archived beneath a mount point |
+| [archive-restore-stops-before-roster-change.md](bugs/storage/archive-restore-stops-before-roster-change.md) | A restore failed on an archive that began just before a change of validators |
 | [archive-serves-lost-branch.md](bugs/storage/archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
 | [archive-skips-after-damaged-block.md](bugs/storage/archive-skips-after-damaged-block.md) | One damaged block kept the rest of its file from the archive |
 | [archive-skips-blocks-between-gaps.md](bugs/storage/archive-skips-blocks-between-gaps.md) | The archive never fetched the blocks between two gaps of its upstream |
@@ -857,42 +871,41 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-unusable-after-next-upgrade.md](bugs/storage/archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
 | [archived-feed-times-out.md](bugs/storage/archived-feed-times-out.md) | A quiet stretch of the archived feed could not be read |
 | [bad-sector-halts-for-good.md](bugs/storage/bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
+| [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
 | [cut-in-short-cut-erases-history.md](bugs/storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
 | [damaged-block-gaps-archive.md](bugs/storage/damaged-block-gaps-archive.md) | A flipped bit left a gap in the archive |
+| [emptied-bucket-passes-check.md](bugs/storage/emptied-bucket-passes-check.md) | An archive that had lost every file of blocks began again in silence |
 | [failed-writes-end-the-process.md](bugs/storage/failed-writes-end-the-process.md) | Writes that failed for a few seconds ended the node's process |
 | [filled-gap-stays-pruned.md](bugs/storage/filled-gap-stays-pruned.md) | A follower denied blocks that its archive had |
 | [founding-on-damaged-genesis.md](bugs/storage/founding-on-damaged-genesis.md) | The ceremony founded a chain on a damaged genesis folder |
+| [fresh-snapshot-fails-archive-restore.md](bugs/storage/fresh-snapshot-fails-archive-restore.md) | A recent snapshot failed a restore from the archive |
 | [full-archiver-never-resumes.md](bugs/storage/full-archiver-never-resumes.md) | A follower waited for room that only it could make |
 | [gap-fills-disk.md](bugs/storage/gap-fills-disk.md) | Blocks fetched beside a state could leave it no room |
+| [k11-heavy-block-swept-in-memory.md](bugs/storage/k11-heavy-block-swept-in-memory.md) | A kept block's sweep was held in memory (K11) |
 | [k63-archive-lacks-correction.md](bugs/storage/k63-archive-lacks-correction.md) | A migration's archive lacked its correction's blocks (K63) |
 | [k72-making-room-copies-links.md](bugs/storage/k72-making-room-copies-links.md) | A sync that was short of room copied hard-linked files (K72) |
 | [killed-archive-restore-is-refused.md](bugs/storage/killed-archive-restore-is-refused.md) | A killed `restore --archive` could not be run again |
 | [known13-kill-in-short-cut.md](bugs/storage/known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
 | [known29-damaged-blocks-on-all.md](bugs/storage/known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
+| [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
+| [lost-chain-file-is-never-rewritten.md](bugs/storage/lost-chain-file-is-never-rewritten.md) | A lost chain file made a whole archive unrestorable |
 | [nightly-backup-outgrows-disk.md](bugs/storage/nightly-backup-outgrows-disk.md) | Incremental backups grew until they could not be restored |
 | [old-history-damage-wipes-node.md](bugs/storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
+| [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
 | [replaced-disk-gaps-archive.md](bugs/storage/replaced-disk-gaps-archive.md) | A new disk left a gap in the archive |
 | [restore-archive-keeps-damage.md](bugs/storage/restore-archive-keeps-damage.md) | A restore from an archive said "Restored", and kept a damaged state |
 | [restore-archive-stops-short.md](bugs/storage/restore-archive-stops-short.md) | A restore did not run the blocks that it had just archived |
+| [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
 | [restore-erases-unarchived-blocks.md](bugs/storage/restore-erases-unarchived-blocks.md) | A restore erased blocks that the archive lacked |
 | [restore-leaves-archive-gap.md](bugs/storage/restore-leaves-archive-gap.md) | A restore left a gap that upstream could fill |
 | [restore-links-backup.md](bugs/storage/restore-links-backup.md) | A restored node shared its files with its backup |
 | [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
 | [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |
-| [k11-heavy-block-swept-in-memory.md](bugs/storage/k11-heavy-block-swept-in-memory.md) | A kept block's sweep was held in memory (K11) |
 | [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
-| [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
 | [sync-starts-over.md](bugs/storage/sync-starts-over.md) | A slow state sync started from nothing, again and again |
-| [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
-| [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
 | [sync-that-never-ends.md](bugs/storage/sync-that-never-ends.md) | A node downloaded the state again and again |
-| [fresh-snapshot-fails-archive-restore.md](bugs/storage/fresh-snapshot-fails-archive-restore.md) | A recent snapshot failed a restore from the archive |
-| [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
-| [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
-| [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
+| [sync-while-warming-halts.md](bugs/storage/sync-while-warming-halts.md) | A state sync that began while the node warmed its caches halted it |
 | [young-archive-fails-restore.md](bugs/storage/young-archive-fails-restore.md) | A restore refused an archive that had no blocks yet |
-| [emptied-bucket-passes-check.md](bugs/storage/emptied-bucket-passes-check.md) | An archive that had lost every file of blocks began again in silence |
-| [lost-chain-file-is-never-rewritten.md](bugs/storage/lost-chain-file-is-never-rewritten.md) | A lost chain file made a whole archive unrestorable |
-| [archive-restore-stops-before-roster-change.md](bugs/storage/archive-restore-stops-before-roster-change.md) | A restore failed on an archive that began just before a change of validators |
+| [young-archive-fills-mount-point.md](bugs/storage/young-archive-fills-mount-point.md) | A young archive was written beneath its mount point |
