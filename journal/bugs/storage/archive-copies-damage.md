@@ -34,12 +34,26 @@ Peers keep a state for two blocks, so a follower that reached H later found none
 
 **Test.** `a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive`.
 
-## Still lost if every upstream node restarts too (K62, open)
+## And lost if every upstream node restarted (K62)
 
-Then the damaged copy is the only one of that state. No payment is lost, and an audit can start from an earlier snapshot. Three designs were worked out, and none was built.
+A lease lived in its peer's memory, and checking a large copy takes hours. The follower also gave up on the download after 20 s.
+
+**Fix.** A peer writes the reservation to `history/reserved`. At H-1 it copies its manifest to `state/manifest.kept`, and its store removes no segment that this names. The next process leases that state anew. The lease ends by the old rules, which frees the files, and so does a start on a full disk.
+The follower waits for as long as all its upstream nodes are away, and for ten minutes if only some are.
+
+**Tests.** `a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted`, `a_damaged_node_waits_for_a_peer_that_has_lost_power` and `a_reserved_state_is_freed_once_nobody_asks_or_the_disk_is_full`.
+
+**Cost.** Two small synced files for each migration, on the nodes that an archiving follower asks. Earlier releases ignore both, and remove the segments. Each restart lets the lease take half of the space that is then free.
 
 | Option | Why not |
 |---|---|
 | The peer copies the reserved state | A validator would need room for a second ledger, in a migration |
-| The store keeps a second commit through restarts | It needs a new store format, and still fails if the peer is off at H-1 or short of disk |
-| The follower checks its state once the upgrade is pending | Its repair is a state sync, which can skip H. That loses the archive after one fault, where it now takes two |
+| The peer links its files | The checks of room would take them for a backup's, and not every file system has links |
+| The follower checks or copies its state once the upgrade is pending | The notice can be shorter than the check. Its repair is a state sync, which can skip H |
+
+## Still lost if no peer was asked in time (open)
+
+No peer has the state at H-1 if the follower was off for over two minutes around H, if the peers ran short of disk, or if that block has no seal of its own. The damaged copy is then the only one, and nothing can rebuild it from later blocks. No payment is lost, and an audit can start from an earlier snapshot.
+Only keeping that state on every node, for as long as any follower may be off, would help. That needs room for a second ledger.
+
+**Test.** `known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive`.

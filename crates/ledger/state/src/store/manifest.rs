@@ -51,6 +51,11 @@ pub struct Manifest {
 impl Manifest {
     /// Makes this the latest commit, atomically and durably.
     pub fn save(&self, disk: &dyn Disk) -> Result<()> {
+        self.save_as(disk, NAME)
+    }
+
+    /// Writes it to the file `name`, atomically and durably.
+    pub fn save_as(&self, disk: &dyn Disk, name: &str) -> Result<()> {
         let (mut version, mut body) = (VERSION, stepwise_types::encode(self));
         if self.tops[Range::Cells as usize].is_none() {
             version = WITHOUT_CELLS;
@@ -58,12 +63,17 @@ impl Manifest {
         }
         let mut bytes = [MAGIC, &version.to_le_bytes(), &body].concat();
         bytes.extend(Hash::of(&bytes).0);
-        Ok(disk.replace(NAME, &bytes)?)
+        Ok(disk.replace(name, &bytes)?)
     }
 
     /// Reads the latest commit.
     pub fn load(disk: &dyn Disk) -> Result<Self> {
-        let bytes = disk.read(NAME)?;
+        Self::load_from(disk, NAME)
+    }
+
+    /// Reads the file `name`.
+    pub fn load_from(disk: &dyn Disk, name: &str) -> Result<Self> {
+        let bytes = disk.read(name)?;
         let damaged = |problem: &str| Fault::Damaged(format!("the manifest {problem}"));
         let (version, body) = bytes
             .split_last_chunk()

@@ -7,6 +7,7 @@ mod copy;
 pub mod delta;
 pub mod files;
 pub mod index;
+mod kept;
 mod manifest;
 pub mod patch;
 pub mod recent;
@@ -118,8 +119,10 @@ impl Store {
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
         disk.sync()?;
+        let kept = kept::recover(&*disk, &manifest)?;
+        let is_named = |number| kept.iter().chain([&manifest]).any(|it| it.segments.contains_key(&number));
         for name in disk.list()? {
-            if segment::file_number(&name).is_some_and(|number| !segments.all.contains_key(&number)) {
+            if segment::file_number(&name).is_some_and(|number| !is_named(number)) {
                 disk.remove(&name)?;
             }
         }
@@ -128,7 +131,11 @@ impl Store {
                 segment.file.truncate(segment.usage.size.into())?;
             }
         }
-        Ok(Self::assemble(disk, manifest, segments, Some(lock)))
+        let store = Self::assemble(disk, manifest, segments, Some(lock));
+        if let Some(kept) = kept {
+            store.shared.unsynced.lock().keep_earlier(&kept);
+        }
+        Ok(store)
     }
 
     fn assemble(disk: Arc<dyn Disk>, manifest: Manifest, segments: Segments, lock: Option<DiskLock>) -> Self {

@@ -84,10 +84,10 @@ impl Data {
             *self.0.discarded.lock() = reached;
         }
         self.0.disks.history.replace(MARKER, marker)?;
-        let _previous = self.0.current.write().take();
+        let previous = self.0.current.write().take();
         self.0.durable.store(Height::MAX, Relaxed);
         *self.leases() = Leases::default();
-        Ok(())
+        Ok(previous.iter().try_for_each(|it| it.store.release())?)
     }
 
     /// Starts this node's chain at height 0, on a copy of the snapshot's accounts.

@@ -9,6 +9,7 @@ mod install;
 mod leases;
 mod mend;
 mod reached;
+mod reserved;
 mod shown;
 mod terms;
 
@@ -117,6 +118,7 @@ impl Data {
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
             *data.0.current.write() = Some(current);
+            data.recall_reserved()?;
             data.replay(&mut data.0.archive.lock())?;
         }
         Ok(data)
@@ -299,7 +301,7 @@ impl Data {
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
         let _previous = self.0.current.write().replace(current);
-        Ok(())
+        self.keep_if_reserved()
     }
 
     /// The folder in which the present state has yet to be archived, if `next` follows it and leaves a new migration open.

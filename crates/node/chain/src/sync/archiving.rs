@@ -3,17 +3,20 @@
 //! Copying and checking that state can take hours, while peers keep a state for two blocks unless it is leased. So the
 //! node leases it first, and asks for that as soon as it knows of the upgrade, since it may be behind by then.
 
-use super::{Peers, Request, offers::Lease};
+use super::{Peers, Request, Response, offers::Lease};
 use crate::{Data, Error, Result, snapshot::Folder};
 use futures::future::join_all;
 use std::{convert::Infallible, path::Path, time::Duration};
-use stepwise_types::Header;
+use stepwise_types::{Header, Height};
 
 /// How often the lease is used while the node copies. That keeps it from giving way to another.
 const RENEWAL: Duration = Duration::from_secs(2);
 
-/// How often the download is tried. Each attempt goes on from the one before.
+/// How often the download is tried while peers offer the state. Each attempt goes on from the one before.
 const ATTEMPTS: u32 = 10;
+
+/// How long the node puts off its own repair for a peer that is away, and may come back with the state.
+const ABSENCE: Duration = Duration::from_secs(600);
 
 impl Peers {
     /// Keeps asking the peers to lease the state that the node is to archive next. They do so once they reach it.
@@ -38,7 +41,7 @@ impl Peers {
             never = self.renew(lease.as_ref()) => match never {},
         };
         if let Err(Error::Damaged(_)) = copied {
-            match self.archive_from(lease.as_ref(), &dir, data).await {
+            match self.archive_from(next.height - 1, &dir, data).await {
                 Ok(()) => {
                     tracing::warn!("the state before the migration is damaged, so the peers' was archived")
                 }
@@ -58,12 +61,11 @@ impl Peers {
         }
     }
 
-    async fn archive_from(&self, lease: Option<&Lease>, dir: &Path, data: &Data) -> Result<()> {
-        let lease = lease.ok_or_else(|| Error::Refused("no peer still offered that state".to_owned()))?;
+    async fn archive_from(&self, height: Height, dir: &Path, data: &Data) -> Result<()> {
         let attempt = || async {
-            let claimed = dir.to_owned();
+            let (lease, claimed) = (self.lease_patiently(height).await?, dir.to_owned());
             let folder = self.blocking(move |_| Folder::claim(&claimed)).await?;
-            self.save_leased(lease, folder, data.runtimes(), &|_| ()).await
+            self.save_leased(&lease, folder, data.runtimes(), &|_| ()).await
         };
         for _ in 1..ATTEMPTS {
             match attempt().await {
@@ -72,5 +74,31 @@ impl Peers {
             }
         }
         attempt().await
+    }
+
+    /// Waits for peers that restart. While all are away the wait is free, since none could repair the node either.
+    async fn lease_patiently(&self, height: Height) -> Result<Lease> {
+        let (mut waited, mut is_first) = (Duration::ZERO, true);
+        loop {
+            let since = self.host().elapsed();
+            let tips = join_all(self.everyone().into_iter().map(|peer| self.ask(peer, Request::Tip))).await;
+            let present = tips.iter().filter(|tip| matches!(tip, Ok(Response::Tip(_)))).count();
+            if let Some(lease) = self.lease_exactly(height).await {
+                return Ok(lease);
+            }
+            if present == tips.len() || waited >= ABSENCE {
+                return Err(Error::Refused("no peer still offered that state".to_owned()));
+            }
+            if std::mem::take(&mut is_first) {
+                tracing::warn!(
+                    height,
+                    "waiting: only an upstream node that is away may have the state to archive"
+                );
+            }
+            self.host().sleep(RENEWAL).await;
+            if present > 0 {
+                waited += self.host().elapsed().saturating_sub(since);
+            }
+        }
     }
 }

@@ -1,7 +1,10 @@
 //! An archive keeps H-1 to F while the rest is pruned.
 
-use std::path::Path;
-use stepwise_chain::{Data, Error, Handover, Options, Retention, Server, Snapshot};
+use std::{
+    path::Path,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+use stepwise_chain::{Data, Error, Handover, Options, Request, Response, Retention, Server, Snapshot};
 use stepwise_fixtures::{
     chain::{
         CHAIN, H, LAST, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
@@ -111,7 +114,7 @@ fn a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive() {
         (machine.open_with(options(dir.path())).unwrap(), Machine::at(H - 2).open().unwrap());
     simulate(0, async |host| {
         let peers = peers(host, [honest(host, &source)]);
-        host.timeout(std::time::Duration::from_secs(1), peers.reserve_archives(&data)).await;
+        host.timeout(Duration::from_secs(1), peers.reserve_archives(&data)).await;
         commit_sealed_before_h(&source);
         Server::new(source.clone()).expire(host.now());
         advance(&source, LAST).unwrap();
@@ -124,13 +127,12 @@ fn a_damaged_node_that_reaches_h_long_after_its_peer_still_gets_its_archive() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lease ends with its peer's process")]
-fn known_issue_a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted() {
+fn a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted() {
     let (dir, machine, peer) = (TempDir::new().unwrap(), Machine::at(H - 2), Machine::at(H - 2));
     let (data, source) = (machine.open_with(options(dir.path())).unwrap(), peer.open().unwrap());
     simulate(0, async |host| {
         let before = peers(host, [honest(host, &source)]);
-        host.timeout(std::time::Duration::from_secs(1), before.reserve_archives(&data)).await;
+        host.timeout(Duration::from_secs(1), before.reserve_archives(&data)).await;
         commit_sealed_before_h(&source);
         Server::new(source.clone()).expire(host.now());
         advance(&source, LAST).unwrap();
@@ -140,7 +142,83 @@ fn known_issue_a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted() 
         assert!(matches!(after.archive_before(&data, CHAIN.header(H)).await, Err(Error::Damaged(_))));
     });
     let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone());
-    assert!(archive.is_ok(), "known issue: a lease ends with its peer's process");
+    assert!(archive.is_ok(), "the lease ended with its peer's process");
+}
+
+/// A peer that was asked for the state at H-1, and was restarted before it got there.
+fn peer_with_reservation() -> Machine {
+    let peer = Machine::at(H - 2);
+    Server::new(peer.open().unwrap()).answer(&Request::Lease(Some(H - 1)), UNIX_EPOCH).unwrap();
+    let data = peer.open().unwrap();
+    commit_sealed_before_h(&data);
+    advance(&data, LAST).unwrap();
+    peer
+}
+
+fn offers_state_before_h(data: &Data, now: SystemTime) -> bool {
+    matches!(Server::new(data.clone()).answer(&Request::Lease(Some(H - 1)), now), Ok(Response::Offer(_)))
+}
+
+#[test]
+fn a_reserved_state_is_freed_once_nobody_asks_or_the_disk_is_full() {
+    let unasked = Machine::at(H - 2);
+    commit_sealed_before_h(&unasked.open().unwrap());
+    advance(&unasked.open().unwrap(), LAST).unwrap();
+    drop(unasked.open().unwrap());
+    for is_full in [false, true] {
+        let peer = peer_with_reservation();
+        let data = peer.open().unwrap();
+        assert!(offers_state_before_h(&data, UNIX_EPOCH));
+        assert_ne!(peer.state.list().unwrap(), unasked.state.list().unwrap());
+        if is_full {
+            drop(data);
+            peer.disks().end_lease().unwrap();
+        } else {
+            Server::new(data).expire(UNIX_EPOCH + Duration::from_secs(121));
+        }
+        assert_eq!(peer.state.list().unwrap(), unasked.state.list().unwrap());
+        let data = peer.open().unwrap();
+        assert!(!offers_state_before_h(&data, UNIX_EPOCH));
+        data.store().unwrap().audit().unwrap();
+    }
+}
+
+#[test]
+fn a_damaged_node_waits_for_a_peer_that_has_lost_power() {
+    let (dir, machine, peer) = (TempDir::new().unwrap(), Machine::at(H - 1), peer_with_reservation());
+    peer.state.crash(1);
+    peer.history.crash(1);
+    let (data, source) = (machine.open_with(options(dir.path())).unwrap(), peer.open().unwrap());
+    damage(&machine);
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &Machine::default().open().unwrap())]);
+        let come_back = async {
+            host.sleep(Duration::from_secs(3600)).await;
+            peers.set_sources(vec![honest(host, &source)]);
+        };
+        let (archived, ()) = futures::join!(peers.archive_before(&data, CHAIN.header(H)), come_back);
+        assert!(matches!(archived, Err(Error::Damaged(_))));
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+    archive.check(&|_| {}).unwrap();
+    assert_state(archive.state(), H - 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no node keeps that state unasked")]
+fn known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
+    let (data, source) =
+        (machine.open_with(options(dir.path())).unwrap(), Machine::at(H - 2).open().unwrap());
+    commit_sealed_before_h(&source);
+    advance(&source, LAST).unwrap();
+    damage(&machine);
+    simulate(0, async |host| {
+        let archived = peers(host, [honest(host, &source)]).archive_before(&data, CHAIN.header(H)).await;
+        assert!(matches!(archived, Err(Error::Damaged(_))));
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone());
+    assert!(archive.is_ok(), "known issue: no node keeps that state unasked");
 }
 
 #[test]
@@ -154,7 +232,7 @@ fn the_peers_state_is_archived_in_place_of_a_damaged_one_though_they_move_on() {
     simulate(0, async |host| {
         let peers = peers(host, [honest(host, &source)]);
         let move_on = async {
-            host.sleep(std::time::Duration::from_millis(1)).await;
+            host.sleep(Duration::from_millis(1)).await;
             advance(&source, LAST).unwrap();
         };
         let (archived, ()) = futures::join!(peers.archive_before(&data, CHAIN.header(H)), move_on);
