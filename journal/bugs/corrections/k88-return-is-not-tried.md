@@ -10,7 +10,19 @@
 
 **Tests.** `validators_object_to_a_return_that_changes_a_field`, `validators_object_to_a_return_that_garbles_a_record_written_after_their_full_trial`, and `test_a_return_that_changes_a_field_needs_the_operators_word` on real processes.
 
-**Cost and limits.** A return is urgent, so validators report ready at once, and object only to what they find before the lock height. They miss what calls write after that, or in a block that the shadow run skips. Only protocol 5's check of owners covers those.
+**Cost and limits.** A return is urgent, so validators report ready at once, and object only to what they find before the lock height. They miss what calls write after that, or in a block that the shadow run skips. The check below covers those.
 A return that undoes an undeclared change of the conversion needs the option too.
 
-**Still open.** `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` shows that gap. Reports that wait would not close it, since the record does not exist yet. Only refusing the call would, which puts the declarations into consensus, or holds all payments during every return.
+## Records that no trial sees
+
+Under a provisional `marrow-v2-recoded`, a hold with the memo `rent` that was placed after the lock height returned with `tner`.
+
+**Fix.** Protocol 5 already had both modules export each written header, to compare its owner. It now does so for every written record, and compares each value that both rows have in one place and of one type. The call fails if one differs.
+
+**Test.** `a_return_garbles_no_memo_that_is_written_after_its_lock_height`, which fails without the fix.
+
+**Cost.** While an upgrade is provisional, each written entry or setting costs two more exports in gas. A transfer writes none. An upgrade that changes an exported value on purpose fails such calls until it is confirmed, even if it declares the change. Its author can export the new value under a new name.
+
+**Way not taken.** Comparing only while a return is pending would miss what a short trial does not reach. It would also surprise operators with failing payments in an emergency, where now the rehearsal shows them before the upgrade.
+
+**Still open.** Protocol 4 is frozen, which `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` shows. No command starts a provisional upgrade there. And only the declarations can say what a field should become that is renamed, changes its type or is in no row, so those are left to the trial.

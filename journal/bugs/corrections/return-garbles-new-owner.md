@@ -8,4 +8,4 @@
 
 **Test.** `no_call_writes_an_account_that_would_return_to_another_owner`.
 
-**Cost and limits.** While an upgrade is provisional, each written header costs two exports, which count as gas. A shared mistake in another field, such as a memo, is left to [the return's trial](k88-return-is-not-tried.md). A chain that is provisional under protocol 4 already must rehearse its return.
+**Cost and limits.** While an upgrade is provisional, each written header costs two exports, which count as gas. A shared mistake in another field, such as a memo, has [its own entry](k88-return-is-not-tried.md). A chain that is provisional under protocol 4 already must rehearse its return.

@@ -5,11 +5,11 @@
 //! it. The function depends on the record's bytes alone, and a repair only extends it. So a return cannot fail.
 //!
 //! Nor does it lose anything. A converted record must return as the bytes that it had, and a written one must return as
-//! bytes from which a conversion makes it again. The two directions may share a mistake, so the old code must also find
-//! the same owner in a written header.
+//! bytes from which a conversion makes it again. The two directions may share a mistake, so the old code must also export
+//! the same values from a written record.
 
-use crate::registers::Crossing;
-use stepwise_types::{api::row_owner, reason::Reason};
+use crate::{registers::Crossing, rows};
+use stepwise_types::reason::Reason;
 use stepwise_vm::{Failure, Fault, Instance, Metered, Record, Runtime, WriteSet, gas};
 
 /// The modules that take records back to the old layout.
@@ -19,7 +19,7 @@ pub struct Inverse {
     modules: Vec<Runtime>,
     /// The modules that define the cells of the old layout, and of the new.
     definers: [Vec<Runtime>; 2],
-    keeps_owners: bool,
+    keeps_rows: bool,
 }
 
 /// Runs an [`Inverse`] on one thread.
@@ -30,7 +30,7 @@ pub struct Reverter {
     pub(crate) crossing: Option<Crossing>,
     /// The holdings of the last record in the old layout.
     pub(crate) old_holdings: Vec<u8>,
-    keeps_owners: bool,
+    keeps_rows: bool,
     /// These are kept to save allocations.
     new_holdings: Vec<u8>,
     body: Vec<u8>,
@@ -54,7 +54,7 @@ impl Inverse {
             definers: [vec![old.clone()], vec![first.clone()]],
             old,
             modules: vec![first],
-            keeps_owners: false,
+            keeps_rows: false,
         }
     }
 
@@ -63,9 +63,9 @@ impl Inverse {
         Self { definers, ..self }
     }
 
-    /// Says whether a written header must return to the same owner.
-    pub(crate) fn keeping_owners(self, keeps_owners: bool) -> Self {
-        Self { keeps_owners, ..self }
+    /// Says whether a written record must return with the same exported values.
+    pub(crate) fn keeping_rows(self, keeps_rows: bool) -> Self {
+        Self { keeps_rows, ..self }
     }
 
     /// Adds a repair, which gets the records that every earlier module fails on.
@@ -90,7 +90,7 @@ impl Inverse {
             modules,
             crossing,
             old_holdings,
-            keeps_owners: self.keeps_owners,
+            keeps_rows: self.keeps_rows,
             new_holdings,
             body,
             ends,
@@ -138,10 +138,11 @@ impl Reverter {
         if let Some(gas) = (is_first && self.crossing.is_none()).then(|| self.check_in_runs(writes)).flatten()
         {
             let mut reverted = Reverted { gas, failure: None };
-            let Self { old, modules, body, ends, keeps_owners, .. } = self;
-            for (record, at) in writes.audited().filter_map(|it| it.record).zip(ends.windows(2)) {
-                if *keeps_owners && reverted.failure.is_none() && reverted.gas <= gas::EXECUTE_LIMIT {
-                    reverted.keeps_owner([old, &mut modules[0]], record, &body[at[0]..at[1]])?;
+            let Self { old, modules, body, ends, keeps_rows, .. } = self;
+            let written = writes.audited().filter_map(|it| Some((it.place.account, it.record?)));
+            for ((account, record), at) in written.zip(ends.windows(2)) {
+                if *keeps_rows && reverted.failure.is_none() && reverted.gas <= gas::EXECUTE_LIMIT {
+                    reverted.keeps_row([old, &mut modules[0]], account, record, &body[at[0]..at[1]])?;
                 }
             }
             if reverted.failure.is_none() && reverted.gas <= gas::EXECUTE_LIMIT {
@@ -159,8 +160,9 @@ impl Reverter {
             if reverted.failure.is_none() {
                 self.restore(record, &body, &mut reverted)?;
             }
-            if reverted.failure.is_none() && self.keeps_owners {
-                reverted.keeps_owner([&mut self.old, &mut self.modules[reader]], record, &body)?;
+            if reverted.failure.is_none() && self.keeps_rows {
+                let readers = [&mut self.old, &mut self.modules[reader]];
+                reverted.keeps_row(readers, written.place.account, record, &body)?;
             }
             let Reverted { gas, failure } = reverted;
             checked.gas += gas;
@@ -257,21 +259,21 @@ impl Reverter {
 }
 
 impl Reverted {
-    /// Fails if the `new` code finds an owner in a header, and the `old` code does not find that one in its `old_body`.
-    pub(crate) fn keeps_owner(
+    /// Fails if the `old` code exports other values from the `old_body` than the `new` code does from the record.
+    fn keeps_row(
         &mut self,
         [old, new]: [&mut Instance; 2],
+        account: &str,
         record: Record<'_>,
         old_body: &[u8],
     ) -> Result<(), Fault> {
-        if record.entry.is_some() || record.settings {
-            return Ok(());
-        }
-        let account = String::from_utf8_lossy(record.id);
-        let rows = [old.export(&account, None, old_body)?, new.export(&account, None, record.body)?];
-        self.gas += rows[0].gas + rows[1].gas;
-        let [returned, written] = rows.map(|row| row.result.ok().and_then(|row| row_owner(&row)));
-        self.failure = (written.is_some() && returned != written).then(|| Reason::ChangedByReturn.into());
+        let returned = old.export(account, record.entry, old_body)?;
+        let written = new.export(account, record.entry, record.body)?;
+        self.gas += returned.gas + written.gas;
+        let (returned, is_header) =
+            (returned.result.unwrap_or_default(), record.entry.is_none() && !record.settings);
+        let is_changed = written.result.is_ok_and(|written| !rows::agree(&written, &returned, is_header));
+        self.failure = is_changed.then(|| Reason::ChangedByReturn.into());
         Ok(())
     }
 

@@ -45,6 +45,7 @@ mod records;
 pub mod registers;
 mod replay;
 mod room;
+mod rows;
 mod runtimes;
 mod schedule;
 mod signatures;

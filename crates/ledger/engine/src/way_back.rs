@@ -56,7 +56,7 @@ impl System {
     ) -> Result<Option<Inverse>, Fault> {
         let Some(way) = self.provisional() else { return Ok(None) };
         let inverse = inverse_of(&way.old_code, &way.inverses, &self.definers(), compiled)?;
-        Ok(Some(inverse.keeping_owners(self.rules().returns_to_owner)))
+        Ok(Some(inverse.keeping_rows(self.rules().returns_to_owner)))
     }
 
     /// Whether these terms may be authorized now. At most two layouts ever exist.

@@ -370,6 +370,34 @@ fn no_call_writes_an_account_that_would_return_to_another_owner() {
     );
 }
 
+/// The conversion and the inverse of `marrow-v2-recoded` both reverse a memo.
+#[test]
+fn a_return_garbles_no_memo_that_is_written_after_its_lock_height() {
+    for (module, memo, runs) in [
+        ("marrow-v2", "rent", true),
+        ("marrow-v2-recoded", "rent", false),
+        ("marrow-v2-recoded", "noon", true),
+    ] {
+        for next in [None, Some("marrow-v2.1"), Some(REPAIR)] {
+            let mut chain = Chain::new(&accounts(2, 0));
+            go_forward(&mut chain, module);
+            next.into_iter().for_each(|name| chain.prepare(name));
+            chain.block(0, &[]);
+            let terms = chain.state.system().provisional().unwrap().terms(chain.state.height() + 60);
+            assert_eq!(chain.decide(Action::Upgrade(terms)), None);
+            chain.govern(chain.ready(0..4));
+            chain.idle_until(chain.state.system().pending.as_ref().unwrap().deadline);
+            let call = json!({"place_hold": {"account": "a1", "hold": 1, "amount": 5, "memo": memo}});
+            let failure = failure(&mut chain, call);
+            chain.idle_until(terms.height);
+            assert_eq!(chain.state.header().code_hash, terms.code_hash);
+            let hold = chain.state.query(r#"{"holds": {"account": "a1"}}"#).unwrap();
+            assert_eq!((failure.is_none(), hold.contains(memo)), (runs, runs), "{module} {next:?}: {hold}");
+            assert!(failure.is_none_or(|why| why.contains("a return would change a record")));
+        }
+    }
+}
+
 #[test]
 fn a_members_balances_are_unknown_while_a_return_would_change_its_accounts() {
     for (module, keeps_owners) in [("marrow-v2", true), ("faulty/marrow-v2-mirrored", false)] {
