@@ -6,4 +6,14 @@
 
 The rule stays, since a leap ahead takes fees that cannot be undone. By reading, the lag ends when the clock is corrected or the fourth validator returns.
 
+**Why no rule is left.** The last block has the time T. Three validators boot with the clocks T, T + 1 day and T + 1 day, and the fourth is silent. Either a day has passed and one clock is slow, or no time has passed and two are fast. Disks, clocks and messages are the same in both.
+
+| The next stamp | Fails |
+|---|---|
+| T, as now | This test |
+| T + 1 day | `no_stamp_jumps_to_two_clocks_of_the_three_that_are_heard`. 0.7.0 did that, and [it moved money](wrong-clocks-at-boot-charge-fees.md) |
+| None | The same test, which needs blocks. One wrong clock beside one silent validator would stop the chain |
+
+The doubt about leaps does not make the second safe, since members' calls would still read the early time.
+
 **Test.** `known_issue_one_slow_clock_and_one_silent_validator_hold_no_stamp_back_after_an_outage`.

@@ -2,6 +2,7 @@
 //!
 //! To machines that have booted, a long outage looks the same as clocks that are wrong alike. So a validator trusts
 //! a leap of the stamps only if its own clock ran through it, or its operator has accepted that clock.
+//! A fetched state shows no earlier leap, so it also doubts any time that is a leap ahead of its wall clock.
 
 use crate::env::Env;
 use parking_lot::Mutex;
@@ -52,7 +53,16 @@ impl Leaps {
 
     /// Whether a block with this stamp may run scheduled calls, if this validator leads it.
     pub fn trusts(&self, time_ms: u64) -> bool {
-        self.covers(&self.times.lock(), time_ms)
+        self.believes(&self.times.lock(), time_ms)
+    }
+
+    fn believes(&self, times: &Times, time_ms: u64) -> bool {
+        self.covers(times, time_ms) && self.is_shown(times, time_ms)
+    }
+
+    /// Whether the wall clock or a sure one has come within a leap of this time.
+    fn is_shown(&self, times: &Times, time_ms: u64) -> bool {
+        time_ms.saturating_sub(self.env.host.now_ms().max(times.sure)) <= self.longest_ms(1)
     }
 
     fn covers(&self, times: &Times, time_ms: u64) -> bool {
@@ -78,7 +88,7 @@ impl Leaps {
     /// Takes a clock that the machine has remembered. It is sure unless the last process left it in doubt.
     pub fn recall(&self, own_ms: u64) {
         self.change(|times| {
-            if self.covers(times, times.coming) {
+            if self.covers(times, times.coming) && self.is_shown(times, own_ms) {
                 times.sure = own_ms;
             }
         });
@@ -93,7 +103,7 @@ impl Leaps {
     pub fn tick(&self, own_ms: u64, is_confirmed: bool, shared_ms: u64) {
         self.change(|times| {
             times.coming = own_ms.max(shared_ms);
-            if times.sure > 0 || is_confirmed && self.covers(times, own_ms) {
+            if times.sure > 0 || is_confirmed && self.believes(times, own_ms) {
                 times.sure = own_ms;
             }
         });

@@ -399,6 +399,42 @@ fn the_file_of_the_trusted_time_is_pinned() {
     });
 }
 
+/// The first validator boots on a new disk after a leap, and fetches a state that shows no leap. It says whether the
+/// hold outlasts that, and a restart.
+async fn keeps_the_hold_on_a_new_disk(cluster: &mut Cluster, offset_ms: i64) -> bool {
+    place_expiring_hold(cluster).await;
+    reboot(cluster, &[1, 2, 3], DECADE).await;
+    let last = height(cluster);
+    cluster.crash(0).await;
+    cluster.wipe(0);
+    set_clocks(cluster, &[0], offset_ms);
+    cluster.start(0).await;
+    cluster.reach(last + 24, ALL).await;
+    restart_after(cluster, Duration::ZERO).await;
+    has_expiring_hold(cluster)
+}
+
+#[test]
+fn a_validator_on_a_new_disk_believes_no_leap_that_its_wall_clock_contradicts() {
+    simulate(41, async |cluster| {
+        assert!(keeps_the_hold_on_a_new_disk(cluster, 0).await);
+        assert!(cluster.node(0).clock_trouble().is_some());
+        cluster.accept_clocks(&[0], DECADE);
+        cluster.until("the hold's release", || !has_expiring_hold(cluster)).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new disk believes a leap")]
+fn known_issue_a_validator_on_a_new_disk_believes_no_leap_that_its_wall_clock_shares() {
+    simulate(41, async |cluster| {
+        assert!(
+            keeps_the_hold_on_a_new_disk(cluster, DECADE).await,
+            "known issue: a new disk believes a leap"
+        );
+    });
+}
+
 /// Stops every validator's process for so long.
 async fn restart_after(cluster: &mut Cluster, outage: Duration) {
     let last = height(cluster);
