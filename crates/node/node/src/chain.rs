@@ -4,7 +4,7 @@ use crate::health::Unavailable;
 use std::sync::OnceLock;
 use stepwise_chain::{Data, Epochs, Handover, History, Server, Tenure};
 use stepwise_engine::State;
-use stepwise_types::{Block, Hash, Header, Height, Rules, Void};
+use stepwise_types::{Block, Hash, Header, Height, Protocol, Rules, Void};
 
 /// A node's data, once it has been opened.
 #[derive(Default)]
@@ -55,7 +55,15 @@ impl Chain {
         self.epochs().ok()?.void_at(height, rules)
     }
 
-    /// Those that it keeps out of every block after this one.
+    /// Whether a block has a transaction that nodes call void, although an earlier protocol may allow it.
+    pub fn has_void_transaction(&self, block: &Block) -> bool {
+        // After a loss that began a branch, every protocol has the same ones.
+        let rules = self.present_branch().and(Protocol::FIRST.rules().ok());
+        let void = rules.and_then(|rules| self.void_at(block.header.height, rules));
+        void.is_some_and(|void| block.body.transactions.iter().any(|it| void.covers(it)))
+    }
+
+    /// The transactions that an accepted loss keeps out of every block after this one.
     pub fn void_after(&self, header: &Header) -> Option<Void> {
         let height = header.height.max(self.epochs().ok()?.losses().pop()?.end()) + 1;
         self.void_at(height, self.data()?.state()?.rules())

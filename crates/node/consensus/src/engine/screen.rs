@@ -69,7 +69,7 @@ impl Screen {
             tracing::warn!(
                 height,
                 steps,
-                "withheld a vote from a block with a wrong timestamp or a harmful motion, or whose steps are not staged"
+                "withheld a vote from a block with a wrong timestamp, a harmful motion, a void call or unstaged steps"
             );
             drop(pass.subscribe().wait_for(|pass| *pass >= Pass::MayRun).await);
         }

@@ -194,9 +194,13 @@ impl App for Driver {
         async { self.clock.is_plausible(header) && self.has_staged(header).await }.boxed()
     }
 
-    /// From protocol 3 on, the rules themselves keep a leader from misusing approvals.
+    /// From protocol 3 on, the rules themselves keep a leader from misusing approvals, and from protocol 5 on, from
+    /// running any void transaction.
     fn is_harmless<'a>(&'a self, block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
         async {
+            if self.chain.has_void_transaction(block) {
+                return false;
+            }
             if !block.body.governance.iter().any(|it| matches!(it, Message::Approval(_))) {
                 return true;
             }

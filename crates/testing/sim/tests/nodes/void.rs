@@ -184,6 +184,24 @@ fn a_lying_leader_cannot_run_what_was_signed_for_the_lost_blocks() {
 }
 
 #[test]
+fn a_lying_leader_runs_no_lost_payment_under_an_earlier_protocol_after_a_loss_that_0_6_0_signed() {
+    // By so slow a clock no time was lost, so those protocols demand the tag for too few blocks.
+    let accept = async |cluster: &Cluster| {
+        let time_ms = cluster.host().now_ms() - 3_600_000;
+        ALL.iter().for_each(|&index| cluster.sites[index].machine.set_clock_offset_ms(-3_600_000));
+        accept_amended(cluster, |it| (it.is_bound, it.time_ms) = (false, time_ms)).await;
+        cluster.reach(50, ALL).await;
+        cluster.reach(100, ALL).await;
+    };
+    for version in [2, 4] {
+        simulate_on(Protocol::numbered(version).unwrap(), 4, 3, async |cluster| {
+            let [lost, _] = lose_blocks(cluster, 60).await;
+            propose_again(cluster, lost, &accept).await;
+        });
+    }
+}
+
+#[test]
 fn the_newest_protocol_brings_nothing_back_after_a_loss_that_0_5_0_signed() {
     replay_as_leader(accept_the_loss_as_0_5_0);
     simulate_on(Protocol::newest(), 4, 1, async |cluster| {
@@ -198,24 +216,28 @@ fn the_newest_protocol_brings_nothing_back_after_a_loss_that_0_5_0_signed() {
 fn replay_as_leader(accept: impl AsyncFn(&Cluster) + Sync) {
     simulate_on(Protocol::newest(), 4, 3, async |cluster| {
         let [_, expired] = lose_blocks(cluster, 30).await;
-        let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
-        let counted = attempts.clone();
-        cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
-            let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
-            Arc::new(Replayer {
-                node,
-                app,
-                messages,
-                transactions,
-                attempts: counted.clone(),
-                heights: 0..Height::MAX,
-            })
-        }));
-        accept(cluster).await;
-        cluster.reach(expires, ALL).await;
-        assert!(*attempts.lock() > 0);
-        assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
+        propose_again(cluster, expired, &accept).await;
     });
+}
+
+async fn propose_again(cluster: &mut Cluster, expired: Transaction, accept: &impl AsyncFn(&Cluster)) {
+    let (attempts, expires) = (Arc::<Mutex<u32>>::default(), expired.expires);
+    let counted = attempts.clone();
+    cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
+        let (messages, transactions) = (Vec::new(), vec![expired.clone()]);
+        Arc::new(Replayer {
+            node,
+            app,
+            messages,
+            transactions,
+            attempts: counted.clone(),
+            heights: 0..Height::MAX,
+        })
+    }));
+    accept(cluster).await;
+    cluster.reach(expires, ALL).await;
+    assert!(*attempts.lock() > 0);
+    assert_eq!(cluster.balance(0, "a3").await, Some(BALANCE));
 }
 
 /// Approvals that would have counted in the lost blocks.
