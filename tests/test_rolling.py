@@ -6,10 +6,26 @@ import os
 import shutil
 import signal
 import subprocess
+import time
+from collections.abc import Iterator
 from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
-from harness import HANG_SECONDS, PROGRAM, ROOT, attempt, eventually, fetch, released, running, stepwise, stop
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    ROOT,
+    Devnet,
+    attempt,
+    eventually,
+    fetch,
+    frozen,
+    released,
+    running,
+    stepwise,
+    stop,
+)
 
 
 def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
@@ -139,3 +155,37 @@ def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
             eventually(
                 "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
             )
+
+
+@pytest.fixture
+def half_rolled(tmp_path: Path) -> Iterator[Devnet]:
+    """Two validators run this release, one runs the release before, and one is down."""
+    with Devnet(tmp_path, accounts=50, options=["--protocol=4"]) as net:
+        stop(net.homes[2])
+        with running([released(), "node", "--home", net.homes[2]], tmp_path / "node.log"):
+            eventually("its votes", lambda: json.loads(fetch(f"{net.apis[2]}/v1/node") or "{}").get("voting"))
+            eventually("a confirmed tip", lambda: fetch(f"{net.apis[0]}/v1/tip", b""))
+            stop(net.homes[3])
+            yield net
+
+
+def test_a_validator_answers_right_after_a_pause_in_a_rolling_update(half_rolled: Devnet) -> None:
+    def read_after_a_pause() -> str | None:
+        with frozen(half_rolled.pids[0]):
+            time.sleep(0.5)  # A shorter pause is not noticed.
+        return fetch(f"{half_rolled.apis[0]}/v1/query", b'{"account": {"account": "ann"}}')
+
+    # A busy machine can make a node refuse for other reasons.
+    eventually("an answer", lambda: fetch(f"{half_rolled.apis[0]}/readyz") and read_after_a_pause())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="0.7.0 cannot say which blocks it has run"
+)
+def test_known_issue_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down(
+    half_rolled: Devnet,
+) -> None:
+    height = half_rolled.status_when("a status", bool)["height"]
+    half_rolled.status_when("more blocks", lambda it: it["height"] > height + 4)
+    if not fetch(f"{half_rolled.apis[0]}/v1/tip", b""):
+        pytest.fail("the chain runs, and the validator confirms no tip")

@@ -74,6 +74,12 @@ impl Tips {
         answers.filter_map(ready).next().await
     }
 
+    /// The same for what those peers have applied, which may lack a block that is just being decided.
+    pub async fn ask_applied(self: &Arc<Self>) -> Option<Height> {
+        let peers = self.peers.lock().upgrade()?;
+        self.ask(&peers).await.ok()
+    }
+
     /// Waits until this node has applied every block that it and a quorum have run. Any of those may be final
     /// elsewhere already. A peer that names too high a block is only not counted.
     async fn has_settled(&self, peers: &Peers) -> bool {
