@@ -80,7 +80,7 @@ fn check_roster(epoch: &Epoch, change: &RosterChange) -> Result<(), MessageError
 }
 
 /// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the
-/// decisions tell of those that an older protocol made.
+/// decisions tell of those that an older protocol made, and of another draft of the same call.
 fn check_outdated(
     system: &System,
     decision: impl Fn(u64) -> Result<Option<Decision>, Fault>,
@@ -89,6 +89,7 @@ fn check_outdated(
     let deed = match motion.action {
         Action::RemoveMembers(_) => "added one of its members",
         Action::Correct(_) => "let calls run",
+        Action::Call(_) => "settled the same call",
         _ => return Ok(Ok(())),
     };
     for number in motion.sequence..system.ballots.sequence {

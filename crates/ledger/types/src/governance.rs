@@ -240,11 +240,12 @@ impl Action {
         matches!(self, Self::Lift(None) | Self::Call(_))
     }
 
-    /// Whether its decision voids an open motion for `other`, though the older protocols leave that open.
+    /// Whether its decision voids an open motion for `other`, though a protocol may leave that open.
     pub fn outdates(&self, other: &Self) -> bool {
         match other {
             Self::RemoveMembers(_) => other.undoes(self),
             Self::Correct(_) => self.gets_past_hold(),
+            Self::Call(other) => matches!(self, Self::Call(call) if crate::same_json(call, other)),
             _ => false,
         }
     }

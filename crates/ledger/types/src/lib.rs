@@ -26,6 +26,7 @@ mod progress;
 mod protocol;
 pub mod reason;
 mod receipts;
+mod same_json;
 mod transaction;
 mod upgrade;
 
@@ -40,6 +41,7 @@ pub use names::Names;
 pub use progress::{Phase, Progress};
 pub use protocol::{Protocol, Rules, Unsupported};
 pub use receipts::{Receipts, encoded_receipts_hash, receipts_hash};
+pub use same_json::same_json;
 pub use transaction::{Transaction, Void};
 
 /// A block's position in the chain. Genesis is 0.

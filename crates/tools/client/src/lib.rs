@@ -18,7 +18,6 @@ mod pairs;
 pub mod payment;
 mod pkcs11;
 mod proof;
-mod same_json;
 mod seen;
 mod sending;
 mod signed_answers;

@@ -1,6 +1,6 @@
 //! Checking a proven read from the genesis document, trusting no node.
 
-use crate::{Client, Error, Nodes, same_json::same_json};
+use crate::{Client, Error, Nodes};
 use std::{
     sync::{Arc, Mutex, PoisonError},
     time::{Duration, SystemTime, UNIX_EPOCH},
@@ -11,6 +11,7 @@ use stepwise_host::Host;
 use stepwise_types::{
     Genesis, Hash, Height,
     api::{Cause, Problem, ProofForm, ProvenAnswer, SignedAnswer},
+    same_json,
 };
 
 /// How far a fresh block's stamp may be ahead of the reader's clock.

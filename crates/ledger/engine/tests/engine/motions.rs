@@ -198,3 +198,21 @@ fn an_older_motion_to_add_a_member_never_undoes_a_removal() {
     chain.decide(Action::RemoveMembers(one));
     assert_eq!(chain.govern(approvals(&waiting, 0..4)), 0);
 }
+
+#[test]
+fn a_leader_passes_only_one_of_two_drafts_of_a_call() {
+    for (protocol, is_in_one_block) in [(2, true), (4, false), (5, true), (5, false)] {
+        let mut chain = Chain::on_protocol(protocol, &accounts(3, 0));
+        let call = transfer("a1", "a2", 5);
+        let [first, twin, other] =
+            [format!("{call}"), format!("{call:#}"), transfer("a1", "a2", 6).to_string()]
+                .map(|call| chain.motion(Action::Call(call)));
+        let beside = approvals(&twin, 0..if is_in_one_block { 3 } else { 0 });
+        assert_eq!(chain.govern([approvals(&first, 0..3), beside].concat()), 3);
+        assert_eq!(chain.govern(approvals(&twin, 0..3)), 0);
+        let refusal = chain.state.check_message(&approvals(&twin, 0..1)[0]).unwrap();
+        assert!(matches!(refusal, Err(MessageError::Stale(why)) if why.contains("the same call")));
+        assert_eq!(chain.govern(approvals(&other, 0..3)), 3);
+        assert_eq!(chain.govern(approvals(&chain.motion(twin.action), 0..3)), 3, "a later draft is a repeat");
+    }
+}

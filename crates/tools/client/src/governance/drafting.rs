@@ -7,11 +7,12 @@ use super::{
     Failure, Tally, cancelling, replacing, undoing_of,
     views::{decision, recall},
 };
-use crate::{Nodes, correction::Seen, same_json::same_json};
+use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
     governance::{Action, ChangeKind, Decision, Mode, Motion},
+    same_json,
 };
 
 /// A drafted motion expires at a multiple of this, unless its action's height comes first.
@@ -80,8 +81,11 @@ pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -
         }
         _ => {}
     }
-    if let Wish::Exactly(action @ Action::Correct(_)) | Wish::Held(action, _) = wish {
-        let same = chain.motions.iter().filter(|open| open.motion.action == *action);
+    if let Wish::Exactly(action @ (Action::Correct(_) | Action::Call(_)))
+    | Wish::Again(action, _)
+    | Wish::Held(action, _) = wish
+    {
+        let same = chain.motions.iter().filter(|open| is_same(&open.motion.action, action));
         let oldest = same.map(|open| open.motion.sequence).min().unwrap_or(u64::MAX);
         recall(nodes, &mut chain, oldest).await?;
     }
@@ -316,8 +320,8 @@ pub(super) fn joinable(chain: &Governance, is_meant: impl Fn(&Motion) -> bool) -
             Action::Pause | Action::Resume | Action::Pace(_) => !since.any(|it| {
                 matches!(it, Action::Upgrade(_)) && it.height() == chain.migration.enactment_height
             }),
-            // It stays open after what an older protocol decided, though nodes refuse it.
-            Action::RemoveMembers(_) | Action::Correct(_) => {
+            // It stays open after some decisions, though nodes refuse it.
+            Action::RemoveMembers(_) | Action::Correct(_) | Action::Call(_) => {
                 unseen <= chain.decisions.len() && !since.any(|it| it.outdates(&motion.action))
             }
             _ => true,
