@@ -99,6 +99,13 @@ impl Leaps {
         self.change(|times| times.sure = own_ms);
     }
 
+    /// Notes how far this validator's clock has jumped ahead. It has not run through a leap that it makes itself.
+    pub fn jump(&self, by_ms: u64) {
+        if by_ms > self.longest_ms(1) {
+            self.change(|times| times.sure = 0);
+        }
+    }
+
     /// Takes this validator's clock and a quorum's. Its own becomes sure once it `is_confirmed` at a trusted time.
     pub fn tick(&self, own_ms: u64, is_confirmed: bool, shared_ms: u64) {
         self.change(|times| {

@@ -98,12 +98,15 @@ impl Clock {
         let mut steady = self.steady.lock();
         let steady = steady.as_mut()?;
         steady.slew(dials);
+        let before_ms = steady.read(dials);
         match accepted_offset_ms {
             Some(offset_ms) => steady.accept(offset_ms),
             None => steady.adjust(dials, &reading, is_new_block, slack_ms),
         }
         if accepted_offset_ms.is_some() {
             self.leaps.accept(steady.read(dials));
+        } else {
+            self.leaps.jump(steady.read(dials).saturating_sub(before_ms));
         }
         self.leaps.tick(steady.read(dials), steady.is_confirmed(), reading.now());
         steady.setting()

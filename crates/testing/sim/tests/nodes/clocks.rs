@@ -399,6 +399,18 @@ fn the_file_of_the_trusted_time_is_pinned() {
     });
 }
 
+#[test]
+fn a_validator_that_ran_on_believes_no_leap_that_its_own_clock_has_followed() {
+    simulate(42, async |cluster| {
+        place_expiring_hold(cluster).await;
+        set_clocks(cluster, ALL, DECADE);
+        reboot(cluster, &[1, 2, 3], DECADE).await;
+        restart_after(cluster, Duration::ZERO).await;
+        assert!(error_ms(cluster) > DECADE - HOUR && has_expiring_hold(cluster));
+        assert!(cluster.node(0).clock_trouble().unwrap().contains("no scheduled calls"));
+    });
+}
+
 /// The first validator boots on a new disk after a leap, and fetches a state that shows no leap. It says whether the
 /// hold outlasts that, and a restart.
 async fn keeps_the_hold_on_a_new_disk(cluster: &mut Cluster, offset_ms: i64) -> bool {
