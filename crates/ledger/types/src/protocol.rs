@@ -95,7 +95,8 @@ pub struct Rules {
     pub binds_latest_ceiling: bool,
     /// A block's weight must fit four steps of the size that they will have after the open migration.
     pub fits_later_steps: bool,
-    /// While an upgrade is provisional, a call fails if a return would give an account that it writes another owner.
+    /// While an upgrade is provisional, a call fails if a return would change the owner or an exported value of a
+    /// record that it writes.
     pub returns_to_owner: bool,
     /// A long-lived transaction also weighs the outcome that the state keeps for it.
     pub weighs_outcomes: bool,
@@ -236,7 +237,7 @@ const PROTOCOL_4: Rules = Rules {
     ..PROTOCOL_3
 };
 
-/// Open until 0.8.0 is released. Its fingerprint changes with every rule that is added.
+/// Released with 0.8.0.
 const PROTOCOL_5: Rules = Rules {
     version: 5,
     fingerprint: "981f930c59bc0dcc6567d9a9e4b0f8b2b0bda196df86b8617e8393c1f1f5a876",

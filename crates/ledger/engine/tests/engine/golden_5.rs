@@ -117,3 +117,11 @@ fn a_repair_in_a_fold_an_overdue_sweep_and_jobs_are_pinned_under_protocol_5() {
         ]
     );
 }
+
+#[test]
+fn the_weight_of_comparing_an_entrys_rows_is_pinned_under_protocol_5() {
+    let chain = &mut Chain::on_protocol(5, &accounts(5, 0));
+    enact(chain, "0.7.0/marrow-v2", Mode::Provisional);
+    assert_eq!(chain.block(0, &[place_hold("a1", 1, 5)]), [Outcome::Succeeded]);
+    assert_eq!(pin(chain), "b0363845aa1b89971c720b17f7a3b62039d7d1c966ad0f206b17c78d62e4a95c");
+}
