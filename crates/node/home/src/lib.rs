@@ -199,6 +199,7 @@ impl Home {
                 },
                 archive: self.config.archive.then(|| self.dir.join("archive")),
                 history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
+                watcher: None,
             },
         })
     }

@@ -7,11 +7,7 @@ use crate::{
     health::{Failure, Unavailable},
 };
 use parking_lot::Mutex;
-use std::{
-    mem,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{mem, sync::Arc, time::Duration};
 use stepwise_chain::{Data, Error};
 use stepwise_consensus::Wait;
 use stepwise_engine::State;
@@ -21,7 +17,6 @@ use tokio::sync::watch;
 
 pub type Event = stepwise_lifecycle::Event<Wait>;
 pub type Status = stepwise_lifecycle::Status<Wait>;
-type UpgradeWatcher = Box<dyn Fn([&State; 2]) + Send + Sync>;
 
 /// A node that commits this many blocks after catching up has recovered from its last fault.
 const RECOVERED_BLOCKS: Height = 3;
@@ -38,8 +33,6 @@ pub struct Life {
     /// It is never held over work, a wait or another lock, so any thread may take it.
     owned: Mutex<Owned>,
     heights: watch::Sender<Height>,
-    /// See [`crate::Node::watch_upgrades`].
-    pub upgrade_watcher: OnceLock<UpgradeWatcher>,
 }
 
 struct Owned {
@@ -50,7 +43,7 @@ struct Owned {
 impl Life {
     pub fn new(env: Arc<Env>, chain: Arc<Chain>, leaps: Arc<Leaps>) -> Self {
         let owned = Mutex::new(Owned { lifecycle: Lifecycle::new(env.block_time()), state: None });
-        Self { env, chain, leaps, owned, heights: watch::Sender::new(0), upgrade_watcher: OnceLock::new() }
+        Self { env, chain, leaps, owned, heights: watch::Sender::new(0) }
     }
 
     /// The latest finalized, durable state, if this node may answer clients.
@@ -160,11 +153,6 @@ impl Life {
     /// Announces the state after the next durable block.
     pub fn commit(&self, state: &State) {
         let (height, time_ms) = (state.height(), state.header().time_ms);
-        if state.system().ended.as_ref().is_some_and(|ended| ended.height == height)
-            && let Some((watcher, parent)) = self.upgrade_watcher.get().zip(self.snapshot().1)
-        {
-            watcher([&parent, state]);
-        }
         let previous = self.replace_state(Some(state.clone()), Event::Committed { height, time_ms });
         self.heights.send_replace(height);
         drop(previous);

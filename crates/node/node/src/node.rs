@@ -78,12 +78,6 @@ impl Node {
         self.0.life.heights()
     }
 
-    /// Shows `watcher` the states before and after each block that enacts or drops an upgrade, before any client sees that block.
-    /// It must not block. Only the first watcher counts.
-    pub fn watch_upgrades(&self, watcher: impl Fn([&State; 2]) + Send + Sync + 'static) {
-        _ = self.0.life.upgrade_watcher.set(Box::new(watcher));
-    }
-
     /// Asks enough peers how far the chain is. Every block that was final before this call is at or below the answer, as
     /// far as they know. There is none if too few answer. A follower passes the question on, through at most `hops` nodes.
     pub fn ask_tip(&self, hops: u8) -> BoxFuture<'_, Option<Height>> {

@@ -38,6 +38,7 @@ mod witness;
 
 pub use access::Tls;
 pub use cgroups::memory_room_bytes;
+pub use owners::OwnerKeeper;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
@@ -85,8 +86,8 @@ pub struct Options {
     pub desk: Desk,
     /// The folder for the index of statements, if the node keeps one.
     pub statements: Option<PathBuf>,
-    /// The folder for the lists of accounts that upgrades have given to other members.
-    pub owners: PathBuf,
+    /// Finds the accounts that upgrades give to other members. It must watch the node's commits.
+    pub owners: Arc<OwnerKeeper>,
     /// The key with which a validator signs answers.
     pub identity: Option<SecretKey>,
 }
@@ -108,11 +109,8 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     tls.iter().map(|(listener, _)| listener).chain([&listener]).try_for_each(connections::widen_backlog)?;
     // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
     let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
-    let owners = Arc::new(owners::Comparisons::new(owners));
-    let (comparisons, is_validator) = (owners.clone(), identity.is_some());
-    node.watch_upgrades(move |around| comparisons.begin(around, is_validator));
     let app = Arc::new(App {
-        owners,
+        owners: owners.comparisons.clone(),
         names,
         identity,
         desk,
@@ -160,6 +158,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         recent::follow(&app),
         payments::follow(&app),
         indexing::follow(&app, statements),
+        owners.follow(app.node.clone()),
         plain,
         secure
     );

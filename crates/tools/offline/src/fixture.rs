@@ -205,7 +205,7 @@ impl Chain {
         let archive = Some(ledger.root.path().join("archive"));
         Self::on(
             ledger,
-            Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive, history_archive: None },
+            Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive, ..Options::default() },
             params(BLOCK_TIME),
         )
     }

@@ -56,6 +56,11 @@ impl Manifest {
 
     /// Writes it to the file `name`, atomically and durably.
     pub fn save_as(&self, disk: &dyn Disk, name: &str) -> Result<()> {
+        Ok(disk.replace(name, &self.bytes()?)?)
+    }
+
+    /// What its file holds.
+    pub fn bytes(&self) -> Result<Vec<u8>> {
         let (mut version, mut body) = (VERSION, stepwise_types::encode(self));
         if self.tops[Range::Cells as usize].is_none() {
             version = WITHOUT_CELLS;
@@ -63,7 +68,7 @@ impl Manifest {
         }
         let mut bytes = [MAGIC, &version.to_le_bytes(), &body].concat();
         bytes.extend(Hash::of(&bytes).0);
-        Ok(disk.replace(name, &bytes)?)
+        Ok(bytes)
     }
 
     /// Reads the latest commit.

@@ -12,8 +12,10 @@ mod reached;
 mod reserved;
 mod shown;
 mod terms;
+mod watcher;
 
 pub use shown::Dispute;
+pub use watcher::Watcher;
 
 use crate::{
     Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, Storage,
@@ -48,6 +50,8 @@ pub struct Options {
     pub archive: Option<PathBuf>,
     /// Where to copy every block before it may be pruned. See [`Data::archive_history`].
     pub history_archive: Option<HistoryArchive>,
+    /// Who sees every commit.
+    pub watcher: Option<Arc<dyn Watcher>>,
 }
 
 /// A state that a peer can check: one with a seal, or height 0.
@@ -71,6 +75,7 @@ struct Shared {
     archive: Mutex<Option<Archive>>,
     archive_dir: Option<PathBuf>,
     history_archive: Option<HistoryArchive>,
+    watcher: Option<Arc<dyn Watcher>>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
     /// Held throughout a checkpoint, and while the state is given up.
@@ -117,6 +122,7 @@ impl Data {
         let (data, has_state) = Self::open_history(disks, genesis, runtimes, options)?;
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
+            data.0.watcher.iter().for_each(|it| it.after_commit(&current.state, &current.store));
             *data.0.current.write() = Some(current);
             data.recall_reserved()?;
             data.replay(&mut data.0.archive.lock())?;
@@ -164,6 +170,7 @@ impl Data {
             archive: Mutex::new(archive),
             archive_dir: options.archive,
             history_archive: options.history_archive,
+            watcher: options.watcher,
             current: RwLock::default(),
             leases: Mutex::default(),
             checkpointing: Mutex::default(),
@@ -295,9 +302,11 @@ impl Data {
             archive.keep_state(&current.state, &state, &current.store, &self.0.history, &self.epochs())?;
             archive.keep_blocks(&self.0.history)?;
         }
+        self.0.watcher.iter().for_each(|it| it.before_commit([&current.state, &state], &current.store));
         announce();
         self.pack_under(state.rules().version);
         current.store.commit_unsynced(state.tree(), &encode(state.header()))?;
+        self.0.watcher.iter().for_each(|it| it.after_commit(&state, &current.store));
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
         let _previous = self.0.current.write().replace(current);

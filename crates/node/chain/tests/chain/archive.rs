@@ -19,7 +19,7 @@ fn options(dir: &Path) -> Options {
     Options {
         retention: Retention { max_bytes: 1, min_blocks: 2 },
         archive: Some(dir.to_owned()),
-        history_archive: None,
+        ..Options::default()
     }
 }
 

@@ -408,7 +408,8 @@ fn a_full_disk_is_freed_once_the_archive_works() {
     follower(&machine, &disk).store().unwrap().checkpoint().unwrap();
     let make_room = || {
         let retention = Retention { max_bytes: 0, min_blocks: 2 };
-        let options = Options { retention, history_archive: Some(MemObjects::archive(&disk)), archive: None };
+        let options =
+            Options { retention, history_archive: Some(MemObjects::archive(&disk)), ..Options::default() };
         let (home, disks) = (Arc::new(MemDisk::new()), machine.disks());
         Data::make_room(Storage { home, disks, options, runtimes: RUNTIMES.clone() }, &CHAIN.genesis)
     };

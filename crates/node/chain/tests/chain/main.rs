@@ -15,3 +15,4 @@ mod leases;
 mod mending;
 mod room;
 mod snapshot;
+mod watcher;

@@ -142,7 +142,7 @@ fn blocks_that_were_set_aside_count_towards_the_budget_and_go_first() {
     let data = machine.open_with(Options {
         retention: Retention { max_bytes, min_blocks: 2 },
         archive: None,
-        history_archive: None,
+        ..Options::default()
     });
     let data = data.unwrap();
     advance(&data, 102).unwrap();

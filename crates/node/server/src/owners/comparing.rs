@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     sync::{
         Arc,
@@ -15,8 +15,9 @@ use std::{
 };
 use stepwise_chain::{Error, History, read_record, write_record};
 use stepwise_engine::{Ended, Ending, Fault, State};
+use stepwise_host::panics;
 use stepwise_inspect::describe;
-use stepwise_state::OsDisk;
+use stepwise_state::{Disk, OsDisk, Range};
 use stepwise_types::{
     Hash, Header, Height, Phase,
     governance::{Action, Mode, Upgrade},
@@ -31,8 +32,12 @@ const MOST_MOVED: usize = 1_000_000;
 
 const FOLLOWER_THREADS: usize = 4;
 
-/// A validator gives up after this long, since the old state that it keeps meanwhile takes room on its disk.
-const VALIDATOR_PATIENCE: Duration = Duration::from_secs(120);
+/// After this long a node gives up if it is short of room, since the old state that it keeps meanwhile takes some.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+const LEAST_FREE_BYTES: u64 = 512 << 20;
+
+const REST_AFTER_FAULT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 enum Comparison {
@@ -51,9 +56,11 @@ type Stored = (Option<Hash>, Option<Moved>);
 /// A node's comparisons.
 #[derive(Default)]
 pub struct Comparisons {
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     /// By the numbers of the upgrades' decisions, as far as they are read.
     known: watch::Sender<BTreeMap<u64, Comparison>>,
+    /// The heights of those that this process need not try again.
+    ended: Mutex<BTreeSet<Height>>,
     /// With the hash of the state's block.
     latest: Mutex<Option<(Hash, Arc<Upgrades>)>>,
     /// Whether a module declares a change of owners.
@@ -70,15 +77,23 @@ impl Comparisons {
         let Some(ended) = state.system().ended.clone() else { return };
         let number = ended.pending.sequence;
         self.known.send_modify(|known| _ = known.insert(number, Comparison::Running(ended.height)));
+        self.ended.lock().remove(&ended.height);
         let (this, parent, state) = (self.clone(), parent.clone(), state.clone());
         std::thread::spawn(move || {
             stepwise_node::give_way_to_blocks();
-            let found = this.examine([&parent, &state], &ended, is_validator).unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot compare the owners before and after the upgrade");
-                None
+            let mut found = None;
+            // A restart would meet the same bug again.
+            let recorded = panics::contain(|| {
+                found = this.examine([&parent, &state], &ended, is_validator)?;
+                found.iter().try_for_each(|it| this.store(&state, number, it))
             });
-            if let Some(Err(error)) = found.as_ref().map(|it| this.store(&state, number, it)) {
+            drop((parent, state));
+            if let Ok(Err(error)) = &recorded {
                 tracing::warn!(%error, "cannot record which accounts the upgrade has moved");
+            }
+            match recorded {
+                Ok(Err(Error::Fault(_))) => std::thread::sleep(REST_AFTER_FAULT),
+                _ => _ = this.ended.lock().insert(ended.height),
             }
             let mut latest = this.latest.lock();
             *latest = None;
@@ -89,21 +104,53 @@ impl Comparisons {
         });
     }
 
-    /// Gives nothing if the trial's word will do. To check it would hold up members' feeds, and keep the old state, at every upgrade.
+    /// It does not if the trial's word will do. To check that would hold up members' feeds, and keep the old state, at every upgrade.
+    pub(super) fn needs_record(&self, [parent, state]: [&State; 2]) -> Result<bool, Fault> {
+        let Some(Ended { ending, pending, .. }) = &state.system().ended else { return Ok(false) };
+        let has_returned = *ending == Ending::Enacted && pending.upgrade.mode == Mode::Return;
+        Ok(!has_returned && !self.is_vouched(state, &pending.upgrade, Some(parent.header()))?)
+    }
+
+    /// Spares the upgrade's block that work.
+    pub(super) fn read_pending_module(&self, state: &State) {
+        state.system().pending.iter().for_each(|it| _ = self.is_vouched(state, &it.upgrade, None));
+    }
+
+    /// The folder with the states around a block, while they are kept.
+    pub(super) fn kept_states(&self, height: Height) -> PathBuf {
+        self.dir.join(height.to_string())
+    }
+
+    pub(super) fn is_running_at(&self, height: Height) -> bool {
+        self.known.borrow().values().any(|it| matches!(it, Comparison::Running(its) if *its == height))
+    }
+
+    pub(super) fn has_ended_at(&self, height: Height) -> bool {
+        self.ended.lock().contains(&height)
+    }
+
+    pub(super) fn free_bytes(&self) -> u64 {
+        OsDisk::new(&self.dir).free_bytes().unwrap_or(0)
+    }
+
     fn examine(
         &self,
-        around @ [parent, state]: [&State; 2],
+        around @ [_, state]: [&State; 2],
         ended: &Ended,
         is_validator: bool,
     ) -> Result<Option<Comparison>, Error> {
-        let terms = &ended.pending.upgrade;
-        let is_vouched = self.is_vouched(state, terms, Some(parent.header()))?;
-        if ended.ending != Ending::Enacted {
-            return Ok((!is_vouched).then_some(Comparison::NotEnacted));
-        } else if terms.mode == Mode::Return || is_vouched {
+        if !self.needs_record(around)? {
             return Ok(None);
+        } else if ended.ending != Ending::Enacted {
+            return Ok(Some(Comparison::NotEnacted));
         }
-        Ok(match compare(around, is_validator)? {
+        let ledger: u64 =
+            [Range::Headers, Range::Entries].map(|it| state.tree().totals(it).bytes).iter().sum();
+        // A validator must stay ready for a return, which would rewrite the whole ledger beside the old one.
+        let (threads, reserve) = if is_validator { (1, 2 * ledger) } else { (FOLLOWER_THREADS, ledger / 16) };
+        let began = Instant::now();
+        let must_end = || began.elapsed() > PATIENCE && self.free_bytes() < LEAST_FREE_BYTES + reserve;
+        Ok(match compare(around, threads, must_end)? {
             moved if moved.len() > MOST_MOVED => Some(Comparison::Abandoned),
             moved => Some(Comparison::Done(state.header().hash(), moved.into())),
         })
@@ -145,6 +192,7 @@ impl Comparisons {
                 Some(Comparison::Done(block, moved)) if header.is_none_or(|it| it.hash() == block) => {
                     upgrades.compared.insert(height, moved);
                 }
+                _ if self.kept_states(height).exists() => upgrades.comparing = Some(height),
                 Some(Comparison::Abandoned) => unknown.push(terms),
                 // 0.7.0 may have run that block, and compared nothing. Its members must keep their history.
                 _ if !state
@@ -163,16 +211,16 @@ impl Comparisons {
     fn is_vouched(&self, state: &State, terms: &Upgrade, parent: Option<&Header>) -> Result<bool, Fault> {
         let is_migrating =
             parent.is_some_and(|it| !matches!(it.migration.phase, Phase::None | Phase::Finished));
-        let mut declared = self.declared.lock();
-        let declares = match declared.get(&terms.code_hash) {
-            Some(declares) => *declares,
-            None => {
-                let description = state.code(&terms.code_hash)?.and_then(|code| describe(&code).ok()?);
-                description.is_some_and(|it| declares_new_owners(&json!(it)))
-            }
-        };
-        declared.insert(terms.code_hash, declares);
-        Ok(terms.gets_full_trial(is_migrating) && !declares)
+        if !terms.gets_full_trial(is_migrating) {
+            return Ok(false);
+        } else if let Some(declares) = self.declared.lock().get(&terms.code_hash) {
+            return Ok(!declares);
+        }
+        // The module may yet be uploaded.
+        let Some(code) = state.code(&terms.code_hash)? else { return Ok(true) };
+        let declares = describe(&code).ok().flatten().is_some_and(|it| declares_new_owners(&json!(it)));
+        self.declared.lock().insert(terms.code_hash, declares);
+        Ok(!declares)
     }
 
     /// A file that cannot be read counts as an abandoned comparison.
@@ -227,19 +275,23 @@ fn declares_new_owners(description: &Value) -> bool {
 }
 
 /// It ends soon after it has found more than [`MOST_MOVED`].
-fn compare([parent, state]: [&State; 2], is_validator: bool) -> Result<Moved, Error> {
-    let (found, began) = (AtomicUsize::new(0), Instant::now());
-    let threads = if is_validator { 1 } else { FOLLOWER_THREADS };
+fn compare(
+    [parent, state]: [&State; 2],
+    threads: usize,
+    must_end: impl Fn() -> bool + Sync,
+) -> Result<Moved, Error> {
+    let found = AtomicUsize::new(0);
     let part = |byte| {
-        if is_validator && began.elapsed() > VALIDATOR_PATIENCE {
-            return Err(Error::Refused("it takes too long for a validator".to_owned()));
+        if must_end() {
+            return Err(Error::Refused("the disk has too little room for the old state".to_owned()));
         }
         let moved =
             parent.moved_accounts(state, byte, (MOST_MOVED + 1).saturating_sub(found.load(Relaxed)))?;
         found.fetch_add(moved.len(), Relaxed);
         Ok(moved)
     };
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(std::io::Error::other)?;
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).start_handler(|_| panics::mark_helper());
+    let pool = pool.build().map_err(std::io::Error::other)?;
     let parts =
         pool.install(|| (0..=u8::MAX).into_par_iter().map(part).collect::<Result<Vec<_>, Error>>())?;
     Ok(parts.into_iter().flatten().map(|it| (it.account, it.owner)).collect())

@@ -4,8 +4,10 @@
 //! on both sides. One that has not takes the word of the validators' trial, and without that refuses to tell owners apart.
 
 mod comparing;
+mod keeping;
 
 pub use comparing::Comparisons;
+pub use keeping::OwnerKeeper;
 
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{
@@ -34,7 +36,8 @@ impl Upgrades {
         if let Some(upgrade) = self.unknown.filter(is_needed) {
             let detail = format!(
                 "it cannot tell who owned an account before the upgrade in block {upgrade}, for which no trial vouches. Start \
-                 at block {}, or ask a follower that was running then",
+                 at block {}, or ask a follower that ran that block. This node's operator can copy the files in such a \
+                 node's owners/",
                 upgrade + 1
             );
             return Err(Problem::new(Cause::Pruned, detail));

@@ -1,13 +1,13 @@
 //! Members' feeds while accounts change hands.
 
 use super::{Cache, Filter, Reading, Subject};
-use crate::owners::Comparisons;
+use crate::owners::{Comparisons, OwnerKeeper};
 use serde_json::json;
 use std::{sync::Arc, time::Duration};
-use stepwise_chain::History;
+use stepwise_chain::{History, Watcher};
 use stepwise_engine::item::{Item, account_key};
-use stepwise_fixtures::ledger::{Chain, accounts, code, member, transfer, validator};
-use stepwise_state::{MemDisk, Range};
+use stepwise_fixtures::ledger::{Chain, RUNTIMES, accounts, code, member, transfer, validator};
+use stepwise_state::{MemDisk, OsDisk, Range, Store};
 use stepwise_types::{
     Height, PublicKey,
     api::{Cause, Problem},
@@ -48,11 +48,36 @@ impl Node {
     /// Lets the node see the states around the latest block.
     async fn compare(&self, is_validator: bool) {
         self.comparisons.begin([&self.chain.history.last().unwrap().2, &self.chain.state], is_validator);
-        self.comparisons.settle(0, tokio::time::Instant::now() + Duration::from_secs(600)).await;
+        settle(&self.comparisons).await;
     }
 
     fn restart(&mut self) {
         self.comparisons = Comparisons::new(self.folder.path().into()).into();
+    }
+
+    /// Leaves the folder as a node does that is killed while it compares the states around the latest block, and starts again.
+    async fn restart_in_comparison(&mut self) -> OwnerKeeper {
+        let start = || OwnerKeeper::new(self.folder.path().into(), RUNTIMES.clone(), true);
+        let (keeper, around) = (start(), [&self.chain.history.last().unwrap().2, &self.chain.state]);
+        let [before, after] = around.map(|state| {
+            let home = TempDir::new().unwrap();
+            let disk = Arc::new(OsDisk::new(home.path()));
+            self.chain.store.commit(state.tree(), &stepwise_types::encode(state.header())).unwrap();
+            self.chain.store.copy_to(disk.clone()).unwrap();
+            (Store::open(disk).unwrap(), home)
+        });
+        keeper.before_commit(around, &before.0);
+        keeper.after_commit(around[1], &after.0);
+        keeper.before_checkpoint();
+        settle(&keeper.comparisons).await;
+        self.paths().iter().filter(|it| it.is_file()).for_each(|it| std::fs::remove_file(it).unwrap());
+        let keeper = start();
+        self.comparisons = keeper.comparisons.clone();
+        keeper
+    }
+
+    fn paths(&self) -> Vec<std::path::PathBuf> {
+        self.folder.path().read_dir().unwrap().map(|it| it.unwrap().path()).collect()
     }
 
     /// The number of postings in a member's page, and its last block.
@@ -115,6 +140,10 @@ impl Node {
         assert!(self.page((heir(), Some("a2")), height + 1, false).is_ok());
         assert_eq!(self.page((bystander(), None), 1, false).unwrap(), (0, self.chain.state.height()));
     }
+}
+
+async fn settle(comparisons: &Comparisons) {
+    comparisons.settle(0, tokio::time::Instant::now() + Duration::from_secs(600)).await;
 }
 
 fn bank() -> PublicKey {
@@ -189,6 +218,49 @@ async fn a_node_that_missed_an_untried_upgrade_or_lost_its_comparison_refuses_th
             assert!(node.page((heir(), None), 1, false).unwrap_err().is(Cause::Pruned));
         }
     }
+}
+
+#[tokio::test]
+async fn a_restart_in_a_comparison_costs_only_time() {
+    let mut node = Node::new();
+    let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
+    let keeper = node.restart_in_comparison().await;
+    node.chain.sweep();
+    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::NotYet));
+    keeper.tend(true);
+    settle(&node.comparisons).await;
+    node.assert_moved(height);
+
+    keeper.tend(true);
+    assert!(node.paths().iter().all(|it| it.is_file()));
+    node.restart();
+    node.assert_moved(height);
+}
+
+#[tokio::test]
+async fn kept_states_that_are_damaged_give_no_answer_and_are_removed() {
+    for (side, is_manifest) in [("before", true), ("before", false), ("after", true), ("after", false)] {
+        let mut node = Node::new();
+        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
+        let keeper = node.restart_in_comparison().await;
+        let files = node.folder.path().join(format!("{height}/{side}/state")).read_dir().unwrap();
+        for file in files.map(Result::unwrap).filter(|it| (it.file_name() == "manifest") == is_manifest) {
+            std::fs::write(file.path(), vec![1; file.metadata().unwrap().len() as usize]).unwrap();
+        }
+        keeper.tend(true);
+        settle(&node.comparisons).await;
+        keeper.tend(true);
+        assert!(node.paths().is_empty());
+        assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_that_was_tried_keeps_no_state() {
+    let mut node = Node::new();
+    node.enact("marrow-v2", Mode::Final, false);
+    node.restart_in_comparison().await;
+    assert!(node.paths().is_empty());
 }
 
 #[tokio::test]
