@@ -23,13 +23,13 @@ A node compares only at a repair, and at an upgrade that skipped the trial or de
 
 **Tests.** Those in `server/src/routes/feed/owner_tests.rs`, and `test_a_member_is_told_when_an_upgrade_gives_its_account_away`.
 
-**Cost.** After such an upgrade, members' feeds and statements wait until the node has compared, and it keeps the old state that long. A validator gives up after two minutes, and then refuses. No large ledger was timed. A payment compares the bytes of each header that it writes.
+**Cost.** After such an upgrade, members' feeds and statements wait until the node has compared, and it keeps the old state that long. It [resumes after a restart](restart-in-comparison-refuses-members.md). No large ledger was timed. A payment compares the bytes of each header that it writes.
 
 **What remains.**
 
 - Protocol 4 is frozen, so it records no call that changes an owner. No shipped module has such a call. An upgrade under it that a node did not compare is taken to have moved nothing.
 - A call that moves money is examined only if it changes over 16 bytes of the header. It could hide a change of owner in a flag that chooses between two keys.
-- A conversion may pass the trial and still move an account that was written later.
+- A conversion may pass the trial and still move an account that was written later. Only a comparison shows that. To refuse until it ends would stop every member for about 25 minutes at each upgrade of 120 million accounts, and to answer meanwhile would leave the bug.
 - A reader that passes an untried fold before a very large account is converted is not told if that account moves. Its history stays private.
 
 **A twin.** A follower kept a member's numbering of an upgrade's block after a return or a correction had changed its accounts. It now counts again, which `a_members_numbering_is_counted_again_after_a_return` checks.

@@ -17,3 +17,4 @@ A model found it, testing 0.7.0 from outside.
 **What remains.** One that 0.7.0 has signed can be signed again with no start offline, or in its last 200 blocks. Its nonce looks like any other, and the chain keeps only its id.
 
 No signer can refuse that. Its arguments are exactly those of a new ordinary payment with a chosen nonce, which 0.7.0's manual allows. A node would have to try up to a million starts for every payment that it takes, to find the first id.
+The state files those ids by a height that follows from the start, so the starts in use could be listed. But they are still one for each block of a life. To refuse every chosen nonce would break each program that makes its own.

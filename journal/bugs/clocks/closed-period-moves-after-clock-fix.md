@@ -14,4 +14,4 @@ Keeping the old place lost, since two followers would then differ in silence. Th
 
 **Cost and limit.** The first answer for a time costs a synced write. A follower cannot know what another has answered, so a bank that changes followers must compare `from` with the last `to`.
 
-The script now has to run `node accept-clock` under the fast clock too, since that command names its own time.
+The script now has to run `node accept-clock` under the fast clock too, since that command names its own time. Unchanged, it never gets the stamps ahead, and is void. A copy with that one change holds: the periods are blocks 1 to 11 and 12 to 84, with all five payments. Its control holds too.
