@@ -417,6 +417,18 @@ def test_code_that_could_hide_a_held_call_is_not_enacted_under_a_hold_on_one_kin
     old_net.run("upgrade", "hold", ALL)
 
 
+def test_an_earlier_draft_of_a_call_that_has_run_in_another_spacing_runs_nothing(tmp_path):
+    with Operators(tmp_path, 4) as net:
+        for module in ["marrow-v2", "marrow-v3"]:
+            net.reach(net.lock_in(f"--code={RUNTIMES}/{module}.wasm"))
+            net.await_phase("finished")
+        call = {"add_currency": {"currency": "USD", "decimals": 2, "issuer": net.new_key()}}
+        net.run("upgrade", "call", json.dumps(call, separators=",:"), "--out=twin.json")
+        decision = net.run("upgrade", "call", json.dumps(call), ALL)["decision"]
+        assert net.run("upgrade", "approve", "twin.json", ALL)["decision"] == decision
+        assert net.chain()["sequence"] == decision["number"] + 1
+
+
 def test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say_again(net):
     for module in ["marrow-v2", "marrow-v3"]:
         height = net.lock_in(f"--code={RUNTIMES}/{module}.wasm")

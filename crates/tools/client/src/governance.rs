@@ -176,6 +176,8 @@ fn judge(motion: &Motion, chain: &Governance) -> Option<Result<Tally, String>> {
     let is_rival = |decision: &&Decision| {
         chain.concurrent_from.is_none_or(|from| decision.number < from)
             || decision.motion.action.subjects(rules).iter().any(|it| subjects.contains(it))
+            || matches!(motion.action, Action::Call(_))
+                && drafting::is_same(&decision.motion.action, &motion.action)
     };
     let index = since.iter().position(|it| it.motion == *motion).or(since.iter().position(is_rival))?;
     let (decision @ Decision { number, height, .. }, later) = (since[index], &since[index + 1..]);
