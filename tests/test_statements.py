@@ -286,6 +286,58 @@ def test_a_mirror_that_was_opened_on_a_lost_block_stops(net):
     assert ended.returncode == 1 and "that the chain does not have" in ended.stderr
 
 
+def test_a_mirror_that_was_opened_on_a_lost_block_calls_no_block_complete(net):
+    saved(net, "end")
+    lines = [json.loads(it) for it in (net.folder / "end.jsonl").read_text().splitlines()]
+    for height, complaint in [(lines[0]["height"], "the chain does not have"), (10**9, "the chain is at")]:
+        lost = {"height": height, "block_hash": "ab" * 32}
+        (net.folder / "lost.jsonl").write_text("".join(json.dumps(it | lost) + "\n" for it in lines))
+        ended = mirror(net, new_mirror(net, "--balances=lost.jsonl"), "run", "--until=1")
+        assert ended.returncode == 1 and complaint in ended.stderr, ended.stderr
+
+
+def test_the_feed_confirms_no_hash_of_a_block_that_it_has_not_reached(net):
+    def answer():
+        body = urllib3.request("GET", f"{net.indexed}/v1/feed?from={10**9}-{'ab' * 32}", retries=False).json()
+        return body.get("type") not in ("urn:stepwise:stale", "urn:stepwise:syncing") and body
+
+    assert eventually("an answer", answer).get("type") == "urn:stepwise:not-yet"
+
+
+def test_no_node_gives_the_outcome_of_a_transaction_of_another_chain(net):
+    key = Key.load(net.folder / "genesis/keys/0.key")
+
+    def answer(chain):
+        sent = key.sign("{}", chain, net.client.status().height - 1, starts=1)
+        said = urllib3.request("POST", f"{net.indexed}/v1/outcome", body=sent.to_json(), retries=False)
+        return said.status != 503 and said.json()
+
+    assert eventually("an answer", lambda: answer(net.chain))["status"] == "expired"
+    assert eventually("an answer", lambda: answer("11" * 32)).get("type") == "urn:stepwise:bad-signature"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows where that branch began")
+def test_known_issue_a_mirror_rewinds_from_a_branch_whose_recovery_was_lost_too(net):
+    database = new_mirror(net, "--balances=genesis-whole.jsonl")
+    mirror(net, database, "run", "--until", net.end).check_returncode()
+    rows(database, "UPDATE stepwise.progress SET next = (complete_height + 1) || '.0.7' RETURNING next")
+    assert mirror(net, database, "rewind", 1).returncode == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no node knows that its chain has ended")
+def test_known_issue_a_follower_of_a_chain_that_has_ended_gives_its_statements(tmp_path):
+    with ExitStack() as stack:
+        with Devnet(tmp_path, accounts=50) as ended:
+            api = "http://" + follower(ended, "follower")
+            node = [PROGRAM, "node", "--home", tmp_path / "follower", "--statements"]
+            stack.enter_context(running(node, tmp_path / "follower.log"))
+            balance = f"{api}/v1/balance?account={GIANT}"
+            height = json.loads(eventually("the index", lambda: fetch(balance)))["height"]
+        eventually("its last block to grow old", lambda: not fetch(f"{api}/v1/status"))
+        if not fetch(f"{balance}&at={height}"):
+            pytest.fail("it refuses a block that it holds")
+
+
 def test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication(net):
     database, log = new_mirror(net, "--balances=genesis-whole.jsonl"), net.folder / "waiting.log"
     command = [*MIRROR, "run", f"--until={net.end}", "--database", database, "--node", net.indexed]

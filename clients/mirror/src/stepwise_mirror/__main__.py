@@ -98,7 +98,10 @@ def run(options: argparse.Namespace) -> None:
                 connection.execute(database.END_PAUSED_COPIES)
                 now = database.progress(connection)
                 client = nodes(options, now.chain_id)
-                harmless = harmless_corrections(client, now) if database.is_new(connection) else range(0)
+                harmless = range(0)
+                if database.is_new(connection):
+                    confirm_opening(client, now)
+                    harmless = harmless_corrections(client, now)
                 while True:
                     now = database.progress(connection)
                     if options.until is not None and now.complete_height >= options.until:
@@ -107,6 +110,31 @@ def run(options: argparse.Namespace) -> None:
         except PASSING as error:
             log.warning("trying again after this: %s", error)
             time.sleep(REST_SECONDS)
+
+
+def confirm_opening(client: Client, now: database.Progress) -> None:
+    """Requires that the chain has the block of the opening balances. Nodes get a moment to reach it."""
+    deadline = time.monotonic() + WAIT_SECONDS
+    while (height := client.status().height) < now.opening_height:
+        if time.monotonic() > deadline:
+            raise database.Unfit(
+                f"the opening balances are of block {now.opening_height}, and the chain is at {height}. Unless its"
+                " nodes are behind, a recovery gave that block up, or it is of another chain. Then start a new mirror"
+            )
+        time.sleep(REST_SECONDS)
+    try:
+        # These concern the block after it.
+        with suppress(Refused, Pruned):
+            read_feed(client, now.owner, checked_cursor(client, now), limit=1, wait=0)
+    except OtherHistory:
+        raise lost_opening(now) from None
+
+
+def lost_opening(now: database.Progress) -> database.Unfit:
+    return database.Unfit(
+        f"the opening balances are of a block {now.opening_height} that the chain does not have, as after a recovery"
+        " that gave it up. Start a new mirror from other balances"
+    )
 
 
 def harmless_corrections(client: Client, now: database.Progress) -> range:
@@ -123,10 +151,7 @@ def next_page(client: Client, now: database.Progress, harmless: range) -> FeedPa
     except OtherHistory:
         if now.complete_height > now.opening_height:
             raise
-        raise database.Unfit(
-            f"the opening balances are of a block {now.opening_height} that the chain does not have, as after a recovery"
-            " that gave it up. Start a new mirror from other balances"
-        ) from None
+        raise lost_opening(now) from None
     except Refused as refusal:
         if refusal.type == "urn:stepwise:changed-hands":
             raise database.Unfit(

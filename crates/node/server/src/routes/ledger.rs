@@ -184,7 +184,12 @@ pub async fn outcome(
         return Err(extract::malformed("a height may be 2^63-1 at most").into());
     }
     let id = transaction.id(state.chain_id());
-    match app.queries.read(&app.node, move || state.ending_of(&transaction)).await? {
+    // One of another chain, or a copy that was changed, has another id here. That would seem to have expired.
+    let look =
+        move || transaction.is_signed(state.chain_id()).then(|| state.ending_of(&transaction)).transpose();
+    let detail =
+        "these bytes were not signed for this chain, so it cannot tell what became of the transaction";
+    match app.queries.read(&app.node, look).await?.ok_or_else(|| Problem::new(Cause::BadSignature, detail))? {
         Some(ending) => Ok(Json(ending)),
         None => Ok(Json(views::transaction(id, app.node.transaction(&id)?))),
     }

@@ -6,7 +6,7 @@ use stepwise_chain::{Error, History};
 use stepwise_engine::{State, Withheld};
 use stepwise_types::{
     Header, Height,
-    api::{Cause, Conversions, Cursor, FeedPage, FinalCall, Problem, RanCall},
+    api::{Cause, Conversions, Cursor, FeedPage, FinalCall, Issuer, Problem, RanCall},
 };
 
 /// A page ends once its calls have about this many bytes.
@@ -55,6 +55,15 @@ impl Reading<'_> {
         let hash_at = |cursor: Cursor| checkpoints::hash_at(state, history, cursor.last_read());
         if from.after.is_some() && hash_at(from)?.is_some_and(|own| Some(own) != from.after) {
             return Ok(Err(checkpoints::other_history(from.last_read())));
+        }
+        // A page's cursor names its branch. In a client's own, only the hash can show that its block was given up.
+        if from.issuer == Issuer::Client && from.after.is_some() && from.last_read() > state.height() {
+            let detail = format!(
+                "it is at height {}, so it cannot check the hash of block {}",
+                state.height(),
+                from.last_read()
+            );
+            return Ok(Err(Problem::new(Cause::NotYet, detail)));
         }
         let mut page = Page { calls: Vec::new(), next: from, bytes: 0, passed: 0 };
         let last = state.height().min(until.unwrap_or(Height::MAX));
@@ -239,7 +248,7 @@ mod tests {
             let reading = Reading { state, history, cache, filter, limit, past_corrections: false };
             let page = reading.page(next.parse().unwrap(), None).unwrap()?;
             assert!(page.calls.len() <= limit);
-            next = Cursor { issuer: stepwise_types::api::Issuer::Chain, ..page.next }.to_string();
+            next = Cursor { issuer: Issuer::Chain, ..page.next }.to_string();
             let is_last = page.complete_height >= height;
             pages.push(page);
             if is_last {
