@@ -193,6 +193,8 @@ impl CatchUp {
         patience: Duration,
     ) -> Result<Infallible> {
         peers.attach(data);
+        // An earlier call may have been dropped in mid-fetch, as it is when the block time changes.
+        self.voting.note_fetched();
         tokio::select! {
             biased;
             result = self.stay_level(data, peers, patience) => result,

@@ -32,4 +32,5 @@ mod rosters;
 mod seals;
 mod serving;
 mod staging;
+mod traced;
 mod void;

@@ -1,0 +1,89 @@
+//! What failing seeds have shown, as scripts. `journal/decisions/seeds-of-0.8.0.md` names the seeds.
+
+use crate::recoveries::{ALL, apply, restore_to_the_start};
+use stepwise_node::recorded_halt;
+use stepwise_sim::cluster::{BLOCK_TIME, Folders, simulate};
+use stepwise_types::limits::EXPIRY_WINDOW;
+
+/// The block time changes as they fetch, which starts their catching up afresh.
+#[test]
+fn a_stopped_chain_resumes_once_a_quorum_has_fetched_a_state_with_another_block_time() {
+    simulate(1, async |cluster| {
+        cluster.keep_little_history().await;
+        cluster.all_vote(ALL).await;
+        crate::block_times::change(cluster, 1000).await;
+        cluster.grow(2 * EXPIRY_WINDOW).await;
+        cluster.crash_all(ALL).await;
+        (1..4).for_each(|index| restore_to_the_start(cluster, index));
+        let last = cluster.open(0).history().last().unwrap();
+        cluster.start_all(ALL).await;
+        cluster.reach(last + 5, ALL).await;
+    });
+}
+
+/// Says whether a validator serves new blocks while its witness is down. It must vote only once that is back.
+fn serves_without_its_witness(restarts: bool) -> bool {
+    let mut serves = false;
+    simulate(1, async |cluster| {
+        cluster.all_vote(ALL).await;
+        let witness = cluster.sites[3].remote_witness.clone().unwrap();
+        witness.set_down(true);
+        if restarts {
+            cluster.kill(3).await;
+            cluster.start(3).await;
+        }
+        cluster.pass(BLOCK_TIME).await;
+        let votes = || cluster.sim.count_votes(&cluster.sites[3].identity());
+        let (before, height) = (votes(), cluster.held(0));
+        cluster.reach(height + 20, &[0]).await;
+        assert!(votes() == before && cluster.held(3) > height + 10);
+        serves = cluster.height(3).is_some();
+        witness.set_down(false);
+        cluster.all_vote(ALL).await;
+    });
+    serves
+}
+
+#[test]
+#[should_panic(expected = "known issue: it refuses clients")]
+fn known_issue_a_validator_serves_while_its_witness_is_down() {
+    assert_eq!([false, true].map(serves_without_its_witness), [true; 2], "known issue: it refuses clients");
+}
+
+/// A loss gives up the epoch in which node 4 joined. That node keeps the handover, and hears of no recovery. A follower
+/// of `upstream` starts empty, before the first new block or after it. This says whether it serves, and does not halt.
+fn follows_the_live_branch(upstream: &[usize], is_early: bool) -> bool {
+    let mut serves = false;
+    simulate(1, async |cluster| {
+        let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
+        cluster.change(all, &new, &[]).await;
+        cluster.crash_all(all).await;
+        all.iter().for_each(|&index| restore_to_the_start(cluster, index));
+        cluster.split(&[ALL, &new]);
+        cluster.start_all(all).await;
+        let follower = cluster.add(Folders::default());
+        cluster.sites[follower].settings.upstream = upstream.to_vec();
+        ALL.iter().for_each(|&index| cluster.sites[index].settings.distance = BLOCK_TIME / 100);
+        apply(cluster, &cluster.draft(ALL).await, ALL).await;
+        if !is_early {
+            cluster.all_vote(ALL).await;
+        }
+        cluster.start(follower).await;
+        let halt = || recorded_halt(&cluster.sites[follower].folders.home);
+        cluster.until("it served or halted", || cluster.height(follower) > Some(0) || halt().is_some()).await;
+        serves = halt().is_none();
+        if let Some(header) = cluster.node(follower).health().header.filter(|it| it.height > 0) {
+            cluster.reach(header.height, &[0]).await;
+            assert_eq!(cluster.node(0).history().unwrap().header(header.height).unwrap(), Some(header));
+        }
+    });
+    serves
+}
+
+#[test]
+#[should_panic(expected = "known issue: it halts")]
+fn known_issue_one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follower() {
+    let follows = |upstream| [false, true].map(|is_early| follows_the_live_branch(upstream, is_early));
+    assert_eq!(follows(ALL), [true; 2]);
+    assert_eq!(follows(&[0, 1, 2, 3, 4]), [true; 2], "known issue: it halts");
+}

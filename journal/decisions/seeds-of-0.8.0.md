@@ -1,0 +1,1 @@
+# The seeds of 0.8.0
