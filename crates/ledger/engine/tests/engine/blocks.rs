@@ -176,6 +176,13 @@ fn a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it never ends")]
+fn known_issue_below_protocol_4_new_items_do_not_outrun_a_ceiling() {
+    blocks_under_ceiling(3, Some(1), 60, |number| place_hold("a5", number, 1))
+        .expect("known issue: it never ends");
+}
+
+#[test]
 fn a_migration_ends_though_calls_add_more_items_than_its_ceiling() {
     let blocks_to_end = |protocol, added, add| blocks_under_ceiling(protocol, None, added, add);
     let hold: fn(u64) -> Value = |number| place_hold("a5", number, 1);

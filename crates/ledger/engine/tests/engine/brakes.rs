@@ -201,6 +201,25 @@ fn an_upgrade_is_cancelled_at_its_lock_height_behind_a_change_that_is_locked_in(
 }
 
 #[test]
+#[should_panic(expected = "known issue: it was enacted")]
+fn known_issue_a_cancellation_that_is_signed_before_the_lock_height_stops_its_upgrade() {
+    let is_enacted = |blocks_on_the_way: Height| {
+        let mut chain = Chain::new(&accounts(2, 0));
+        let decision = upgrade_at(&mut chain, 21);
+        assert_eq!(chain.govern(vec![Message::Upload(code("marrow-v2"))]), 1);
+        assert_eq!(chain.govern(chain.ready(0..3)), 3);
+        chain.idle_until(18);
+        let motion = chain.motion(Action::Withdraw(Authorization { change: ChangeKind::Upgrade, decision }));
+        chain.idle_until(18 + blocks_on_the_way);
+        chain.govern(approvals(&motion, 0..4));
+        chain.idle_until(21);
+        chain.state.header().code_hash == Hash::of(&code("marrow-v2"))
+    };
+    assert!(!is_enacted(0));
+    assert!(!is_enacted(1), "known issue: it was enacted");
+}
+
+#[test]
 fn an_old_removal_never_undoes_a_newer_addition_of_its_member() {
     for version in [2, 3] {
         let mut chain = Chain::on_protocol(version, &accounts(2, 0));

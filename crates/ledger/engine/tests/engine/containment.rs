@@ -5,7 +5,7 @@ use stepwise_engine::{ApplyError, MessageError};
 use stepwise_fixtures::ledger::*;
 use stepwise_types::{
     Outcome, Phase,
-    governance::{Action, Message},
+    governance::{Action, Message, Mode},
     reason::{Reason, in_words},
 };
 
@@ -53,6 +53,39 @@ fn protocol_1_runs_a_checked_module_as_a_node_without_the_check_does() {
     let mut chain = Chain::on_first_protocol(&rich());
     chain.prepare("faulty/marrow-v2-mint");
     assert_eq!(chain.block(0, &[transfer("a1", "a2", MINTED)]), [Outcome::Succeeded]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: it created money")]
+fn known_issue_a_running_module_without_buckets_creates_no_money() {
+    let (mut module, section) = (code("faulty/marrow-v2-mint"), b"stepwise-buckets");
+    let name = module.windows(section.len()).position(|it| it == section).unwrap();
+    module[name] = b'x';
+    let mut chain = Chain::on_protocol(2, &rich());
+    chain.prepare_code(module, Mode::Final);
+    assert!(chain.sweep() == Phase::Finished && chain.state.runtime().unwrap().manifest().buckets.is_none());
+    chain.block(0, &[transfer("a1", "a2", MINTED)]);
+    assert_eq!(chain.balance("a1") + chain.balance("a2"), 20_000, "known issue: it created money");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it traps")]
+fn known_issue_a_module_of_0_6_0_refuses_a_huge_hold_for_lack_of_funds() {
+    let [today, released] = ["marrow-v2", "../released/0.6.0/marrow-v2"].map(|name| {
+        let mut chain = Chain::new(&rich());
+        chain.prepare(name);
+        chain.sweep();
+        let add = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+        assert_eq!(chain.decide(Action::Call(add.to_string())), None);
+        let hold = |id: u64, amount: u128| {
+            json!({"place_hold": {"account": "a1", "hold": id, "amount": amount.to_string(), "currency": "USD"}})
+        };
+        let issue = json!({"issue": {"currency": "USD", "to": "a1", "amount": "2"}});
+        assert_eq!(chain.block(0, &[issue, hold(8, 1)]), [Outcome::Succeeded, Outcome::Succeeded]);
+        format!("{:?}", chain.block(0, &[hold(9, u128::MAX)]))
+    });
+    assert!(today.contains("insufficient funds") && released.contains("Failed"), "{today} and {released}");
+    assert!(released.contains("insufficient funds"), "known issue: it traps: {released}");
 }
 
 #[test]

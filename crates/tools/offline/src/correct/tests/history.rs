@@ -138,6 +138,12 @@ async fn the_audit_names_a_record_that_was_wrongly_taken_for_untouched() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: it has the old hold's memo")]
+async fn known_issue_a_correction_without_a_hold_leaves_a_rewritten_record_alone() {
+    assert_eq!(memo(&reused_after_preparing().await, 2), "", "known issue: it has the old hold's memo");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_module_of_0_5_0_corrects_unless_a_record_needs_the_mark() {
     let (mut chain, code) = (quiet_after(V2_WRONG, 2), older_module("marrow-v2-correction-0.5.0"));
     let messages = authorized(&mut chain, &code).await;
