@@ -39,9 +39,9 @@ The numbers are those of [the list](restored-tests.md).
 | 1 | An expected failure |
 | 4 | Still an expected failure, now also on whole nodes |
 | 5 | The held-up and the starved stager must keep their budget again, as expected failures. The model's case of 200 ms steps and the returning validator's held-up stager have the same causes, and no test of their own |
-| 7 | Each was run once without stored blocks, and nine failed. One of those is now [an expected failure](../bugs/pool/k126-shares-after-a-restart.md). **Not restored:** blocks that other nodes fill, which only the tests in `network.rs` have |
-| 8 | Three exact counts, and the lost call runs beside traffic too. **Not restored,** since the pool's rules chose otherwise: the door promises 2 of the 10, a member's calls keep their order whatever their size, a burst gets two blocks of promises, and the pool has 512 MiB |
-| 9 | The 14 seeds were run once, and [three failed](../bugs/budget/slower-validator-overruns.md#at-half-speed). They are in no test, since each change of the node changes which fail. Four of the five are expected failures, and the fifth passes with its waits |
+| 7 | Each was run once without stored blocks, and nine failed. One of those is now [an expected failure](../bugs/pool/k126-shares-after-a-restart.md). `filled.rs` runs them again in blocks that other nodes fill |
+| 8 | Three exact counts, and the lost call runs beside traffic too. **Not restored,** since the pool's rules chose otherwise: the door promises 2 of the 10, a member's calls keep their order whatever their size, and the pool has 512 MiB. Each of those has an exact check. Ten blocks of promises for a burst are an expected failure |
+| 9 | The 14 seeds were run once, and [three failed](../bugs/budget/slower-validator-overruns.md#at-half-speed). Each change of the node changes which fail, and those three pass at f3edb2fa, so a scenario stands for them as an expected failure. Four of the five are expected failures, and the fifth passes with its waits |
 | 16 | An expected failure with three blocks |
 
 The fixture of `rehearse/outlook.rs` makes its pace without the margin, as a rehearsal now does. Its limits are unchanged.

@@ -32,4 +32,4 @@ A model that wrote none of the changes read them, from 1cd20c70 up to 68fc3e84. 
 
 The other changes are as strict or stricter. The reading covered the changed lines of test folders, inline test modules, `crates/testing` and the scripts. It did not cover most product code, or each commit. So it could miss a test that was both added and loosened in this range.
 
-**Afterwards,** the three edits to Python tests were made as proposed, with the second validator left running in `test_panics.py`. The others were not. The reader did not see the fixture of `rehearse/outlook.rs`, or [the fix of K161](../bugs/checks/unchecked-write-to-a-bucket.md).
+**Afterwards,** the three edits to Python tests were made as proposed, with the second validator left running in `test_panics.py`. Those to Rust tests were made [later](changed-tests-for-0.8.0-judges.md). The reader did not see the fixture of `rehearse/outlook.rs`, or [the fix of K161](../bugs/checks/unchecked-write-to-a-bucket.md).

@@ -19,6 +19,6 @@ In one later run at a fifth of the speed, on a busy machine, it refused 8 reads 
 
 Seeds 700053, 108206 and 300163 of `migration` have steps that cost 20 times their weight. In one run of each, a validator at half speed waited 253 to 881 ms for staging, with a budget of 333.
 In two, the block came within 300 ms of a late one, so there had been no slot to stage in. By reading, the least steps take no account of that, and nor does an offer that stands from the block before.
-Five scripted stalls with ordinary steps did not repeat it.
+Five scripted stalls with ordinary steps did not repeat it. Short congestions with such dear steps do, in `known_issue_a_validator_at_half_speed_keeps_its_budget_after_a_late_block`.
 
 In seed 11 of `way-back`, such a validator's disk was nearly full as staging began. Its stager gave up, and a block of five steps took it 636 ms. `known_issue_a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget` shows that.

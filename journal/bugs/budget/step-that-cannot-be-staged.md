@@ -19,4 +19,4 @@ The simulator charges those steps like conversions. So with its drawn costs, see
 
 **Cost.** The retry may begin a block after the repair.
 
-**Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`.
+**Tests.** `a_very_expensive_retry_of_parked_items_fits_the_budget` and `the_retry_of_parked_items_is_staged`. What is left is `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget`.

@@ -1,5 +1,6 @@
 //! A queue with made-up transactions and blocks.
 
+mod filled;
 mod floods;
 mod network;
 mod order;
@@ -81,6 +82,7 @@ struct Node {
     expired: Vec<PublicKey>,
     /// The record of the shares in its home.
     stored: Vec<u8>,
+    others_fill_blocks: bool,
 }
 
 impl Deref for Node {
@@ -188,9 +190,17 @@ impl Node {
 
     /// Finalizes a block that runs these transactions, and gives the accepted ones that it left expired.
     fn run(&mut self, numbers: impl IntoIterator<Item = u64>) -> Vec<u64> {
+        self.run_among(numbers, CAPACITY)
+    }
+
+    /// The same in a block that other nodes' clients fill up to so many `calls`, if they do.
+    fn run_among(&mut self, numbers: impl IntoIterator<Item = u64>, calls: usize) -> Vec<u64> {
         let numbers = BTreeSet::from_iter(numbers);
         let all = self.all_entries().map(|entry| &entry.checked);
-        let block = Vec::from_iter(all.filter(|it| numbers.contains(&number(it))).cloned());
+        let mut block = Vec::from_iter(all.filter(|it| numbers.contains(&number(it))).cloned());
+        let foreign = (block.len()..calls)
+            .map(|it| signed(MEMBERS as u16 + it as u16 % 50, !(it as u64), self.height() + 50, 2));
+        block.extend(foreign.take_while(|_| self.others_fill_blocks));
         let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block));
         self.queue.expect(self.queue.size);
         self.queue.record().into_iter().for_each(|record| self.stored = record);
@@ -203,7 +213,7 @@ impl Node {
     /// Finalizes a block that takes so many in order. None that was accepted may expire.
     fn take(&mut self, count: usize) -> Vec<u64> {
         let block = self.first(count);
-        assert_eq!(self.run(block.clone()), [0; 0]);
+        assert_eq!(self.run_among(block.clone(), self.size.calls), [0; 0]);
         block
     }
 

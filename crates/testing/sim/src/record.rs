@@ -146,8 +146,8 @@ pub struct Stop {
     pub had_failing_disk: bool,
     /// Whether a stored byte of it has been flipped.
     pub had_damage: bool,
-    /// Whether it had lost its mark or its data.
-    pub is_impaired: bool,
+    /// Whether its witness held no mark.
+    pub has_empty_witness: bool,
 }
 
 /// A recovery that operators signed, and what was true then.

@@ -118,6 +118,19 @@ fn a_download_earns_no_more_than_its_bound() {
     assert!(is_late(30) && !is_late(140));
 }
 
+/// `load` knows neither the state's size nor the links' rate, and so gives no bound.
+#[test]
+#[should_panic(expected = "known issue: it is excused")]
+fn known_issue_load_does_not_excuse_a_download_that_never_ends() {
+    let is_late = |kind| {
+        let story =
+            Story { faults: vec![(kind, 62..63)], is_empty: 63..999, refuses: 62..999, ..Story::default() };
+        story.breaches().iter().any(|it| matches!(it, Breach::Late { .. }))
+    };
+    assert!(is_late(Outage));
+    assert!(is_late(DataLoss), "known issue: it is excused");
+}
+
 #[test]
 fn a_node_has_its_absence_and_ten_blocks_to_serve_and_vote() {
     assert_eq!(Story::restart(183).breaches(), []);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use stepwise_chain::{Data, Error, Options};
 use stepwise_fixtures::chain::{
-    CHAIN, H, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved,
+    CHAIN, H, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, saved, saved_with,
 };
 use stepwise_state::Disk;
 
@@ -73,7 +73,12 @@ fn a_crash_at_any_write_of_a_founding_leaves_no_state_or_all_of_it() {
 
 #[test]
 fn a_crash_at_any_write_of_a_restore_leaves_the_old_state_the_new_or_none() {
-    let (_dir, snapshot) = saved(4);
+    crash_in_a_restore(false);
+    crash_in_a_restore(true);
+}
+
+fn crash_in_a_restore(has_bodies: bool) {
+    let (_dir, snapshot) = saved_with(4, has_bodies);
     let restore = |machine: &Machine| machine.open().and_then(|data| data.restore(&snapshot, false)).is_ok();
     Machine::at(2).crash_at_every_write(restore, |machine, has_succeeded| {
         let data = machine.open().unwrap();

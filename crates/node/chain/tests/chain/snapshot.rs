@@ -4,7 +4,7 @@ use std::{fs, path::Path};
 use stepwise_chain::{Disks, Error, Options, Retention, Snapshot};
 use stepwise_fixtures::chain::{
     CHAIN, LAST, MIGRATING, Machine, RUNTIMES, advance, assert_state, genesis_folder, honest, peers, saved,
-    simulate, unadopted,
+    saved_with, simulate, unadopted,
 };
 use stepwise_state::Disk;
 use tempfile::TempDir;
@@ -54,7 +54,21 @@ fn a_genesis_folder_founds_only_a_chain_that_names_its_accounts() {
 
 #[test]
 fn a_check_notices_a_changed_cut_or_missing_file() {
-    let (dir, _) = saved(MIGRATING);
+    assert_eq!(spoil_each_file(false), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: it is not missed")]
+fn known_issue_a_check_notices_that_a_snapshots_bodies_are_missing() {
+    let unmissed = spoil_each_file(true);
+    assert!(unmissed.iter().all(|name| name.starts_with("bodies-")), "{unmissed:?}");
+    assert_eq!(unmissed, [""; 0], "known issue: it is not missed");
+}
+
+/// Demands that a check notices each changed or cut file, and gives those without which it passes.
+fn spoil_each_file(has_bodies: bool) -> Vec<String> {
+    let mut unmissed = Vec::new();
+    let (dir, _) = saved_with(MIGRATING, has_bodies);
     check(dir.path()).unwrap();
     let listing = |folder| fs::read_dir(dir.path().join(folder)).unwrap().map(|entry| entry.unwrap().path());
     let files: Vec<_> =
@@ -71,9 +85,10 @@ fn a_check_notices_a_changed_cut_or_missing_file() {
             }
         }
         fs::remove_file(&path).unwrap();
-        assert!(check(dir.path()).is_err(), "{path:?}");
+        unmissed.extend(check(dir.path()).map(|()| path.file_name().unwrap().display().to_string()));
         fs::write(&path, bytes).unwrap();
     }
+    unmissed
 }
 
 #[test]

@@ -310,6 +310,7 @@ fn stored_blocks_decide_if_the_record_is_damaged_or_the_flood_is_long_over() {
         let (mut queue, mut new) = (queue_among(4), queue_among(4));
         queue.fill(0, 0..CAPACITY as u64);
         queue.take(CAPACITY);
+        queue.others_fill_blocks = false;
         (0..calm_blocks).for_each(|_| drop(queue.run([])));
         *queue.stored.last_mut().unwrap() ^= u8::from(is_damaged);
         [&mut queue, &mut new].into_iter().for_each(|it| it.restart_after(CAPACITY / 2, |_| 1));

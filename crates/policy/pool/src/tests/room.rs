@@ -77,7 +77,7 @@ fn dear_calls_that_blocks_carry_are_not_refused() {
 
 #[test]
 fn a_node_that_carries_the_whole_load_has_its_full_room_once_blocks_have_shown_that() {
-    let (mut queue, mut numbers) = (queue_among(100), 0..);
+    let (mut queue, mut numbers) = (Node { others_fill_blocks: false, ..queue_among(100) }, 0..);
     let mut flood =
         |queue: &mut Node| numbers.by_ref().take(1000).filter(|&number| queue.pay(0, number)).count();
     let first = flood(&mut queue);
@@ -130,8 +130,9 @@ fn the_door_stays_open_while_blocks_grow_after_a_start() {
 
 #[test]
 fn the_door_closes_two_blocks_into_an_overload_and_bounds_every_wait() {
-    assert_eq!(refusals(10, [(2, CAPACITY); 2]).0, 0);
-    assert_eq!([3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), [8, 18]);
+    // A full block shows the overload at once.
+    let queued = if queue().others_fill_blocks { [0, 10, 20, 30] } else { [0, 0, 8, 18] };
+    assert_eq!([1, 2, 3, 4].map(|blocks| refusals(10, vec![(2, CAPACITY); blocks]).0), queued);
     let (_, longest) = refusals(10, [(2, CAPACITY); 100]);
     assert!(longest <= 10, "one waited {longest} blocks");
 }

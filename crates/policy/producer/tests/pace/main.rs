@@ -351,6 +351,33 @@ fn a_restarted_leader_sizes_full_blocks_for_those_who_are_present() {
     }
 }
 
+/// The script's last blocks hold `today` calls, and should hold as many as `before` the margin was widened.
+fn keeps_the_capacity(script: &str, today: u32, before: u32) {
+    check(&format!("{script} \n expect calls={today}.. percent=..80"));
+    let played = play(&format!("{script} \n expect calls={before}.."));
+    assert!(!played.contains("BROKEN"), "known issue: smaller-full-blocks: {played}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: smaller-full-blocks")]
+fn known_issue_full_blocks_hold_55_000_calls_beside_an_absent_validator() {
+    keeps_the_capacity("warm 19 90000 \n set 3 away \n warm 1 90000 \n warm 200 90000", 42_000, 55_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: smaller-full-blocks")]
+fn known_issue_a_restarted_leaders_full_blocks_hold_55_000_calls() {
+    let script = "machines 100 100 100 200 \n warm 16 90000 \n set 3 away \n leader 0 \n warm 50 90000";
+    keeps_the_capacity(script, 42_000, 55_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: smaller-full-blocks")]
+fn known_issue_full_blocks_hold_29_000_calls_beside_a_liar() {
+    let script = "warm 11 18000 \n warm 1 900000 \n set 3 lying-low \n warm 1 18000 \n warm 1 900000";
+    keeps_the_capacity(script, 21_000, 29_000);
+}
+
 #[test]
 fn full_blocks_fit_a_slow_validator_that_their_leader_needs_and_has_not_heard() {
     check(

@@ -10,7 +10,9 @@ pub fn check(record: &Record) -> Result<()> {
         let has_cause = match &stop.halt {
             Halt::Disagreement { .. } => false,
             Halt::Fault { damaged: true, .. } => stop.had_damage,
-            Halt::Fault { reason, .. } if reason.contains(&Wait::MarkLost.to_string()) => stop.is_impaired,
+            Halt::Fault { reason, .. } if reason.contains(&Wait::MarkLost.to_string()) => {
+                stop.has_empty_witness
+            }
             Halt::Fault { damaged: false, .. } => stop.had_failing_disk,
         };
         ensure!(has_cause, "a node halted without cause: {stop:?}");

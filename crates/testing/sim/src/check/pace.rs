@@ -21,11 +21,20 @@ const WINDOW_BLOCKS: usize = 8;
 const EMPTY_AT_LAG: u64 = 8;
 
 pub fn check(record: &Record) -> Result<()> {
-    pace_of_any(WINDOW_BLOCKS, record)
+    pace_of_any(WINDOW_BLOCKS, SLOWING_UNDER_CEILING, record)
 }
 
-/// The checker `pace`, if so many blocks are judged together.
-pub fn pace_of_any(blocks: usize, record: &Record) -> Result<()> {
+/// The checker `pace`, if each block is judged by itself.
+pub fn pace_of_each_block(record: &Record) -> Result<()> {
+    pace_of_any(1, SLOWING_UNDER_CEILING, record)
+}
+
+/// The checker `pace`, if a ceiling excuses no further slowing.
+pub fn pace_whatever_the_ceiling(record: &Record) -> Result<()> {
+    pace_of_any(WINDOW_BLOCKS, SLOWING, record)
+}
+
+fn pace_of_any(blocks: usize, slowing_under_ceiling: u32, record: &Record) -> Result<()> {
     let scenario = &record.scenario;
     let may_be_slowed = scenario.cast.contains(&Character::Liar);
     // What a block's steps take with one more, and the least that this should be.
@@ -36,7 +45,7 @@ pub fn pace_of_any(blocks: usize, record: &Record) -> Result<()> {
         let slowing = if may_be_slowed || entry.is_disturbed { SLOWING } else { 1 };
         let is_bounded =
             entry.state.system().migration.as_ref().is_some_and(|it| it.ceiling != Ceiling::default());
-        let slowing = if slowing > 1 && is_bounded { SLOWING_UNDER_CEILING } else { slowing };
+        let slowing = if slowing > 1 && is_bounded { slowing_under_ceiling } else { slowing };
         // Each block that waits, and each proposal that has failed, halves the steps.
         let parts = (SLOT_PARTS * slowing) << (lag.saturating_sub(1) + failed).min(16);
         (lag < EMPTY_AT_LAG).then(|| (time, entry.state.last_params().block_time() / parts, failed))

@@ -4,7 +4,10 @@ use super::{BLOCK_TIME, Cluster, Endpoint, RemoteWitness, Shelf, Site, shelf};
 use anyhow::{Context, Result, ensure};
 use futures::future::BoxFuture;
 use std::{
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use stepwise_host::{
@@ -22,6 +25,9 @@ use stepwise_witness::{
 
 /// How long a command waits for a paused node.
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A node answers a greeting, and then the word.
+const REPLIES_TO_A_WORD: usize = 2;
 
 /// Where one process of a validator takes words.
 pub(super) struct Reception {
@@ -41,6 +47,8 @@ pub struct Console {
     identity: SecretKey,
     endpoint: Endpoint,
     block_time: Duration,
+    /// How many of its messages the node has taken.
+    replies: Arc<AtomicUsize>,
 }
 
 impl Cluster {
@@ -56,14 +64,26 @@ impl Cluster {
             identity: site.keys.identity.clone(),
             endpoint: site.endpoint.clone(),
             block_time: self.genesis.params.block_time(),
+            replies: Arc::default(),
         }
     }
 
-    /// Starts `node vouch --last-witness-is-gone`, which goes on by itself.
+    /// Starts `node vouch --last-witness-is-gone`, which goes on by itself. The test fails at its end unless the node
+    /// has heard the word, whether or not that counted.
     pub async fn vouch(&self, index: usize) {
         let console = self.console(&self.sites[index]);
+        self.words.lock().push((index, console.replies.clone()));
         self.host().spawn("vouch", async move { console.vouch(LastWitness::Gone).await });
         self.host().sleep(BLOCK_TIME / 100).await;
+    }
+
+    pub(super) fn assert_words_were_heard(&self) {
+        for (index, replies) in self.words.lock().iter() {
+            assert!(
+                replies.load(Relaxed) >= REPLIES_TO_A_WORD,
+                "node {index} never heard its operator's word"
+            );
+        }
     }
 }
 
@@ -174,7 +194,9 @@ impl Line for Console {
         Box::pin(async {
             let reception = self.endpoint.reception().ok_or_else(silence)?;
             reception.was_visited.store(true, Relaxed);
-            self.ask(move |_| shelf::ask(&reception.desk, &body)).await.ok_or_else(silence)?
+            let reply = self.ask(move |_| shelf::ask(&reception.desk, &body)).await.ok_or_else(silence)??;
+            self.replies.fetch_add(1, Relaxed);
+            Ok(reply)
         })
     }
 }

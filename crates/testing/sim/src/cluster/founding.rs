@@ -133,6 +133,7 @@ pub fn simulate_from(
         }
         cluster.reach(2, &Vec::from_iter(0..validators)).await;
         test(&mut cluster).await;
+        cluster.assert_words_were_heard();
         if !cluster.has_twins {
             assert_eq!(cluster.sim.double_votes(), []);
         }

@@ -28,7 +28,11 @@ pub use stepwise_witness::commands::LastWitness;
 pub use witness::RemoteWitness;
 
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
 use stepwise_chain::{Data, Options};
 use stepwise_host::{Host, sim::Sim};
 use stepwise_node::Node;
@@ -56,6 +60,8 @@ pub struct Cluster {
     pub has_twins: bool,
     /// Every write to a witness, in order.
     pub mark_writes: Arc<Mutex<Vec<MarkWrite>>>,
+    /// Each node that [`Self::vouch`] was run for, and its replies to that command.
+    words: Mutex<Vec<(usize, Arc<AtomicUsize>)>>,
     memories: tempfile::TempDir,
     nonce: u128,
 }
@@ -75,6 +81,7 @@ impl Cluster {
             is_unready,
             lost,
             has_twins: false,
+            words: Mutex::default(),
             memories: shelf::root(),
             nonce: 0,
         }

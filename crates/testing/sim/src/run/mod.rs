@@ -166,9 +166,12 @@ impl Run {
     fn follow_hits(&mut self, number: usize) {
         let (is_hit, latest) = (self.is_hit(number), self.world.latest.borrow().height());
         // Damage does its harm when it is found. The checker of halts demands a cause for each.
-        if self.watches[number].is_halted() {
+        if self.watches[number].has_found_damage() {
             self.note_fault(number, FaultKind::DataLoss);
-        } else if self.is_excused(number) || !self.cluster.sites[number].machine.is_running() {
+        } else if self.watches[number].is_halted()
+            || self.is_excused(number)
+            || !self.cluster.sites[number].machine.is_running()
+        {
             self.note_fault(number, FaultKind::Outage);
         }
         let watch = &mut self.watches[number];

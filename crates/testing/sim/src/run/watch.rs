@@ -200,7 +200,9 @@ impl Run {
     /// Records what has changed in a node's condition.
     pub(super) fn observe(&mut self, number: usize) {
         let (world, watch) = (&self.world, &mut self.watches[number]);
-        watch.health = world.endpoints[number].node().and_then(|node| watch.observe(world, &node));
+        watch.health = world.endpoints[number]
+            .node()
+            .and_then(|node| watch.observe(world, &self.cluster.sites[number], &node));
         let votes = self.cluster.sim.count_votes(&world.identity(number));
         let has_voted = votes > watch.votes && watch.character.is_honest_validator();
         watch.count_votes(world, votes);
@@ -286,6 +288,11 @@ impl Watch {
         self.halt.is_some()
     }
 
+    /// Whether it has halted because it found its data damaged.
+    pub fn has_found_damage(&self) -> bool {
+        matches!(self.halt, Some(Halt::Fault { damaged: true, .. }))
+    }
+
     /// Whether it is one of the f that a chain can do without.
     pub fn counts_as_faulty(&self) -> bool {
         self.is_impaired || self.character == Character::Liar
@@ -340,7 +347,7 @@ impl Watch {
         }
     }
 
-    fn observe(&mut self, world: &World, node: &Node) -> Option<Health> {
+    fn observe(&mut self, world: &World, site: &Site, node: &Node) -> Option<Health> {
         let health = node.health();
         self.has_voted |= health.voting;
         if let Some(header) = health.header.as_ref().filter(|header| header.height > self.height) {
@@ -365,14 +372,14 @@ impl Watch {
                 self.height = 0;
                 self.impair();
             }
-            let Self { number: site, had_failing_disk, had_damage, is_impaired, .. } = *self;
+            let Self { number, had_failing_disk, had_damage, .. } = *self;
             world.count("halts");
             world.record.lock().stops.push(Stop {
-                site,
+                site: number,
                 halt: halt.clone(),
                 had_failing_disk,
                 had_damage,
-                is_impaired,
+                has_empty_witness: !site.has_mark(),
             });
         }
         Some(health)

@@ -40,6 +40,11 @@ impl Costs {
         Self { step, ..self }
     }
 
+    /// The same costs, of which each machine has so many percent.
+    pub fn with_machines(self, percents: &[u32]) -> Self {
+        Self { percents: percents.to_vec(), ..self }
+    }
+
     pub(crate) fn draw(seed: u64, params: &Params, machines: usize) -> Self {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         Self {

@@ -115,12 +115,23 @@ fn nothing_accepted_expires_in_an_overload_of_60_validators() {
 /// All of it comes before any node has seen a backlog.
 #[test]
 fn nothing_accepted_expires_in_a_sudden_overload() {
+    accepted_of_a_sudden_overload();
+}
+
+#[test]
+#[should_panic(expected = "known issue: it was only queued")]
+fn known_issue_ten_blocks_of_a_burst_are_accepted() {
+    assert!(accepted_of_a_sudden_overload() >= 10 * BLOCK, "known issue: it was only queued");
+}
+
+fn accepted_of_a_sudden_overload() -> usize {
+    let mut clients = Clients::default();
     simulate_with(VALIDATORS, 10, async |cluster| {
-        let mut clients = Clients::default();
         clients.offer(cluster, 80 * BLOCK, &Vec::from_iter(0..VALIDATORS)).await;
         clients.longest_wait(cluster).await;
         assert!(clients.taken.len() >= 2 * BLOCK && clients.ran(cluster) >= 45 * BLOCK);
     });
+    clients.taken.len()
 }
 
 /// A batch has the size of three transfers, and the weight of a dozen.

@@ -1,6 +1,7 @@
 //! Each checker passes a true record, and catches one thing changed in it.
 
 use std::sync::LazyLock;
+use stepwise_consensus::Wait;
 use stepwise_engine::Rejection;
 use stepwise_host::sim::{Choice, SignedVote};
 use stepwise_node::{Halt, TransactionStatus};
@@ -49,6 +50,18 @@ fn catches_in(record: &Record, checker: &str, plant: impl FnOnce(&mut Record)) {
     plant(&mut record);
     let found = judge(&record);
     assert!(found.iter().any(|violation| violation.checker == checker), "{found:?}");
+}
+
+/// Demands that a checker objects to the first change, and no longer does once the second gives it a cause.
+#[track_caller]
+fn excuses(checker: &str, plant: impl Fn(&mut Record), explain: impl FnOnce(&mut Record)) {
+    let mut record = RECORD.clone();
+    record.scenario.checkers.retain(|it| it.name == checker);
+    catches_in(&record, checker, &plant);
+    plant(&mut record);
+    explain(&mut record);
+    let found = judge(&record);
+    assert!(found.is_empty(), "{found:?}");
 }
 
 fn answer(record: &mut Record, is_wanted: impl Fn(&Said) -> bool) -> &mut Answer {
@@ -233,10 +246,27 @@ fn a_halt_without_cause_and_a_stall() {
             halt,
             had_failing_disk: true,
             had_damage: false,
-            is_impaired: false,
+            has_empty_witness: false,
         });
     });
     catches("progress", |record| record.stall = Some("no block".to_owned()));
+}
+
+#[test]
+fn a_halt_for_a_lost_mark_needs_an_empty_witness_which_excuses_no_other() {
+    let stop = |wait: Wait, has_bad_disk, has_empty_witness| Stop {
+        site: 1,
+        halt: Halt::Fault { height: 3, reason: wait.to_string(), damaged: false, unlinked: false },
+        had_failing_disk: has_bad_disk,
+        had_damage: has_bad_disk,
+        has_empty_witness,
+    };
+    excuses(
+        "halts",
+        |record| record.stops.push(stop(Wait::MarkLost, true, false)),
+        |record| record.stops[0].has_empty_witness = true,
+    );
+    catches("halts", |record| record.stops.push(stop(Wait::Superseded, false, true)));
 }
 
 #[test]
@@ -321,6 +351,28 @@ fn a_validator_that_returns_late_or_acts_while_it_is_behind() {
     catches("catching up", |record| stage_until(record, 13, false, true));
 }
 
+/// Node 1 holds the tip from the end of a short fault on. `votes` is `None` while its witness is down.
+fn come_back(record: &mut Record, serves: bool, votes: Option<bool>) {
+    let mut log = Log::default();
+    log.suffer(FaultKind::Outage, record.chain[1].time..record.chain[2].time);
+    for (height, entry) in (1..).zip(&record.chain).skip(2) {
+        log.see(entry.time..entry.time, Standing { height, serves, votes });
+    }
+    record.logs[1] = log;
+}
+
+#[test]
+fn a_silent_witness_excuses_a_returning_validator_from_voting_but_not_from_serving() {
+    excuses(
+        "catching up",
+        |record| come_back(record, true, Some(false)),
+        |record| come_back(record, true, None),
+    );
+    catches("catching up", |record| come_back(record, false, None));
+    let mut looks = RECORD.logs.iter().flat_map(|log| log.since(Default::default()));
+    assert!(looks.all(|it| it.standing.votes.is_some()), "a vote was excused with no fault");
+}
+
 #[test]
 fn a_migration_that_stands_still_or_stops_short_of_its_pace() {
     for (steps, weight) in [(0, 1_000_000), (1, 1)] {
@@ -331,4 +383,27 @@ fn a_migration_that_stands_still_or_stops_short_of_its_pace() {
             }
         });
     }
+}
+
+#[test]
+fn a_block_with_no_step_needs_new_code_a_fault_or_a_failed_proposal() {
+    let idle = |record: &mut Record| {
+        let entry = near_enactment(record, 1);
+        (entry.block.header.sweep_steps, entry.weight_with_next_step) = (0, Some(1_000_000));
+        entry.is_disturbed = false;
+    };
+    let new_code = |record: &mut Record, distance| {
+        near_enactment(record, distance).block.header.code_hash = Hash::default();
+    };
+    // It follows block H, so new code excuses only its own first block.
+    excuses("pace", idle, |record| new_code(record, 1));
+    excuses("pace", idle, |record| near_enactment(record, 1).is_disturbed = true);
+    excuses("pace", idle, |record| {
+        let block = near_enactment(record, 1).block.header.hash();
+        record.handicaps.insert(block, (0, 1));
+    });
+    catches("pace", |record| {
+        idle(record);
+        new_code(record, 2);
+    });
 }

@@ -37,3 +37,10 @@ fn one_run_mixes_every_feature_and_the_checkers_follow_it_to_the_end() {
         }
     }
 }
+
+/// Only the budget is left out, for `known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget`.
+#[test]
+fn with_its_drawn_costs_that_run_keeps_every_other_promise() {
+    let violations = judge(&simulate(Scenario::features(0)));
+    assert!(violations.iter().all(|it| it.checker == "budget"), "{violations:?}");
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 use stepwise_producer::Effort;
 use stepwise_sim::cluster::{BLOCK_TIME, genesis_of, simulate_from};
 use stepwise_sim::{Character, Costs, Fault, Migration, Record, Scenario, Workload, check, simulate};
-use stepwise_types::Protocol;
+use stepwise_types::{Protocol, governance::Ceiling};
 
 /// Four honest validators, with no fault.
 fn calm(seed: u64) -> Scenario {
@@ -49,8 +49,67 @@ fn known_issue_an_overloaded_machine_keeps_up() {
 #[should_panic(expected = "known issue")]
 fn known_issue_each_single_block_of_a_migration_keeps_the_least_pace() {
     for seed in 3..15 {
-        check::pace_of_any(1, &passed(calm(seed))).expect("known issue");
+        check::pace_of_each_block(&passed(calm(seed))).expect("known issue");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_liar_leaves_a_migration_under_a_ceiling_the_least_pace() {
+    for usual in (0..8).map(calm) {
+        let ceiling = Ceiling { steps: None, items: Some(40) };
+        let record = passed(Scenario {
+            cast: [vec![Character::Liar], vec![Character::Steady; 3]].concat(),
+            has_idle_liars: true,
+            workloads: vec![Workload::Upgrade(Migration { ceiling, ..Migration::default() })],
+            costs: Costs::even(&usual.params),
+            accounts: 200,
+            longest_memo: 20,
+            ..usual
+        });
+        check::pace_whatever_the_ceiling(&record).expect("known issue");
+    }
+}
+
+/// Each step costs 20 times its weight. After a congestion, blocks follow each other with no slot to stage in.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_validator_at_half_speed_keeps_its_budget_after_a_late_block() {
+    for usual in (0..32).map(calm) {
+        let costs = Costs::even(&usual.params).with_step(usual.params.budget() / 6);
+        let violations = check::judge(&simulate(Scenario {
+            workloads: vec![Workload::Upgrade(Migration { folds: true, ..Migration::default() })],
+            faults: vec![Fault::Congestion],
+            longest_calm: Duration::from_secs(3),
+            longest_fault: Duration::from_secs(2),
+            costs: costs.with_machines(&[100, 100, 100, 200]),
+            accounts: 600,
+            ..usual
+        }));
+        let is_overrun =
+            |it: &check::Violation| it.checker == "budget" && it.finding.starts_with("node 3 spent");
+        assert!(!violations.iter().any(is_overrun), "known issue: {violations:?}");
+        assert!(violations.is_empty(), "{violations:?}");
+    }
+}
+
+/// Unstaged, one step takes the whole budget. Every conversion is staged, and the deletion of an index is not.
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_very_dear_step_that_deletes_an_index_fits_the_budget() {
+    let usual = calm(0);
+    let budget = usual.params.budget();
+    let record = simulate(Scenario {
+        workloads: vec![Workload::Schedules(Ceiling::default()), Workload::ExpiringHolds],
+        costs: Costs::even(&usual.params).with_step(budget),
+        accounts: 12,
+        giant_holds: 120,
+        ..usual
+    });
+    assert_eq!(record.stall, None);
+    let over = Vec::from_iter(record.logs[0].blocks.iter().filter(|it| it.work > budget));
+    assert!(over.iter().all(|it| record.chain[it.height as usize - 1].old_items == 0), "{over:?}");
+    assert!(over.is_empty(), "known issue: {over:?}");
 }
 
 #[test]
