@@ -2,10 +2,13 @@
 
 import json
 import re
+from collections.abc import Callable
 from contextlib import contextmanager
+from hashlib import sha256
+from pathlib import Path
 from string import ascii_lowercase
 
-from harness import PROGRAM, ROOT, attempt, eventually, fetch, follower, running
+from harness import PROGRAM, ROOT, RUNTIMES, attempt, eventually, fetch, follower, own_ports, running
 from stepwise_client import calls
 from story import ALL, Reader, Story, read_blocks
 
@@ -19,6 +22,10 @@ OF_CALLS = """
     ManyHoldings
 """
 AROUND_THOSE = "Trapped UnreadableHoldings"
+# In the order of failing_layout.wat.
+OF_A_LAYOUT = "UnfitRequest UnneededGuard ManyGuards OffRate InConvert InOldHoldings "
+BESIDE_THOSE = "UnfitCell InCells InNewHoldings NotReady MalformedPlaces"
+OF_CHANGES = "UnusableNewcomer NewcomerNotReady Incomplete"
 WHILE_PROVISIONAL = """
     Provisional RevertedHoldings InRevert ChangedByReturn OtherProvisional OtherReturn ReturnPending Uncorrectable
     OtherMigration MigrationOpen ZeroCeiling
@@ -34,11 +41,9 @@ OF_NEITHER = """
     InBegin InStep InFinish ItemHoldings AccountHoldings ManyUnsettled SameKey SameKeyAt EarlyEntries NoRoundTrip
     CarriedCells UnfitGift UnbalancedGift Unconfirmed
 """
-# No running node meets these here.
-UNMET = """
-    LockedIn NotReady NewcomerNotReady UnusableNewcomer Incomplete InOldHoldings InNewHoldings InConvert InCells
-    UnfitCell UnfitRequest UnneededGuard ManyGuards OffRate MalformedPlaces LongInput
-"""
+# A devnet's change is locked in for only two blocks, which no test can be sure to hit. And a call may be
+# only half as long as an input.
+UNMET = "LockedIn LongInput"
 
 FAR, HASH = 1_000_000, "ab" * 32
 
@@ -118,6 +123,7 @@ def correct(height, code=HASH):
 
 def test_every_reason_is_in_one_list():
     lists = [OF_CALLS, AROUND_THOSE, WHILE_PROVISIONAL, OF_MOTIONS, OF_CORRECTIONS, OF_NEITHER, UNMET]
+    lists += [OF_A_LAYOUT, BESIDE_THOSE, OF_CHANGES]
     assert sorted(" ".join(lists).split()) == sorted(WORDS)
 
 
@@ -179,3 +185,55 @@ def test_what_a_provisional_upgrade_or_a_correction_rules_out(tmp_path):
         net.passes({"hold": None})
         net.passes(correct(enacted["height"], enacted["code_hash"]))
         net.refused({"lift": None}, upgrade(layout=3))
+
+
+def lapse(net: Failures, field: str, action: Callable[[int], object], wanted: str, *upload: object) -> None:
+    """Lets a change lapse. It gets a longer notice whenever a busy machine has kept it from the wanted reason."""
+    for doubling in range(5):
+        height = net.height() + (16 << doubling)
+        if net.move(action(height)).returncode == 0:
+            if upload:
+                attempt("upgrade", "upload", "--code", *upload, "--node", net.apis[0], cwd=net.folder)
+            net.reach(height)
+            net.said.append(json.dumps(net.run("upgrade", "status")[field]))
+            if says(net.said[-1], wanted):
+                return
+
+
+def lapse_code(net: Failures, module: Path, layout: int, wanted: str) -> None:
+    terms = {"code_hash": sha256(module.read_bytes()).hexdigest(), "layout": layout, "skip_trial": False}
+    lapse(net, "ended", lambda height: upgrade(height=height, **terms), wanted, module)
+
+
+def test_what_registers_a_rate_or_an_inverse_rule_out(tmp_path: Path) -> None:
+    with meeting(OF_A_LAYOUT + BESIDE_THOSE, tmp_path, modules=["marrow-v2"]) as net:
+        module, trapping = ROOT / "tests/failing_layout.wasm", tmp_path / "trapping.wasm"
+        net.reach(net.lock_in("--code", ROOT / "tests/failing.wasm", "--skip-trial"))
+        trapping.write_bytes(module.read_bytes().replace(b"holdings trap: 0", b"holdings trap: 1"))
+        lapse_code(net, trapping, 3, "InNewHoldings")
+        net.reach(enacted := net.lock_in("--code", module, "--provisional", "--skip-trial"))
+        for letter, name in zip(ascii_lowercase, OF_A_LAYOUT.split(), strict=False):
+            assert says(net.fail("fail", how=letter), name), (name, net.said[-1])
+            net.failing_call(net.said[-1], fail={"how": letter})
+        net.passes({"confirm": enacted})
+        net.failing_call(net.fail("fail", how="e"), fail={"how": "e"})
+
+        def is_refused_unrun() -> object:
+            unreadable = net.client.sign(net.keys[0], json.dumps({"fail": {"how": "z"}}))
+            net.said.append(str(net.client.settle(unreadable, never_sent=True)))
+            return says(net.said[-1], "MalformedPlaces")
+
+        eventually("the refusal", is_refused_unrun)
+
+
+def test_changes_that_lack_a_newcomer_or_a_register(tmp_path: Path) -> None:
+    with meeting(OF_CHANGES, tmp_path, accounts=2000, modules=["marrow-v2", "marrow-v3"]) as net:
+        net.run("ceremony", "card", "--name=Fifth", f"--address=127.0.0.1:{own_ports(1)[0]}", "--out=fifth")
+        draft = net.run(
+            "upgrade", "roster", "--add-validator=fifth/card.json", f"--height={FAR}", "--out=add"
+        )
+        (absent,) = draft["action"]["roster"]["add_validators"]
+        net.refused(roster(add_validators=[absent | {"address": "x" * 999}]))
+        lapse(net, "roster_change", lambda it: roster(add_validators=[absent], height=it), "NewcomerNotReady")
+        net.enact("marrow-v4", "--skip-trial", "--items-per-block=1")
+        lapse_code(net, RUNTIMES / "marrow-v4.1.wasm", 4, "Incomplete")

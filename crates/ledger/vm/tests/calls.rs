@@ -347,12 +347,31 @@ fn equal_holdings_have_equal_bytes() {
 
 #[test]
 fn the_failing_module_of_the_outside_tests_is_current() {
-    use stepwise_abi::{BUCKETS_SECTION, Bucket, Manifest};
+    use stepwise_abi::{Manifest, RATE_SECTION, REGISTERS_SECTION, Rate, Register};
+    check_outside_module(Manifest { name: "failing", converts_from: None, ..common::MANIFEST }, &[]);
+    let sums = [Register::sum(1, "unneeded", 0), Register::sum(2, "needed", 0)].map(Register::starts_empty);
+    let (registers, rate) =
+        (Register::encode(&sums, &sums[1..]), Rate::encode(Some(Rate::new("HRK", "EUR", "7"))));
+    let manifest = Manifest {
+        name: "failing_layout",
+        layout: 3,
+        converts_from: Some(2),
+        is_located: true,
+        ..common::MANIFEST
+    };
+    check_outside_module(manifest, &[(REGISTERS_SECTION, &registers), (RATE_SECTION, &rate)]);
+}
+
+fn check_outside_module(manifest: stepwise_abi::Manifest, sections: &[(&str, &[u8])]) {
+    use stepwise_abi::{BUCKETS_SECTION, Bucket};
     use wasm_encoder::{CustomSection, Section};
-    let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/failing.wasm");
-    let manifest = Manifest { name: "failing", converts_from: None, ..common::MANIFEST };
+    let path = std::path::Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join(format!("../../../tests/{}.wasm", manifest.name));
     let mut code =
         common::with_manifest(wat::parse_file(path.with_extension("wat")).unwrap(), &manifest.encode());
+    for &(name, data) in sections {
+        CustomSection { name: name.into(), data: data.into() }.append_to(&mut code);
+    }
     let buckets = Bucket::encode(&[Bucket::sum("held"), Bucket::detail("hold")]);
     CustomSection { name: BUCKETS_SECTION.into(), data: buckets[..].into() }.append_to(&mut code);
     stepwise_vm::check(&code).unwrap();
