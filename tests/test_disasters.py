@@ -2,7 +2,6 @@
 
 import json
 import shutil
-import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -307,8 +306,7 @@ def test_an_old_home_leaves_its_connections_to_its_successor(site: Site) -> None
     assert node(0)["condition"] == "halted"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="consensus needs the block as proposed")
-def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site) -> None:
+def test_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had(site: Site) -> None:
     site.go_on(0)
     site.run("devnet", "down", "--dir=net")
     shutil.copytree(site.folder / "net", site.folder / "backup")
@@ -323,6 +321,4 @@ def test_known_issue_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_ha
     site.start(*backups)
     first = site.apis[0].removeprefix("http://")
     eventually("the last block", lambda: height_of(first) >= height)
-    time.sleep(15)
-    if height_of(first) <= height:
-        pytest.fail("no block follows")
+    eventually("a later block", lambda: height_of(first) > height)

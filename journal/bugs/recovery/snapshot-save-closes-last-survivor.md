@@ -8,4 +8,4 @@
 
 **Test.** `a_damaged_body_costs_a_snapshot_only_the_blocks_up_to_it`.
 
-**Not traced.** Why the halted node did not try its own data again within the minute that was watched.
+**It does open again.** The finder watched for a minute. A damaged node pauses for 2 s, and then waits 60 s for peers before it tries its own data. On real processes, a last survivor with a flipped bit reopened 62 s after its halt, and gave a snapshot once the bit was put back. `validators_that_all_report_damage_do_not_wait_for_each_other_for_ever` tests that path.

@@ -14,6 +14,7 @@
 //! | `keeper`, `gate` | Run `stepwise_signer`, which decides what may be signed, against the witness |
 //! | `pacer`, `progress`, `certificates`, `attendance` | Each owns one fact: the view's deadlines, the heights, the certificates, and who votes |
 //! | `record` | Consensus storage in the home |
+//! | `rebuild` | Restores a final block to that storage from the node's history |
 //! | `network` | Connections, addresses, and bounded queues for each term |
 //! | `protocol` | The timeouts, and the types of `stepwise_trust` |
 //! | `hooks` | Lets a simulation watch a node, slow it or make it lie |
@@ -32,6 +33,7 @@ mod network;
 mod pacer;
 mod progress;
 mod protocol;
+mod rebuild;
 mod record;
 mod roll_call;
 mod validator;
@@ -43,6 +45,7 @@ pub use network::{Link, Links, Transport, Vet};
 pub use protocol::{
     Committee, Ending, Error, Keys, Recovery, RecoveryFile, SignedRecovery, Term, Testimony, longest_view,
 };
+pub use rebuild::SealedRun;
 pub use record::{Discard, check_word};
 pub use roll_call::Inquiry;
 pub use validator::{Network, Seat, StartingPoint};

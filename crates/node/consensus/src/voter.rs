@@ -2,6 +2,7 @@
 
 use crate::{
     protocol::{Certificate, Committee, Error, Marshal, Term},
+    rebuild::{SealedRun, as_proposed},
     roll_call::{Post, RollCall, diagnose},
     wait::Wait,
 };
@@ -126,6 +127,26 @@ impl Voter {
         {
             self.post.progress.begin_delivery();
             self.marshal.clone().report(Activity::Finalization(finalization));
+        }
+    }
+
+    /// Gives consensus the node's last sealed block, which `read` ends with, if it lacks that. After a restore no
+    /// validator may have it to hand out.
+    pub async fn restore<Read: Future<Output = Option<SealedRun>>>(
+        &self,
+        header: &Header,
+        seal: &Seal,
+        read: impl FnOnce(Height) -> Read,
+    ) {
+        let committee = &self.post.committee;
+        let stored = self.marshal.get_info(Identifier::Latest).await.map_or(0, |(height, _)| height.get());
+        if header.height > committee.base() + stored
+            && let Some(sealed) = committee.open(header, seal)
+            && let Some(run) = read(committee.base()).await
+            && let Some(block) = as_proposed(committee, run, &sealed).await
+            && self.marshal.verified(sealed.proposal.round, block).await
+        {
+            tracing::info!(height = header.height, "gave consensus the last block from the history");
         }
     }
 

@@ -196,8 +196,12 @@ impl Peers {
             let history = history.clone();
             self.blocking(move |_| history.set_aside()).await?;
         }
+        let mut seals = vec![sealed.clone()];
+        if let Depth::Window = depth {
+            seals.extend(self.seal_before(&sealed.header).await);
+        }
         let fetch_all =
-            async { self.store_blocks(sealed, self.blocks_before(sealed, depth).await?, history).await };
+            async { self.store_blocks(&seals, self.blocks_before(sealed, depth).await?, history).await };
         match fetch_all.await {
             // The next attempt takes a later state, whose window the peers still hold.
             Err(error @ (Error::Retry(_) | Error::Pruned(_))) => {
@@ -228,15 +232,16 @@ impl Peers {
         Ok(older.chain(stream::iter(whole.into_iter().rev().map(Ok))).boxed())
     }
 
-    /// Appends blocks that end in `sealed`, and syncs them.
+    /// Appends blocks, with those of `seals` that are theirs, and syncs them.
     pub(super) async fn store_blocks(
         &self,
-        sealed: &Sealed,
+        seals: &[Sealed],
         mut blocks: BoxStream<'_, Result<Recalled>>,
         history: &History,
     ) -> Result<()> {
         while let Some(Recalled { header, body, receipts }) = blocks.next().await.transpose()? {
-            let (history, seal) = (history.clone(), (header == sealed.header).then(|| sealed.seal.clone()));
+            let seal = seals.iter().find(|it| it.header == header).map(|it| it.seal.clone());
+            let history = history.clone();
             self.blocking(move |_| history.append_unsynced(&header, body.as_ref(), &receipts, seal.as_ref()))
                 .await?;
         }

@@ -3,9 +3,9 @@
 //! A state needs only the receipts of its window. Without more, a node whose disk was replaced could
 //! not give recent blocks and outcomes, or serve the audit of an upgrade that has just ended.
 
-use super::{Part, Peers};
+use super::{Part, Peers, Request, Response, Sealed, peers::Miss};
 use crate::{Error, Result, history::SNAPSHOT_BLOCKS};
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join, stream};
 use std::{future::ready, time::Duration};
 use stepwise_types::{Body, Header, Receipts};
 
@@ -40,6 +40,32 @@ impl Peers {
         let latest = Vec::from_iter(window.iter().rev().take(SNAPSHOT_BLOCKS).cloned());
         let fetched = stream::iter(latest).map(|header| self.recall_one(header)).buffered(PARALLEL_BLOCKS);
         fetched.take_while(|block| ready(!matches!(block, Err(Error::Pruned(_))))).boxed().try_collect().await
+    }
+
+    /// The latest seal before that of `last`, among a snapshot's blocks. Consensus needs it to go on from there.
+    pub(super) async fn seal_before(&self, last: &Header) -> Option<Sealed> {
+        for from in (1..last.height).rev().take(SNAPSHOT_BLOCKS) {
+            let attempt = |peer| async move {
+                let headers = match self.ask(peer, Request::Headers { from }).await? {
+                    Response::Headers(headers) => headers,
+                    other => return Err(Miss::of(other, from)),
+                };
+                let Some((header, Some(seal))) = headers.into_iter().next() else { return Ok(None) };
+                let sealed = Sealed { header, seal };
+                self.check_seals(peer, vec![sealed.clone()], "one of its headers has a bad seal").await?;
+                Ok(Some(sealed))
+            };
+            match self.require(self.everyone(), |peer| attempt(peer).boxed()).await {
+                Ok(None) => {}
+                Ok(sealed) => return sealed,
+                // The state may be the last copy, and a recovery can go on from it without that seal.
+                Err(error) => {
+                    tracing::warn!(%error, "the snapshot lacks the seal before its last block's");
+                    break;
+                }
+            }
+        }
+        None
     }
 
     async fn recall_into(&self, last: &Header, blocks: &mut Vec<Recalled>) -> Result<()> {

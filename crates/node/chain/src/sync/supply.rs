@@ -62,7 +62,7 @@ impl Peers {
             own.history().set_aside().map(|()| store)
         };
         let store = self.blocking(replace).await?;
-        self.store_blocks(&sealed, stream::iter(blocks).map(Ok).boxed(), &data.history()).await?;
+        self.store_blocks(&[sealed], stream::iter(blocks).map(Ok).boxed(), &data.history()).await?;
         self.finish(data, store).await
     }
 }

@@ -11,11 +11,11 @@ use crate::{
     voting::{Part, Voting},
 };
 use std::{convert::Infallible, sync::Arc, time::Duration};
-use stepwise_chain::{Data, Error, Handover, Result, Sealed, Tenure};
-use stepwise_consensus::{Committee, Network, Seat, StartingPoint, Status, Voter, Wait};
+use stepwise_chain::{Data, Error, Handover, History, Result, Sealed, Tenure};
+use stepwise_consensus::{Committee, Network, SealedRun, Seat, StartingPoint, Status, Voter, Wait};
 use stepwise_engine::State;
 use stepwise_types::Height;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 
 /// The least time between two lines about whom the validator waits for.
 const LOG_PAUSE: Duration = Duration::from_secs(2);
@@ -56,6 +56,7 @@ impl Seating {
         let mut idle = (None, self.env.host.elapsed());
         let heard_at = self.env.host.elapsed() + LEAST_HEARING.max(HEARING_BLOCKS * self.env.block_time());
         let mut defers_word = false;
+        let handing_in = Arc::default();
         loop {
             let unavailable = self.life.serving().err();
             if unavailable.is_none() {
@@ -95,6 +96,7 @@ impl Seating {
                 }
                 if let Some(height) = height.filter(|_| is_stuck) {
                     hand_in_seals(&voter, data, height);
+                    self.hand_in_block(voter, data, &handing_in);
                 }
             }
             // A wait that is over within a moment is part of any start.
@@ -170,6 +172,21 @@ impl Seating {
         Ok(())
     }
 
+    /// Lets consensus go on from a block that only the history has. `turn` is held meanwhile.
+    fn hand_in_block(&self, voter: Voter, data: &Data, turn: &Arc<Mutex<()>>) {
+        let Some((Sealed { header, seal }, turn)) = data.sealed().zip(turn.clone().try_lock_owned().ok())
+        else {
+            return;
+        };
+        let (host, history, last) = (self.env.host.clone(), data.history(), header.height);
+        self.env.host.spawn("last block", async move {
+            voter
+                .restore(&header, &seal, |base| host.blocking(move || sealed_run(&history, base, last)))
+                .await;
+            drop(turn);
+        });
+    }
+
     fn heed(&self, voter: &Voter, status: Status, first_tip: Option<Height>, data: &Data) {
         self.life.tell(Event::HeardFinal(status.tip.unwrap_or(0)));
         let (wait, is_current) = (status.wait.clone(), status.is_current);
@@ -206,6 +223,19 @@ fn hand_in_seals(voter: &Voter, data: &Data, height: Height) {
     if let Some(Handover::Epoch { last, .. }) = epochs.handovers().find(|it| it.last().height > height) {
         voter.deliver_if_voted_for(&last.header, &last.seal);
     }
+}
+
+/// The sealed block at `last`, and those before it that have no seal, in a term that follows `base`.
+fn sealed_run(history: &History, base: Height, last: Height) -> Option<SealedRun> {
+    let mut blocks = Vec::new();
+    for height in (base..last).rev() {
+        blocks.insert(0, history.block(height + 1).ok()??);
+        let before = history.header_and_seal(height).ok()??;
+        if before.1.is_some() || height == base {
+            return Some(SealedRun { before, blocks });
+        }
+    }
+    None
 }
 
 /// The last height of the committee's epoch, if a change is pending. It is zero once the state has left that epoch.
