@@ -51,6 +51,14 @@ The follower waits for as long as all its upstream nodes are away, and for ten m
 | The peer links its files | The checks of room would take them for a backup's, and not every file system has links |
 | The follower checks or copies its state once the upgrade is pending | The notice can be shorter than the check. Its repair is a state sync, which can skip H |
 
+## And lost if the damage showed before H
+
+A run of that fix on real processes found this. The follower met the damage a block early, and its repair took the peers' latest state.
+
+**Fix.** It notes the height in `history/awaited`, goes on asking for that lease while it has no state, and syncs to that state if a peer offers it. After ten failures it takes the latest.
+
+**Test.** `a_node_that_meets_damage_before_h_is_repaired_with_the_state_that_it_is_to_archive`.
+
 ## Still lost if no peer was asked in time (open)
 
 No peer has the state at H-1 if the follower was off for over two minutes around H, if the peers ran short of disk, or if that block has no seal of its own. The damaged copy is then the only one, and nothing can rebuild it from later blocks. No payment is lost, and an audit can start from an earlier snapshot.

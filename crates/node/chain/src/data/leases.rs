@@ -50,6 +50,8 @@ pub struct Leases {
     room: Room,
     /// A height that a peer has asked for in advance.
     pub reserved: Option<Height>,
+    /// The height that this node asks its own peers for.
+    pub awaited: Option<Height>,
     /// The height of the state that the store keeps through restarts.
     kept: Option<Height>,
     /// That state, until its lease begins.

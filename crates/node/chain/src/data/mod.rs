@@ -328,11 +328,6 @@ impl Data {
         (pending.converts_from == Some(state.system().layout)).then(|| pending.upgrade.height - 1)
     }
 
-    /// That height, if the node will archive its state.
-    pub(crate) fn next_archive(&self) -> Option<Height> {
-        self.0.archive_dir.as_ref().and_then(|_| self.before_migration())
-    }
-
     /// Archives the present state, which the commit of a migration's first block would otherwise do.
     pub(crate) fn archive_state(&self) -> Result<()> {
         let mut archive = self.0.archive.lock();

@@ -2,17 +2,31 @@
 //!
 //! Checking its own copy can take that follower hours. If the copy is damaged, only such a lease still has that state.
 
-use super::{Current, Data, Version};
+use super::{Current, Data, Version, archive};
 use crate::{
     Result,
     disks::{read_record, write_record},
+    snapshot::is_finished,
 };
 use stepwise_types::{Header, Height};
 
 /// The height that was last reserved, in the history's folder.
 const FILE: &str = "reserved";
 
+/// The height of the state that this node last meant to archive, in the same folder.
+const AWAITED: &str = "awaited";
+
 impl Data {
+    /// The height of the state that the node is to archive next. It remembers that while it has no state.
+    pub(crate) fn next_archive(&self) -> Option<Height> {
+        let dir = self.0.archive_dir.as_ref()?;
+        if self.state().is_some() {
+            return self.before_migration();
+        }
+        let awaited = read_record(&*self.0.disks.history, AWAITED).ok()?;
+        awaited.filter(|height| !is_finished(&archive::folder(dir, *height)))
+    }
+
     /// Has the state at `height` leased once the node reaches it, in place of any that was reserved before.
     pub(crate) fn reserve(&self, height: Height) -> Result<()> {
         let mut leases = self.leases();
@@ -22,9 +36,12 @@ impl Data {
         Ok(())
     }
 
-    /// Has the store keep the present state, if it is the reserved one. No commit may run meanwhile.
+    /// Notes a coming migration, and has the store keep the present state if it is the reserved one. No commit may run meanwhile.
     pub(super) fn keep_if_reserved(&self) -> Result<()> {
         let Some(height) = self.before_migration() else { return Ok(()) };
+        if self.0.archive_dir.is_some() && self.leases().awaited.replace(height) != Some(height) {
+            write_record(&*self.0.disks.history, AWAITED, &height)?;
+        }
         let Current { store, state, mut offered, .. } = self.current()?;
         let version = offered.pop_front().filter(|it| it.header.height == height && state.height() == height);
         let Some(version) = version else { return Ok(()) };

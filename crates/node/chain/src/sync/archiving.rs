@@ -53,6 +53,13 @@ impl Peers {
         copied
     }
 
+    /// Leases the state that the node is to archive, since a sync to a later one would skip it for good. A peer that
+    /// offers it and keeps failing to give it must not hold up the node.
+    pub(super) async fn lease_for_archive(&self, data: &Data, least: Height) -> Option<Lease> {
+        let height = data.next_archive().filter(|height| *height >= least)?;
+        self.lease_exactly(height).await.filter(|_| self.count_archive_sync(height) <= ATTEMPTS)
+    }
+
     async fn renew(&self, lease: Option<&Lease>) -> Infallible {
         let Some(Lease { offer, holders, .. }) = lease else { return std::future::pending().await };
         loop {

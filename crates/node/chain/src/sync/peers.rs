@@ -134,6 +134,8 @@ struct Standing {
     final_height: Height,
     /// When too few peers first said that each of these blocks is pruned, by the steady clock.
     lone_words: BTreeMap<Height, Duration>,
+    /// How often a state sync has taken the state at each height for the sake of an archive.
+    archive_syncs: BTreeMap<Height, u32>,
 }
 
 impl Peers {
@@ -161,6 +163,7 @@ impl Peers {
             first_lie: None,
             final_height: 0,
             lone_words: BTreeMap::new(),
+            archive_syncs: BTreeMap::new(),
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
         };
@@ -233,6 +236,11 @@ impl Peers {
     pub fn forget_final_above(&self, height: Height) {
         let mut standing = self.0.standing.lock();
         standing.final_height = standing.final_height.min(height);
+    }
+
+    /// Counts one more state sync for the archive at `height`.
+    pub(super) fn count_archive_sync(&self, height: Height) -> u32 {
+        *self.0.standing.lock().archive_syncs.entry(height).and_modify(|count| *count += 1).or_insert(1)
     }
 
     pub(super) fn final_height(&self) -> Height {

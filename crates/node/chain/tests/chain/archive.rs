@@ -205,6 +205,24 @@ fn a_damaged_node_waits_for_a_peer_that_has_lost_power() {
 }
 
 #[test]
+fn a_node_that_meets_damage_before_h_is_repaired_with_the_state_that_it_is_to_archive() {
+    let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 3));
+    advance(&machine.open_with(options(dir.path())).unwrap(), H - 2).unwrap();
+    damage(&machine);
+    Data::mend(&machine.disks()).unwrap();
+    let (data, source) =
+        (machine.open_with(options(dir.path())).unwrap(), peer_with_reservation().open().unwrap());
+    simulate(0, async |host| {
+        let peers = peers(host, [honest(host, &source)]);
+        peers.sync(&data, &|_| {}).await.unwrap();
+        peers.replay(&data, &|_| {}).await.unwrap();
+    });
+    let archive = Snapshot::open(dir.path().join((H - 1).to_string()), RUNTIMES.clone()).unwrap();
+    assert_state(archive.state(), H - 1);
+    assert!(archive.check_archive().unwrap().unwrap().is_complete);
+}
+
+#[test]
 #[should_panic(expected = "known issue: no node keeps that state unasked")]
 fn known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive() {
     let (dir, machine) = (TempDir::new().unwrap(), Machine::at(H - 1));
