@@ -58,6 +58,15 @@ pub fn check_end(archive: &HistoryArchive) -> Result<()> {
     archive.check_end().map_err(as_failed_check)
 }
 
+/// The same for [`HistoryArchive::check_fits`], with the handovers that a restore leaves in `home`.
+pub fn check_fits(archive: &HistoryArchive, home: &Home) -> Result<()> {
+    let handovers = match home.storage()?.disks.handovers() {
+        Err(Error::Damaged(_)) => Vec::new(),
+        read => read?,
+    };
+    archive.check_fits(home.genesis().chain_id(), &handovers).map_err(as_failed_check)
+}
+
 fn as_failed_check(error: Error) -> anyhow::Error {
     match error {
         Error::Damaged(reason) => Exit::CheckFailed(reason).into(),
@@ -113,7 +122,8 @@ pub async fn replay(
 }
 
 async fn run_blocks(archive: &HistoryArchive, last: Height, data: &Data) -> Result<()> {
-    let peers = Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?;
+    let peers =
+        Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?.ending_at(last);
     let meter = Meter::replaying(last.saturating_sub(data.state().map_or(0, |it| it.height())));
     persevere(async || peers.replay(data, &|_| meter.add(1)).await).await?;
     Ok(())

@@ -4,7 +4,7 @@ use super::{
     HistoryArchive,
     file::{self, File},
 };
-use crate::{Epochs, Result};
+use crate::{Epochs, Handover, Result};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -117,6 +117,17 @@ impl HistoryArchive {
             }
             None => Ok(Some(checked)),
         }
+    }
+
+    /// Checks that a node which knows these `handovers` would take the archive's last block.
+    pub fn check_fits(&self, chain_id: Hash, handovers: &[Handover]) -> Result<()> {
+        let last = self.last_file()?;
+        let known = self.epochs(&last, chain_id)?.extended(handovers);
+        if known.is_ok_and(|known| last.check_seals(self.objects(), &known, last.span.last).is_ok()) {
+            return Ok(());
+        }
+        let reason = "is of another branch than the node's home, or ends in blocks that a recovery gave up";
+        Err(file::refuse(self.objects(), &last.span.name(), reason))
     }
 
     /// Checks that the last file and its chain file can be opened. Every reader begins with those.

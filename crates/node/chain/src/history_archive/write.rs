@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     Data, Epochs, Error, History, Result, Snapshot,
-    history::{pack, window_of},
+    history::{SNAPSHOT_BLOCKS, pack, window_of},
 };
 use std::{io, ops::Range, sync::atomic::Ordering::Relaxed};
 use stepwise_types::{Block, Hash, Header, Height, Receipts, Seal};
@@ -68,6 +68,12 @@ impl Data {
         if missing > next {
             let file = archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), epochs)?;
             file.iter().for_each(|file| self.note_archive_began(file.index.archive_first.max(1)));
+        } else if let Some(after) = archive.end_of_stray_blocks(&history, next)? {
+            // Later blocks may yet join them to the archive.
+            if after < end {
+                history.keep_from(after);
+            }
+            return Ok(after < end);
         } else {
             let run = Run::gather(&history, self.genesis().chain_id(), next..end)?;
             let lacked = next + run.entries.len() as u64;
@@ -207,6 +213,16 @@ impl Run {
 }
 
 impl HistoryArchive {
+    /// The height after the blocks from `first` on, if they are no more than a snapshot brings and lie apart from the
+    /// archive, before all that it ever held. Writing them would open a gap that nobody may be able to fill.
+    fn end_of_stray_blocks(&self, history: &History, first: Height) -> Result<Option<Height>> {
+        let after = first + SNAPSHOT_BLOCKS as Height;
+        let [None, Some(lowest)] = self.around(after)? else { return Ok(None) };
+        let began = self.open(lowest)?.index.archive_first.min(self.0.began.load(Relaxed));
+        let is_short = matches!((history.block(first), history.block(after)), (Ok(Some(_)), Ok(None)));
+        Ok((after < began && is_short).then_some(after))
+    }
+
     /// Writes a file with the blocks of `run` up to the last that has a seal, if one has.
     fn add(&self, data: &Data, run: Run, epochs: &Epochs) -> Result<Option<Span>> {
         let (history, chain_id) = (data.history(), data.genesis().chain_id());

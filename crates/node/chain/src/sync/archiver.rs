@@ -169,7 +169,11 @@ impl Peers {
         let chain_id = self.genesis().chain_id();
         let mut after = (heights.start - 1, self.claimed_parent(heights.start).await?);
         loop {
-            let headers = self.headers_after(after.0, after.1).await?;
+            let headers = match self.headers_after(after.0, after.1).await {
+                // No peer may have the headers up to their epoch's end. Readers of an archive go by its seals too.
+                Err(Error::Pruned(_)) => self.headers_towards(after.0, after.1, &None).await?,
+                headers => headers?,
+            };
             let Some((last, _)) = headers.last() else { return Ok(()) };
             after = (last.height, last.hash());
             let fetch = |(header, seal)| async move { self.recall_one(header).await.map(|it| (it, seal)) };

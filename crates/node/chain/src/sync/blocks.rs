@@ -2,6 +2,7 @@
 
 use super::{
     Part, Peers, Request, Response, Sealed,
+    lineage::End,
     peers::{Attempt, Miss, Peer},
     protocol::{MAX_SEALS, PIECE_BYTES},
 };
@@ -120,8 +121,18 @@ impl Peers {
         height: Height,
         ours: Hash,
     ) -> Result<Vec<(Header, Option<Seal>)>> {
+        let end = self.end_of_epoch(height + 1).filter(|(last, _)| last.height <= self.last_held());
+        self.headers_towards(height, ours, &end).await
+    }
+
+    /// The same for headers that must lead to `end`. With none, a seal is enough.
+    pub(super) async fn headers_towards(
+        &self,
+        height: Height,
+        ours: Hash,
+        end: &Option<End>,
+    ) -> Result<Vec<(Header, Option<Seal>)>> {
         let from = height + 1;
-        let end = &self.end_of_epoch(from);
         if let Some((last, _)) = end {
             self.trace_back(last, from).await?;
         }

@@ -13,7 +13,7 @@ use stepwise_types::{Hash, Header, Height, Seal, limits::EXPIRY_WINDOW};
 pub(super) type Lineages = BTreeMap<Height, Vec<Hash>>;
 
 /// The block to which those of an ended epoch must lead, and its seal if that is known.
-type End = (Header, Option<Seal>);
+pub(super) type End = (Header, Option<Seal>);
 
 impl Peers {
     /// The last block of the epoch of `height`, if that has ended, or the one that stands in for it.

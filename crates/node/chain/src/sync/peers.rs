@@ -134,6 +134,8 @@ struct Standing {
     final_height: Height,
     /// When too few peers first said that each of these blocks is pruned, by the steady clock.
     lone_words: BTreeMap<Height, Duration>,
+    /// The last block that the peers have, if they are an archive.
+    last_held: Height,
     /// How often a state sync has taken the state at each height for the sake of an archive.
     archive_syncs: BTreeMap<Height, u32>,
 }
@@ -163,6 +165,7 @@ impl Peers {
             first_lie: None,
             final_height: 0,
             lone_words: BTreeMap::new(),
+            last_held: Height::MAX,
             archive_syncs: BTreeMap::new(),
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
@@ -236,6 +239,17 @@ impl Peers {
     pub fn forget_final_above(&self, height: Height) {
         let mut standing = self.0.standing.lock();
         standing.final_height = standing.final_height.min(height);
+    }
+
+    /// Says that the peers are an operator's own archive, which ends at `height`. It cannot show the end of an epoch that
+    /// went on, so that epoch's blocks count by their seals, as a snapshot does.
+    pub fn ending_at(self, height: Height) -> Self {
+        self.0.standing.lock().last_held = height;
+        self
+    }
+
+    pub(super) fn last_held(&self) -> Height {
+        self.0.standing.lock().last_held
     }
 
     /// Counts one more state sync for the archive at `height`.

@@ -78,3 +78,16 @@ fn only_blocks_that_follow_a_snapshot_pass_as_its_continuation() {
     );
     assert!(matches!(after(after_a_loss(&disk)), Err(Error::Damaged(why)) if why.contains("another branch")));
 }
+
+#[test]
+fn an_archive_fits_no_home_that_has_given_up_its_last_block() {
+    let lost = Vec::from_iter(after_a_loss(&MemDisk::new()).epochs().handovers().cloned());
+    let fits = |write: fn(&MemDisk) -> Data| {
+        let disk = MemDisk::new();
+        write(&disk).archive_history(true).unwrap();
+        [&[], &lost[..]].map(|known| MemObjects::archive(&disk).check_fits(GENESIS.chain_id(), known).is_ok())
+    };
+    assert_eq!(fits(|disk| follower(disk, 6)), [true, false]);
+    assert_eq!(fits(|disk| follower(disk, 3)), [true, true]);
+    assert_eq!(fits(after_a_loss), [true, true]);
+}

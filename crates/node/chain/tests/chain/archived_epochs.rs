@@ -1,8 +1,8 @@
 //! The archive of the history, across changes of validators.
 
-use stepwise_chain::{Data, Options};
+use stepwise_chain::{Data, Options, Request, Response};
 use stepwise_fixtures::{
-    chain::{Machine, RUNTIMES, simulate},
+    chain::{Machine, RUNTIMES, peer, simulate},
     epochs::{GENESIS, approach_a_change, blocks, founded, height, peers},
     objects::MemObjects,
 };
@@ -48,4 +48,43 @@ fn a_replay_through_a_change_of_validators_needs_no_block_before_its_start() {
         peers(host, [archive]).replay(&restored, &|_| {}).await.unwrap();
     });
     assert_eq!(restored.state().unwrap().header(), data.state().unwrap().header());
+}
+
+#[test]
+fn a_replay_needs_no_block_of_a_change_of_validators_after_the_archives_end() {
+    let (data, disk, early) = archived();
+    let files = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".blocks"));
+    files.skip(3).for_each(|name| disk.remove(&name).unwrap());
+    early.disks().start_with(&data.epochs()).unwrap();
+    let restored = early.run().unwrap();
+    simulate(0, async |host| {
+        let archive = MemObjects::archive(&disk).source(host.clone());
+        peers(host, [archive]).ending_at(6).replay(&restored, &|_| {}).await.unwrap();
+    });
+    assert_eq!(height(&restored), 6);
+}
+
+#[test]
+fn a_gap_in_an_ended_epoch_is_filled_though_no_peer_has_the_headers_up_to_its_end() {
+    let (data, disk, _) = archived();
+    disk.remove(&format!("{:020}-{:020}.blocks", 3, 4)).unwrap();
+    let options = Options { history_archive: Some(MemObjects::archive(&disk)), ..Options::default() };
+    let synced = Data::open(Machine::default().disks(), &GENESIS, RUNTIMES.clone(), options).unwrap();
+    simulate(0, async |host| {
+        let pruned = peer(host, &data, |request, response| match request {
+            Request::Piece { part: stepwise_chain::Part::Body, .. } => Some(Response::Pruned),
+            _ => Some(response),
+        });
+        peers(host, [pruned]).sync(&synced, &|_| {}).await.unwrap();
+        while synced.archive_history(true).unwrap() {}
+        let gapped = peer(host, &data, |request, response| {
+            Some(if let Request::Window(_) = request { Response::Pruned } else { response })
+        });
+        let peers = peers(host, [gapped]);
+        peers.attach(&synced);
+        let check = || MemObjects::archive(&disk).check(GENESIS.chain_id(), (None, None), &|_, _| {});
+        assert!(check().is_err());
+        peers.fill_archive(&synced).await.unwrap();
+        assert_eq!(check().unwrap().last_height, height(&data));
+    });
 }

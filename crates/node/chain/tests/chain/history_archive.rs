@@ -450,3 +450,39 @@ fn an_archive_of_the_first_format_is_pinned() {
     let chain_id = "15ceca2612a7da2e621a8dc9ed9170e30e2be9a26d503c01661c060840b53863".parse().unwrap();
     assert_eq!(MemObjects::archive(&disk).check(chain_id, (None, None), &|_, _| {}).unwrap().last_height, 2);
 }
+
+#[test]
+fn the_blocks_of_an_old_snapshot_are_archived_only_if_later_ones_follow() {
+    let (dir, old) = (tempfile::TempDir::new().unwrap(), Machine::at(50).open().unwrap());
+    let save =
+        async |host: &_| peers(host, [honest(host, &old)]).save(dir.path(), RUNTIMES.clone(), &|_| {}).await;
+    let snapshot = simulate(0, save).unwrap();
+    for replays in [false, true] {
+        let (late, disk) = archived(&[]);
+        late.restore(&saved(100).1, false).unwrap();
+        advance(&late, LAST).and_then(|()| archive_and_prune(&late, true)).unwrap();
+        let data = follower(&Machine::at(0), &disk);
+        data.restore(&snapshot, false).and_then(|_| archive_and_prune(&data, false)).unwrap();
+        if replays {
+            advance(&data, LAST).unwrap();
+        } else {
+            simulate(0, async |host| peers(host, [honest(host, &late)]).sync(&data, &|_| {}).await).unwrap();
+        }
+        archive_and_prune(&data, true).unwrap();
+        assert_eq!(check(&disk), Ok((if replays { 35 } else { 101 }, LAST)));
+    }
+}
+
+#[test]
+fn a_history_that_was_set_aside_passes_the_heights_before_its_archive_at_once() {
+    let (machine, disk) = (Machine::at(0), MemDisk::new());
+    follower(&machine, &disk).restore(&saved(100).1, false).unwrap();
+    let data = follower(&machine, &disk);
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    drop(data);
+    machine.history.replace("installing", b"damaged").unwrap();
+    let data = follower(&machine, &disk);
+    let steps =
+        std::iter::repeat_with(|| data.archive_history(true).unwrap()).take_while(|more| *more).count();
+    assert!(steps <= 3, "{steps} steps, each with a listing");
+}

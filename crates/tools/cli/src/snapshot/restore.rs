@@ -46,6 +46,9 @@ impl Restore {
             .map(|it| archive::check_after(it, chain_id, snapshot.state().header()))
             .transpose()?
             .flatten();
+        if let Some(archive) = archive.as_ref().filter(|_| checked.is_some()) {
+            archive::check_fits(archive, &home)?;
+        }
         let begun = match archive.as_ref().zip(checked.as_ref()).filter(|_| !self.discard_newer) {
             Some((archive, checked)) => archive::begun_replay(archive, checked, &home)?,
             None => None,
