@@ -8,4 +8,4 @@
 
 **Test.** `the_blocks_of_an_old_snapshot_are_archived_only_if_later_ones_follow`.
 
-**Limit.** A longer run is still written, since it may be the only copy. That includes an audit's archive. The check then names the gap after it, and `--from` passes that.
+**Limit.** A longer run is still written, since it may be the only copy. The check then names the gap after it, and `--from` passes that.

@@ -122,8 +122,7 @@ pub async fn replay(
 }
 
 async fn run_blocks(archive: &HistoryArchive, last: Height, data: &Data) -> Result<()> {
-    let peers =
-        Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?.ending_at(last);
+    let peers = Peers::new(Host::current(), data.genesis(), vec![archive.source(Host::current())])?;
     let meter = Meter::replaying(last.saturating_sub(data.state().map_or(0, |it| it.height())));
     persevere(async || peers.replay(data, &|_| meter.add(1)).await).await?;
     Ok(())

@@ -187,6 +187,10 @@ impl Source for Background {
         Box::pin(async { task.await.map_err(|error| SourceError(error.to_string()))? })
     }
 
+    fn may_hold(&self, heights: std::ops::RangeInclusive<Height>) -> bool {
+        self.0.may_hold(heights)
+    }
+
     fn name(&self) -> String {
         self.0.name()
     }

@@ -100,10 +100,15 @@ impl History {
 
     /// The lowest height above `height` at which a whole block may be held.
     pub(crate) fn next_whole(&self, height: Height) -> Height {
+        let within = |it: &Self| Some(it.first()?.max(height + 1)).filter(|next| it.heights().contains(next));
+        let own = self.next_own(height);
+        self.0.archives.read().iter().filter_map(within).fold(own, Height::min)
+    }
+
+    /// The same without the archives of migrations.
+    pub(crate) fn next_own(&self, height: Height) -> Height {
         let end = if self.heights().is_empty() { self.end() } else { self.heights().end };
         let present = self.first().unwrap_or(end).max(height + 1);
-        let within = |it: &Self| Some(it.first()?.max(height + 1)).filter(|next| it.heights().contains(next));
-        let attached = self.0.archives.read().iter().filter_map(within).min();
-        [self.0.earlier.next_bodies(height), attached].into_iter().flatten().fold(present, Height::min)
+        self.0.earlier.next_bodies(height).into_iter().fold(present, Height::min)
     }
 }

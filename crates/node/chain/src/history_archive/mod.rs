@@ -96,7 +96,7 @@ impl HistoryArchive {
             && !names.iter().any(|name| name.starts_with(CHAIN_FILE))
         {
             return Err(Error::Retry(format!(
-                "all the files of the archive {self:?} are gone: is its disk mounted? If it was mounted over them, copy \
+                "all the files of the archive {self:?} are gone: is its disk mounted? If it was mounted over them, move \
                  them onto it. To begin again without them, stop the node and remove history/{} from its home",
                 crate::Disks::ARCHIVE_NOTE
             )));

@@ -1,12 +1,16 @@
 //! An archive as a peer, so that whatever reads blocks from nodes can read them from it, with the same checks.
 
-use super::HistoryArchive;
+use super::{HistoryArchive, below};
 use crate::{
     Error, Request, Response, Result, Sealed, Server, Source, SourceError,
     history::{pack::unpack, window_of},
 };
 use futures::future::BoxFuture;
-use std::sync::{Arc, OnceLock};
+use std::{
+    iter::successors,
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 use stepwise_host::Host;
 use stepwise_trust::Term;
 use stepwise_types::{Header, Height, Seal};
@@ -87,6 +91,13 @@ impl Source for Reader {
                 answer => answer.map_err(|error| SourceError(error.to_string())),
             }
         })
+    }
+
+    fn may_hold(&self, heights: RangeInclusive<Height>) -> bool {
+        let Some(spans) = &*self.archive.0.spans.lock() else { return true };
+        let after =
+            |&height: &Height| below(spans, height).filter(|it| it.last >= height).map(|it| it.last + 1);
+        successors(Some(*heights.start()), after).any(|next| next > *heights.end())
     }
 
     fn name(&self) -> String {

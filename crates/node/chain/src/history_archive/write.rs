@@ -27,7 +27,8 @@ impl Data {
     /// Archives every sealed block that restoring `snapshot` would erase, but none that its chain has given up. If the
     /// node `has_met_fork`, no seal shows that, so it stops at the last block that the snapshot names too.
     pub fn archive_before_restoring(&self, snapshot: &Snapshot, has_met_fork: bool) -> Result<()> {
-        if self.history_archive().is_none() {
+        // A new home's archive may not be mounted yet, and a file beneath it would hide that it has gone.
+        if self.history_archive().is_none() || self.history().end() <= 1 {
             return Ok(());
         }
         let (history, epochs) = (self.history(), self.epochs_with(snapshot)?);
@@ -83,7 +84,11 @@ impl Data {
                 Some(span) => missing = span.last + 1,
                 None if has_ended => {
                     // That leaves one of `archive_gaps`, for peers to fill.
-                    history.keep_from(history.next_whole(lacked));
+                    // A migration's archive is never pruned, so an archive need not begin with it and a gap.
+                    let whole = history.next_whole(lacked);
+                    let has_begun =
+                        archive.around(whole)?[0].is_some() || archive.0.began.load(Relaxed) <= whole;
+                    history.keep_from(if has_begun { whole } else { history.next_own(lacked) });
                     return Ok(true);
                 }
                 None => return Ok(false),

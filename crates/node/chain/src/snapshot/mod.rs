@@ -33,6 +33,9 @@ const FORMAT: u32 = 1;
 #[derive(Serialize, Deserialize, PartialEq, Eq)]
 struct Manifest {
     format: u32,
+    /// The first block that it has whole. Releases before 0.8.0 saved none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    first_block: Option<Height>,
     chain_id: Hash,
     height: Height,
     state_root: Hash,
@@ -40,10 +43,11 @@ struct Manifest {
 }
 
 impl Manifest {
-    fn of(state: &State) -> Self {
+    fn of(state: &State, first_block: Option<Height>) -> Self {
         let header = state.header();
         Self {
             format: FORMAT,
+            first_block,
             chain_id: *state.chain_id(),
             height: header.height,
             state_root: header.state_root(),
@@ -95,7 +99,7 @@ impl Snapshot {
         let history = History::open_read_only(disks.history.clone())?;
         let (tree, header) = committed_state(&store)?;
         let state = history.open_state(runtimes.clone(), tree, header)?;
-        if manifest != Manifest::of(&state) {
+        if manifest != Manifest::of(&state, manifest.first_block) {
             return Err(Error::Damaged(format!(
                 "{MANIFEST} does not describe the state in {}",
                 dir.display()
@@ -183,7 +187,11 @@ impl Snapshot {
         if serde_json::from_slice::<Genesis>(&written).ok().as_ref() != Some(self.genesis()) {
             return Err(Error::Damaged(format!("{} is not the state's genesis document", writer::GENESIS)));
         }
-        let first = self.history.first().unwrap_or(Height::MAX).min(self.state.height() + 1);
+        let first = Manifest::read(&self.dir)?
+            .first_block
+            .or(self.history.first())
+            .unwrap_or(Height::MAX)
+            .min(self.state.height() + 1);
         for height in first..=self.history.last().unwrap_or(0) {
             self.history.result(height)?;
             self.history

@@ -55,7 +55,7 @@ impl Folder {
     /// Declares the snapshot whole. Its state and window must be durable.
     pub fn finish(self, state: &State) -> Result<()> {
         self.top.replace(GENESIS, &json(state.genesis_document()))?;
-        self.top.replace(MANIFEST, &json(&Manifest::of(state)))?;
+        self.top.replace(MANIFEST, &json(&Manifest::of(state, self.history.first())))?;
         self.top.remove(UNFINISHED)?;
         Ok(self.top.sync()?)
     }

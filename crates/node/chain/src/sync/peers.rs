@@ -6,6 +6,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use parking_lot::{Mutex, MutexGuard};
 use std::{
     collections::BTreeMap,
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -42,6 +43,12 @@ pub trait Source: Send + Sync {
     /// The peer's key, if it is reached as a validator. It is then a witness only while it has a seat.
     fn identity(&self) -> Option<PublicKey> {
         None
+    }
+
+    /// False if it is an operator's own archive that lacks one of these blocks. It then cannot lead back from an epoch's
+    /// end, so that epoch's blocks count by their seals, as a snapshot does.
+    fn may_hold(&self, _heights: RangeInclusive<Height>) -> bool {
+        true
     }
 
     /// What to call the peer in messages.
@@ -134,8 +141,6 @@ struct Standing {
     final_height: Height,
     /// When too few peers first said that each of these blocks is pruned, by the steady clock.
     lone_words: BTreeMap<Height, Duration>,
-    /// The last block that the peers have, if they are an archive.
-    last_held: Height,
     /// How often a state sync has taken the state at each height for the sake of an archive.
     archive_syncs: BTreeMap<Height, u32>,
 }
@@ -165,7 +170,6 @@ impl Peers {
             first_lie: None,
             final_height: 0,
             lone_words: BTreeMap::new(),
-            last_held: Height::MAX,
             archive_syncs: BTreeMap::new(),
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
@@ -241,15 +245,10 @@ impl Peers {
         standing.final_height = standing.final_height.min(height);
     }
 
-    /// Says that the peers are an operator's own archive, which ends at `height`. It cannot show the end of an epoch that
-    /// went on, so that epoch's blocks count by their seals, as a snapshot does.
-    pub fn ending_at(self, height: Height) -> Self {
-        self.0.standing.lock().last_held = height;
-        self
-    }
-
-    pub(super) fn last_held(&self) -> Height {
-        self.0.standing.lock().last_held
+    /// See [`Source::may_hold`].
+    pub(super) fn may_hold(&self, heights: RangeInclusive<Height>) -> bool {
+        let peers = self.everyone();
+        peers.is_empty() || peers.into_iter().any(|peer| self.source(peer).may_hold(heights.clone()))
     }
 
     /// Counts one more state sync for the archive at `height`.

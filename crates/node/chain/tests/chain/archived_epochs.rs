@@ -3,7 +3,7 @@
 use stepwise_chain::{Data, Options, Request, Response};
 use stepwise_fixtures::{
     chain::{Machine, RUNTIMES, peer, simulate},
-    epochs::{GENESIS, approach_a_change, blocks, founded, height, peers},
+    epochs::{GENESIS, approach_a_change, blocks, first_header, founded, height, peers},
     objects::MemObjects,
 };
 use stepwise_state::{Disk, MemDisk};
@@ -59,7 +59,7 @@ fn a_replay_needs_no_block_of_a_change_of_validators_after_the_archives_end() {
     let restored = early.run().unwrap();
     simulate(0, async |host| {
         let archive = MemObjects::archive(&disk).source(host.clone());
-        peers(host, [archive]).ending_at(6).replay(&restored, &|_| {}).await.unwrap();
+        peers(host, [archive]).replay(&restored, &|_| {}).await.unwrap();
     });
     assert_eq!(height(&restored), 6);
 }
@@ -82,9 +82,22 @@ fn a_gap_in_an_ended_epoch_is_filled_though_no_peer_has_the_headers_up_to_its_en
         });
         let peers = peers(host, [gapped]);
         peers.attach(&synced);
+        peers.note_final(height(&synced));
         let check = || MemObjects::archive(&disk).check(GENESIS.chain_id(), (None, None), &|_, _| {});
         assert!(check().is_err());
         peers.fill_archive(&synced).await.unwrap();
         assert_eq!(check().unwrap().last_height, height(&data));
+    });
+}
+
+#[test]
+fn blocks_before_a_gap_are_read_though_their_epoch_ends_after_it() {
+    let (_, disk, _) = archived();
+    disk.remove(&format!("{:020}-{:020}.blocks", 5, 6)).unwrap();
+    simulate(0, async |host| {
+        let reader = peers(host, [MemObjects::archive(&disk).source(host.clone())]);
+        reader.learn_terms().await.unwrap();
+        assert_eq!(reader.headers(&first_header()).await.unwrap().len(), 2);
+        assert_eq!((reader.epochs().term().epoch, reader.first_lie()), (2, None));
     });
 }

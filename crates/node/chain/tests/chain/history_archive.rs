@@ -486,3 +486,25 @@ fn a_history_that_was_set_aside_passes_the_heights_before_its_archive_at_once() 
         std::iter::repeat_with(|| data.archive_history(true).unwrap()).take_while(|more| *more).count();
     assert!(steps <= 3, "{steps} steps, each with a listing");
 }
+
+#[test]
+fn seeding_a_new_home_leaves_no_file_beneath_its_archives_mount_point() {
+    let disk = MemDisk::new();
+    follower(&Machine::default(), &disk).archive_before_restoring(&saved(100).1, false).unwrap();
+    assert_eq!(disk.list().unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_new_archive_does_not_begin_with_an_old_migration_and_a_gap() {
+    let (dir, machine, disk) = (tempfile::TempDir::new().unwrap(), Machine::at(0), MemDisk::new());
+    let open = |history_archive| {
+        let retention = Retention { max_bytes: 0, min_blocks: 2 };
+        let options = Options { retention, archive: Some(dir.path().to_owned()), ..Options::default() };
+        machine.open_with(Options { history_archive, ..options }).unwrap()
+    };
+    let data = open(None);
+    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
+    drop(data);
+    archive_and_prune(&open(Some(MemObjects::archive(&disk))), true).unwrap();
+    assert_eq!(check(&disk), Ok((LAST - 1, LAST)));
+}
