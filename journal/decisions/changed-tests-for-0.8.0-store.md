@@ -4,3 +4,6 @@
 |---|---|---|
 | `a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted` | No longer expected to fail. Its check is the same | K62 is fixed |
 | `test_the_chain_goes_on_from_a_last_block_that_only_a_snapshot_had` | No longer expected to fail. It waits for the next block, where it slept for 15 s and then looked | The hang is fixed, and a fixed time would depend on the machine |
+| `an_export_that_was_cut_after_a_row_is_refused` | No longer expected to fail. Its check is the same | K67 is fixed |
+| `csv_keeps_text_from_a_spreadsheet` | Expects one space after the first row, and two after the last | Those mark an export's ends |
+| `check_files` in `released` | Compares rows without their literal tabs | Earlier releases wrote no such marks. Tabs in values are escaped, and still compared |

@@ -206,8 +206,10 @@ fn check_files(version: &str, writes: u64) {
         .current_dir(dir)
         .output()
         .unwrap();
-    let rows =
-        |text: &[u8]| -> BTreeSet<String> { str::from_utf8(text).unwrap().lines().map(Into::into).collect() };
+    // Earlier releases did not mark the first and the last row with tabs. A value's own tabs are escaped.
+    let rows = |text: &[u8]| -> BTreeSet<String> {
+        str::from_utf8(text).unwrap().lines().map(|row| row.replace('\t', "")).collect()
+    };
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
     assert_eq!(rows(&export.stdout), right);

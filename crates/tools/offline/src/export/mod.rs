@@ -1,6 +1,7 @@
 //! Prints a state's rows.
 
 pub(crate) mod balances;
+pub(crate) mod ends;
 pub(crate) mod members;
 pub(crate) mod sheet;
 mod unfinished;
@@ -16,6 +17,7 @@ use crate::{
     meter::Meter,
     migrate::registers::Recount,
 };
+use ends::{Ends, Rank};
 use std::{
     fs::{File, Permissions},
     io::Write,
@@ -75,7 +77,8 @@ fn write_privately(file: File, write: impl FnOnce(&mut dyn Write) -> Result<(), 
 /// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
-/// that cannot be converted has its old row. While a fold is open, each account's holds follow it.
+/// that cannot be converted has its old row. While a fold is open, each account's holds follow it. [`ends`] may move
+/// one row to the end.
 pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64, Error> {
     let (opening, separator, closing) = match format {
         Format::JsonLines => (String::new(), "", ""),
@@ -85,7 +88,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let failed = || Error::io("cannot write the rows");
     let mut out = Pieces::new(out);
     out.add(opening.as_bytes()).map_err(failed())?;
-    let mut total = 0;
+    let (mut out, mut total) = (Ends::new(out, format), 0);
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
     let members = members::Members::of(state);
@@ -98,7 +101,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
                 Format::JsonArray => text.extend([separator, "\n", &row].iter().flat_map(|it| it.as_bytes())),
                 Format::Csv => sheet::append(&mut text, &row)?,
             }
-            ends.push(text.len());
+            ends.push((text.len(), Rank::of(&row)));
         }
         Ok((text, ends))
     };
@@ -110,10 +113,10 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         meter.add(items_in(&units));
         render(rows)
     };
-    let mut write = |(text, ends): (Vec<u8>, Vec<usize>)| {
+    let mut write = |(text, ends): (Vec<u8>, Vec<(usize, Rank)>)| {
         let mut start = if total == 0 { separator.len() } else { 0 };
         total += ends.len() as u64;
-        let add = |end| out.add(&text[std::mem::replace(&mut start, end)..end]);
+        let add = |(end, rank)| out.add(&text[std::mem::replace(&mut start, end)..end], rank);
         ends.into_iter().try_for_each(add).map_err(failed())
     };
     let scanned = scan_units(tree, logic.folds(), work, |large, following| {
@@ -145,7 +148,8 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     });
     let scanned = scanned.and_then(|()| write(render(members.rows())?));
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
-    let finished = out.add(last.as_bytes()).and_then(|()| out.finish());
+    let finished =
+        out.finish(scanned.is_ok()).and_then(|mut out| out.add(last.as_bytes()).and_then(|()| out.finish()));
     scanned.and(finished.map_err(failed()))?;
     Ok(total)
 }

@@ -10,7 +10,8 @@ mod table;
 mod tests;
 
 use crate::{
-    Error, Founded, Frozen,
+    Error, Format, Founded, Frozen,
+    export::ends,
     folder::Folder,
     genesis::{Batch, Part, found, is_full},
     ledger::parallel::{PART_BYTES, Packed, in_order},
@@ -70,9 +71,17 @@ fn import_from(
 ) -> Result<Founded, Error> {
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let Contents { owners, count, mut warnings } = read(source, size, options, |rows| sorter.add(rows))?;
+    let Contents { owners, count, unended, mut warnings } =
+        read(source, size, options, |rows| sorter.add(rows))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
+    }
+    if unended != 0 && options.expect_total.is_none() {
+        let [has, lacks] = if unended > 0 { ["first", "last"] } else { ["last", "first"] };
+        return Err(Error::Refused(format!(
+            "the file has the {has} row of an export and not its {lacks}, so it may be cut short; export it again, or \
+             if rows were removed or changed on purpose, give --expect-total"
+        )));
     }
     let meter = Meter::new("building", count, "rows");
     let (mut rows, mut previous) = (sorter.finish()?, None);
@@ -130,6 +139,8 @@ struct Raw {
 struct Contents {
     owners: Owners,
     count: u64,
+    /// The sum of [`ends::count`].
+    unended: i64,
     warnings: Vec<String>,
 }
 
@@ -140,6 +151,7 @@ struct Parsed {
     /// The line of each account whose id may be damaged, and how.
     doubtful: Vec<(u64, String)>,
     marks: Marks,
+    unended: i64,
     warnings: Vec<String>,
     errors: Vec<Error>,
 }
@@ -152,7 +164,7 @@ fn read(
     mut keep: impl FnMut(Packed) -> Result<(), Error>,
 ) -> Result<Contents, Error> {
     let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
-    let (owners, mut count) = (Owners::default(), 0);
+    let (owners, mut count, mut unended) = (Owners::default(), 0, 0);
     let (table, mut first) = match first_line(&mut lines)? {
         None => return Ok(Contents::default()),
         Some(line) if line.text.trim_start().starts_with('{') => (None, Some(line)),
@@ -183,6 +195,7 @@ fn read(
     let work = |raw| parse(raw, table.as_ref(), &owners, options);
     let ended = in_order(std::iter::from_fn(cut), work, |parsed| {
         count += parsed.rows.len() as u64;
+        unended += parsed.unended;
         doubtful += parsed.doubtful.len();
         first_doubtful = first_doubtful.take().or(parsed.doubtful.into_iter().next());
         marks.merge(parsed.marks);
@@ -207,7 +220,7 @@ fn read(
             let describe =
                 |(line, text)| format!("line {line}: {text}. Such accounts in the file: {doubtful}");
             warnings.extend(first_doubtful.map(describe));
-            Ok(Contents { owners, count, warnings })
+            Ok(Contents { owners, count, unended, warnings })
         }
     }
 }
@@ -255,6 +268,9 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
         let row = values.and_then(|values| values.map(Values::check).transpose());
         let row = row.map_err(|cause| parsed.errors.push(Error::line(line, cause)));
         let Ok(Some(row)) = row else { continue };
+        if table.is_none_or(Table::is_export) {
+            parsed.unended += ends::count(text, table.map_or(Format::JsonLines, |_| Format::Csv));
+        }
         match &row.kind {
             Kind::Account { owner, .. } => {
                 named.push((*owner, line));

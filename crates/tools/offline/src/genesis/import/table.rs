@@ -106,6 +106,11 @@ impl Table {
         Ok(None)
     }
 
+    /// Whether it has the columns that `export` writes.
+    pub fn is_export(&self) -> bool {
+        self.columns.contains(&Column::Guarded)
+    }
+
     fn names_in(&self, line: &Line) -> Vec<String> {
         line.text.split(self.delimiter).map(|name| name.trim().trim_matches('"').trim().to_owned()).collect()
     }
@@ -207,7 +212,7 @@ impl Table {
             ));
         }
         // An export's cells are the ledger's own, and a total shows any that was misread.
-        let is_export = self.columns.contains(&Column::Guarded);
+        let is_export = self.is_export();
         let is_bare_memo = |(cell, column): (&Cell, _)| column == &Column::Field(Field::Memo) && !cell.quoted;
         let split = self.split_number(&cells, options);
         if let Some(doubt) = &split
@@ -353,7 +358,7 @@ impl Table {
             && !options.keep_ids
             && let Some(damage) = damage(&text).filter(|_| !text.trim().is_empty())
             // An export's ids are the ledger's own.
-            && !self.columns.contains(&Column::Guarded)
+            && !self.is_export()
         {
             return Err(format!(
                 "the id {} {damage}, and ids can never be renamed; mend the file, or if the id is meant, quote it \

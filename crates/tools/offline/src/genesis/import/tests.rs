@@ -57,12 +57,28 @@ fn files_as_people_save_them_give_the_same_rows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cut export imports")]
-fn known_issue_an_export_that_was_cut_after_a_row_is_refused() {
+fn an_export_that_was_cut_after_a_row_is_refused() {
     let whole = Ledger::import(filled(&format!("{HEADER}a,KEY,1,,,\nb,KEY,2,,,\n"))).unwrap();
     let rows = exported(&whole.state(), Format::JsonLines);
     let first = rows.split_inclusive('\n').next().unwrap();
-    assert!(Ledger::import(first).is_err(), "known issue: a cut export imports");
+    assert!(Ledger::import(first).is_err(), "a cut export imports");
+}
+
+#[test]
+fn an_export_that_lacks_either_end_needs_its_total() {
+    let whole = Ledger::import(filled(&format!("{HEADER}a,KEY,1,,,\nb,KEY,1,,,\n007,KEY,1,,,\n"))).unwrap();
+    for (format, headers) in [(Format::JsonLines, 0), (Format::Csv, 1)] {
+        let text = exported(&whole.state(), format);
+        let lines = Vec::from_iter(text.split_inclusive('\n'));
+        let (header, rows) = lines.split_at(headers);
+        for (kept, lacked) in [(0..1, "last"), (0..2, "last"), (1..3, "first"), (2..3, "first")] {
+            let file = header.concat() + &rows[kept.clone()].concat();
+            let refusal = imported(&file, ImportOptions::default()).unwrap_err().to_string();
+            assert!(refusal.contains(&format!("not its {lacked}")), "{refusal}");
+            imported(&file, ImportOptions { expect_total: Some(kept.len() as u128), ..Default::default() })
+                .unwrap();
+        }
+    }
 }
 
 #[test]
@@ -202,7 +218,7 @@ fn csv_keeps_text_from_a_spreadsheet() {
         {"account":"007","hold":1,"amount":2,"memo":"=1+1"}"#,
     );
     let expected = "\u{feff}account,owner,balance,hold,amount,memo,other,guarded\n\
-        '007,KEY,'1234567890123456,,,,,account balance\n'007,,,1,2,'=1+1,,account memo\n";
+        '007,KEY,'1234567890123456,,,,,account balance \n'007,,,1,2,'=1+1,,account memo  \n";
     assert_eq!(exported(&Ledger::import(rows).unwrap().state(), Format::Csv), filled(expected));
 }
 
