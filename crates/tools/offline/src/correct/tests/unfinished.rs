@@ -221,3 +221,16 @@ async fn a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_on
     let holds = |height| archive.history().block(height).unwrap().is_some();
     assert!((finish..=end).all(holds) && !holds(end + 20));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: the new chain would run held calls")]
+async fn known_issue_no_hold_on_calls_is_lost_between_an_export_and_its_import() {
+    let mut chain = quiet_after(V2_WRONG, 2);
+    chain.decide(Action::Hold(None));
+    let (path, rows) = (chain.save().await, chain.ledger.root.path().join("exported"));
+    let file = std::fs::File::create(&rows).unwrap();
+    let exported = crate::export_snapshot(&path, Format::JsonLines, Default::default(), file);
+    let is_lost = exported.is_ok_and(|lacked| lacked.concat().contains("hold on"))
+        && crate::fixture::Ledger::import(std::fs::read(rows).unwrap()).is_ok();
+    assert!(!is_lost, "known issue: the new chain would run held calls");
+}

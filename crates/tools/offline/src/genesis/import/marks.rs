@@ -2,7 +2,8 @@
 //!
 //! One value cannot show whether `C:\new` is a path or holds a line break. A file often can, since a program that
 //! escapes does so everywhere. So each convention has a sign and a disproof, and a file that has the sign and no
-//! disproof is in doubt. Nothing is ever decoded.
+//! disproof is in doubt. No disproof clears an id: the file may be joined from two sources, and an id can never be
+//! renamed. Nothing is ever decoded.
 
 use super::{
     ImportOptions,
@@ -51,7 +52,8 @@ type Sign = (u64, String, u64);
 #[derive(Default)]
 pub struct Marks {
     signs: BTreeMap<(Convention, Field), Sign>,
-    disproved: BTreeSet<(Convention, Field)>,
+    /// For memos.
+    disproved: BTreeSet<Convention>,
     /// If every id is in quotes, the file's writer added them.
     has_bare_id: bool,
 }
@@ -68,8 +70,8 @@ impl Marks {
                     .2 += 1
             }
             // A program guards the columns that it is told to, and escapes all.
-            Some(false) if convention == Convention::Guard => _ = self.disproved.insert((convention, field)),
-            Some(false) => self.disproved.extend([Field::Account, Field::Memo].map(|it| (convention, it))),
+            Some(false) if convention == Convention::Guard && field == Field::Account => {}
+            Some(false) => _ = self.disproved.insert(convention),
             None => {}
         };
         if text
@@ -109,7 +111,7 @@ impl Marks {
                 Field::Account => (options.keep_ids, "--keep-ids"),
                 _ => (options.keep_memos, "--keep-memos"),
             };
-            let is_disproved = self.disproved.contains(&(convention, field))
+            let is_disproved = field == Field::Memo && self.disproved.contains(&convention)
                 || convention == Convention::NoQuoting && !self.has_bare_id;
             (!is_kept && !is_disproved).then(|| {
                 let (name, cause) = (field.name(), convention.cause());
@@ -188,7 +190,7 @@ fn fits_guard(field: Field, text: &str) -> Option<bool> {
             rest.starts_with(FORMULA_STARTS) || !rest.is_empty() && rest.bytes().all(|it| it.is_ascii_digit())
         }),
     };
-    let needs_guard = text.starts_with('=') || field == Field::Account && text.starts_with('0');
+    let needs_guard = text.starts_with('=');
     (is_formula || is_guarded).then_some(true).or(needs_guard.then_some(false))
 }
 

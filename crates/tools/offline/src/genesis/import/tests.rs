@@ -22,6 +22,14 @@ fn rows_of(bytes: impl AsRef<[u8]>) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
+/// An export of a file that was imported with `--keep-ids` and `--keep-memos`.
+fn export_of_kept(file: &str, format: Format) -> String {
+    let options = ImportOptions { keep_ids: true, keep_memos: true, expect_total: None };
+    let root = tempfile::tempdir().unwrap();
+    import_from(file.as_bytes(), 0, root.path(), &options, SORT_BYTES).unwrap();
+    exported(&open(root.path()), format)
+}
+
 #[test]
 fn files_as_people_save_them_give_the_same_rows() {
     let expected = [
@@ -84,8 +92,8 @@ fn an_export_that_lacks_either_end_needs_its_total() {
 #[test]
 fn ids_are_neither_trimmed_nor_merged() {
     let ids = ["a", "a ", " a", "A", "é", "e\u{301}", "007", "7", "'7"];
-    let rows =
-        rows_of(filled(&ids.iter().fold(HEADER.to_owned(), |text, id| format!("{text}\"{id}\",KEY,1,,,\n"))));
+    let file = filled(&ids.iter().fold(HEADER.to_owned(), |text, id| format!("{text}\"{id}\",KEY,1,,,\n")));
+    let rows = rows_of(export_of_kept(&file, Format::JsonLines));
     let found: BTreeSet<_> = rows.iter().map(|row| row["account"].as_str().unwrap()).collect();
     assert_eq!(found, ids.into());
 }
@@ -232,9 +240,8 @@ proptest! {
             json!({"account": id, "hold": "0", "amount": "1", "memo": format!("{id}{memo}")}),
         ]);
         let text: String = rows.clone().map(|row| format!("{row}\n")).collect();
-        let state = Ledger::import(&text).unwrap();
         for format in [Format::JsonLines, Format::Csv] {
-            let found: BTreeSet<_> = rows_of(exported(&state.state(), format)).iter().map(Value::to_string).collect();
+            let found: BTreeSet<_> = rows_of(export_of_kept(&text, format)).iter().map(Value::to_string).collect();
             prop_assert_eq!(found, rows.clone().map(|row| row.to_string()).collect());
         }
     }
@@ -410,12 +417,20 @@ fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a joined file keeps its escapes")]
-fn known_issue_a_file_joined_from_an_escaping_and_a_plain_source_is_refused() {
+fn a_file_joined_from_an_escaping_and_a_plain_source_is_refused() {
     let (escaping, plain) = (r"NORTH\\ops,KEY,1,,,", r"SOUTH\ops,KEY,1,,,");
     assert!(Ledger::import(filled(&format!("{HEADER}{escaping}\n"))).is_err());
     let joined = Ledger::import(filled(&format!("{HEADER}{escaping}\n{plain}\n")));
-    assert!(joined.is_err(), "known issue: a joined file keeps its escapes");
+    assert!(joined.is_err(), "a joined file keeps its escapes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a joined file's memos keep their escapes")]
+fn known_issue_memos_joined_from_an_escaping_and_a_plain_source_are_refused() {
+    let escaping = format!("{HEADER}a,KEY,1,,,\n{}\n", r"a,,,1,1,NORTH\\ops");
+    assert!(Ledger::import(filled(&escaping)).is_err());
+    let joined = Ledger::import(filled(&format!("{escaping}{}\n", r"a,,,2,1,SOUTH\ops")));
+    assert!(joined.is_err(), "known issue: a joined file's memos keep their escapes");
 }
 
 #[test]
