@@ -9,3 +9,4 @@
 | `check_files` in `released` | Compares rows without their literal tabs | Earlier releases wrote no such marks. Tabs in values are escaped, and still compared |
 | `a_file_joined_from_an_escaping_and_a_plain_source_is_refused` | No longer expected to fail. Its checks are the same, and a twin for memos is expected to fail | K68 is fixed for ids |
 | `ids_are_neither_trimmed_nor_merged`, `any_text_survives_both_formats` | Their first import has `--keep-ids` and `--keep-memos`. The exports still import with no option, and the checks are the same | Some of their ids look guarded or escaped. Random memos could do so before too, with no row to clear them |
+| `a_check_notices_that_a_snapshots_bodies_are_missing` | No longer expected to fail. Its checks are the same | It is fixed |

@@ -184,6 +184,17 @@ fn a_reserved_state_is_freed_once_nobody_asks_or_the_disk_is_full() {
 }
 
 #[test]
+fn the_records_of_a_reserved_state_are_pinned() {
+    let (dir, machine, peer) = (TempDir::new().unwrap(), Machine::at(H - 2), peer_with_reservation());
+    machine.open_with(options(dir.path())).unwrap();
+    let height = (H - 1).to_le_bytes();
+    let record = [&height[..], &stepwise_types::Hash::of(&height).0].concat();
+    assert_eq!(peer.history.read("reserved").unwrap(), record);
+    assert_eq!(machine.history.read("awaited").unwrap(), record);
+    assert!(peer.state.read("manifest.kept").unwrap().starts_with(b"stepwise-state\x03\0"));
+}
+
+#[test]
 fn a_damaged_node_waits_for_a_peer_that_has_lost_power() {
     let (dir, machine, peer) = (TempDir::new().unwrap(), Machine::at(H - 1), peer_with_reservation());
     peer.state.crash(1);

@@ -58,11 +58,10 @@ fn a_check_notices_a_changed_cut_or_missing_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it is not missed")]
-fn known_issue_a_check_notices_that_a_snapshots_bodies_are_missing() {
+fn a_check_notices_that_a_snapshots_bodies_are_missing() {
     let unmissed = spoil_each_file(true);
     assert!(unmissed.iter().all(|name| name.starts_with("bodies-")), "{unmissed:?}");
-    assert_eq!(unmissed, [""; 0], "known issue: it is not missed");
+    assert_eq!(unmissed, [""; 0], "it is not missed");
 }
 
 /// Demands that a check notices each changed or cut file, and gives those without which it passes.
