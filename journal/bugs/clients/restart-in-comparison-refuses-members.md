@@ -14,7 +14,7 @@
 
 **Tests.** `a_restart_in_a_comparison_costs_only_time`, `no_crash_hides_either_side_of_a_block_from_the_watcher` and `test_a_follower_that_is_killed_before_it_has_compared_owners_gives_a_member_its_history`.
 
-On 600,000 accounts, a validator and two followers were killed in the comparison, one of them five times. All then gave every member the same feed as a node that ran on, and before the fix all gave 410. They also gave that feed after power cuts of the followers, in that block and ten blocks later.
+On 600,000 accounts, a validator and two followers were killed in the comparison, one of them five times. All then gave every member the same feed as a node that ran on, and before the fix all gave 410. They also gave that feed after power cuts of the followers, in that block and ten blocks later. After a pause of two minutes a validator still finished, and a follower on a disk of 520 MB gave up and freed the room.
 
 **Cost.** Such a block makes two links for each file of the state. A validator with room compares to the end, on one thread. An upgrade that was tried keeps nothing.
 
