@@ -123,6 +123,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [cost-of-the-later-fixes.md](decisions/cost-of-the-later-fixes.md) | What the fixes of the API and the pace cost |
 | [cost-of-the-reserve.md](decisions/cost-of-the-reserve.md) | What the reserve, and downloads in turn, cost |
 | [cost-of-the-margin.md](decisions/cost-of-the-margin.md) | What the margin, the lists of owners and the guards against panics cost |
+| [cost-of-0.8.md](decisions/cost-of-0.8.md) | What 0.8.0's fixes cost in capacity, memory and availability |
 
 ## Trials, reviews and verdicts
 
@@ -164,6 +165,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [traced-seeds.md](decisions/traced-seeds.md) | The failing seeds of 0.7.0, traced (K148 to K154) |
 | [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
 | [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
+| [seeds-of-0.8.0.md](decisions/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
 
 ## Changed tests
 
@@ -211,6 +213,10 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
 | [fourth-reading-of-changed-tests.md](decisions/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
 | [changed-tests-for-0.8.0-release.md](decisions/changed-tests-for-0.8.0-release.md) | Tests that changed with 0.8.0's pins and archive |
+| [changed-tests-for-0.8.0-books.md](decisions/changed-tests-for-0.8.0-books.md) | Tests of feeds and statements that changed for 0.8.0 |
+| [changed-tests-for-0.8.0-core.md](decisions/changed-tests-for-0.8.0-core.md) | Tests of consensus, clocks and the engine that changed for 0.8.0 |
+| [changed-tests-for-0.8.0-judges.md](decisions/changed-tests-for-0.8.0-judges.md) | Tests and judges that changed for 0.8.0: the simulator and restored checks |
+| [changed-tests-for-0.8.0-store.md](decisions/changed-tests-for-0.8.0-store.md) | Tests of storage and offline tools that changed for 0.8.0 |
 
 ## Bugs
 
@@ -372,6 +378,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [feed-two-losses.md](bugs/clients/feed-two-losses.md) | After two accepted losses, the feed named the wrong height |
 | [forked-client-crosses-answers.md](bugs/clients/forked-client-crosses-answers.md) | A Python client that was used after a fork took another payment's outcome |
 | [forked-client-misses-own-write.md](bugs/clients/forked-client-misses-own-write.md) | A Python client that forked processes shared did not read its own writes |
+| [former-chain-answers-nobody.md](bugs/clients/former-chain-answers-nobody.md) | A chain that has been replaced gives no statements, feed or outcomes (open) |
 | [gap-on-one-of-two-stalls-mirror.md](bugs/clients/gap-on-one-of-two-stalls-mirror.md) | One follower's gap stalled the mirror, and slow round trips could too (K59) |
 | [governance-believes-one-node.md](bugs/clients/governance-believes-one-node.md) | Governance commands believed one node |
 | [hsm-session-never-reopened.md](bugs/clients/hsm-session-never-reopened.md) | Python never signed again after the HSM dropped its session |
@@ -406,6 +413,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [mirror-ignores-its-authority.md](bugs/clients/mirror-ignores-its-authority.md) | The mirror ignored `--tls-ca` unless it had a certificate |
 | [mirror-misses-payments-until-correction.md](bugs/clients/mirror-misses-payments-until-correction.md) | A member's mirror lacked the payments between a wrong conversion and its correction |
 | [mirror-of-another-scope.md](bugs/clients/mirror-of-another-scope.md) | A mirror kept balances that its feed did not cover |
+| [mirror-opened-above-the-tip.md](bugs/clients/mirror-opened-above-the-tip.md) | A mirror that was opened above the chain's tip kept wrong books in silence |
 | [mirror-opened-for-another-feed.md](bugs/clients/mirror-opened-for-another-feed.md) | A mirror was opened that could never run |
 | [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
@@ -438,19 +446,21 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [repeat-with-another-key.md](bugs/clients/repeat-with-another-key.md) | A repeat of `tx send` could be signed with another key |
 | [reread-in-correction-misses-payments.md](bugs/clients/reread-in-correction-misses-payments.md) | A feed that was read again during a correction lacked payments |
 | [resigned-long-lived-pays-twice.md](bugs/clients/resigned-long-lived-pays-twice.md) | A long-lived payment that was signed again was paid twice |
-| [restart-in-comparison-refuses-members.md](bugs/clients/restart-in-comparison-refuses-members.md) | A node that misses a comparison of owners refuses members' earlier blocks (open) |
+| [restart-in-comparison-refuses-members.md](bugs/clients/restart-in-comparison-refuses-members.md) | A node that restarted in a comparison of owners refused members' earlier blocks |
 | [restarted-index-lets-blocks-go.md](bugs/clients/restarted-index-lets-blocks-go.md) | An index of statements that started again let unread blocks be pruned |
 | [return-leaves-mirror-without-payments.md](bugs/clients/return-leaves-mirror-without-payments.md) | After a return, a member's mirror lacked a final payment |
 | [rewind-too-short-keeps-lost-payment.md](bugs/clients/rewind-too-short-keeps-lost-payment.md) | `rewind` took any height, and the mirror kept lost payments |
 | [rewritten-proof-called-false.md](bugs/clients/rewritten-proof-called-false.md) | A true proof was called false once a JSON library had saved it |
 | [saved-proof-lacks-handovers.md](bugs/clients/saved-proof-lacks-handovers.md) | `proof get --out` saved a proof that `proof check` called false |
 | [search-believes-old-home.md](bugs/clients/search-believes-old-home.md) | The search for an expired payment could read an old home's blocks |
+| [second-loss-keeps-checkpoint.md](bugs/clients/second-loss-keeps-checkpoint.md) | After a loss that undoes an earlier recovery, checkpoints wait and the mirror cannot rewind (open) |
 | [shared-seen-file-goes-back.md](bugs/clients/shared-seen-file-goes-back.md) | Two commands that shared a `--seen` file set it back |
 | [since-accepts-former-quorum.md](bugs/clients/since-accepts-former-quorum.md) | `proof get --since` verified a balance from validators that it knew were removed |
 | [stale-blame.md](bugs/clients/stale-blame.md) | The Python client blamed a healthy node after a timeout |
 | [statement-csv-runs-formula.md](bugs/clients/statement-csv-runs-formula.md) | A payer's reference became a formula in the payee's statement |
 | [statement-index-counts-foreign-levies.md](bugs/clients/statement-index-counts-foreign-levies.md) | A member's statements count the foreign accounts that paid a levy |
 | [status-behind-a-balancer.md](bugs/clients/status-behind-a-balancer.md) | `status` failed on a balancer's dead backend |
+| [successor-outcome-says-expired.md](bugs/clients/successor-outcome-says-expired.md) | A successor chain called a successful payment expired |
 | [successor-statement-invents-past.md](bugs/clients/successor-statement-invents-past.md) | A successor chain gives statements and balances for times before it existed, and they are wrong |
 | [true-proof-called-false-at-handover.md](bugs/clients/true-proof-called-false-at-handover.md) | `proof check` called a true proof false after a change of validators |
 | [tx-send-exits-1-after-paying.md](bugs/clients/tx-send-exits-1-after-paying.md) | `tx send` exited 1 after a payment that succeeded |
@@ -467,10 +477,12 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [closed-period-moves-after-clock-fix.md](bugs/clocks/closed-period-moves-after-clock-fix.md) | A closed period grew after the validators' clocks were corrected |
 | [follower-never-shows-clocks-notice.md](bugs/clocks/follower-never-shows-clocks-notice.md) | A follower never showed the notice `clocks` |
 | [k32-quorum-boots-with-wrong-clocks.md](bugs/clocks/k32-quorum-boots-with-wrong-clocks.md) | A quorum that booted with wrong clocks set off scheduled calls (K32; open in part) |
+| [new-disk-believes-a-leap.md](bugs/clocks/new-disk-believes-a-leap.md) | A validator on a new disk believed a leap of the timestamps (open in part) |
 | [old-block-confirms-boot-clock.md](bugs/clocks/old-block-confirms-boot-clock.md) | The last block before an outage confirmed clocks that resumed from its time |
 | [one-shutdown-clock-holds-stamps-back.md](bugs/clocks/one-shutdown-clock-holds-stamps-back.md) | After an outage, one slow clock and one silent validator hold timestamps back (open) |
 | [one-slow-clock-holds-stamps-back.md](bugs/clocks/one-slow-clock-holds-stamps-back.md) | One slow clock held timestamps back while another validator was down |
 | [restart-confirms-wrong-boot-clock.md](bugs/clocks/restart-confirms-wrong-boot-clock.md) | A restart confirmed a wrong clock |
+| [running-validator-trusts-leap.md](bugs/clocks/running-validator-trusts-leap.md) | The one validator that had not rebooted trusted a false leap |
 | [two-fast-clocks-unsettle-all.md](bugs/clocks/two-fast-clocks-unsettle-all.md) | Two fast clocks at a boot left every validator following its wall clock |
 | [two-slow-clocks-turn-time-back.md](bugs/clocks/two-slow-clocks-turn-time-back.md) | Two wrong clocks of four moved timestamps by a day when a third validator restarted |
 | [wrong-clocks-at-boot-charge-fees.md](bugs/clocks/wrong-clocks-at-boot-charge-fees.md) | Two clocks that were wrong at a boot moved money (open in part) |
@@ -553,6 +565,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [member-keys-repeat-revives-revoked-key.md](bugs/governance/member-keys-repeat-revives-revoked-key.md) | A repeated `upgrade member-keys` revived a revoked key |
 | [mixed-cancel-never-adds-up.md](bugs/governance/mixed-cancel-never-adds-up.md) | Cancellations by two releases did not add up |
 | [new-rules-ignore-signed-ceiling.md](bugs/governance/new-rules-ignore-signed-ceiling.md) | New rules ignored their signed ceiling (K92) |
+| [nodes-count-twin-draft.md](bugs/governance/nodes-count-twin-draft.md) | Nodes counted a second draft of an operators' call |
 | [open-motions-halt.md](bugs/governance/open-motions-halt.md) | Open motions outgrew the system record |
 | [pace-says-done-and-pending-upgrade-lifts-it.md](bugs/governance/pace-says-done-and-pending-upgrade-lifts-it.md) | A repeated `upgrade pace` signed nothing, and a pending upgrade lifted the ceiling |
 | [protocol-approval-after-rollback.md](bugs/governance/protocol-approval-after-rollback.md) | One approval stopped a validator that had just gone back to 0.4.0 |
@@ -746,6 +759,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [draft-ignores-certificate.md](bugs/recovery/draft-ignores-certificate.md) | A draft ignored the certificate of a later block |
 | [draft-offers-needless-loss.md](bugs/recovery/draft-offers-needless-loss.md) | `recover draft` offered a loss that waiting would have avoided |
 | [expired-runs-after-accepted-loss.md](bugs/recovery/expired-runs-after-accepted-loss.md) | After an accepted loss, a payment that had expired ran by itself |
+| [fetched-block-time-stops-the-chain.md](bugs/recovery/fetched-block-time-stops-the-chain.md) | A stopped chain never resumed after validators fetched a state with another block time |
 | [from-snapshot-drops-voted-block.md](bugs/recovery/from-snapshot-drops-voted-block.md) | A successor chain dropped a block that a named node held |
 | [from-snapshot-ignores-fixed-module.md](bugs/recovery/from-snapshot-ignores-fixed-module.md) | `genesis from-snapshot --code` took a fixed module, and converted with the wrong one |
 | [given-up-epoch.md](bugs/recovery/given-up-epoch.md) | An epoch that a recovery gave up replaced the chain |
@@ -769,6 +783,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
 | [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
 | [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
+| [one-stale-upstream-halts-empty-follower.md](bugs/recovery/one-stale-upstream-halts-empty-follower.md) | One upstream node that missed a loss halts an empty follower (open) |
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
 | [recovery-from-backup-before-move-forks.md](bugs/recovery/recovery-from-backup-before-move-forks.md) | A recovery gave a second mark to a backup from before a move (K16) |
 | [recovery-on-identical-machine-forks.md](bugs/recovery/recovery-on-identical-machine-forks.md) | A recovery gave a second mark to a cloned machine (K16) |
@@ -779,7 +794,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [remade-never-level.md](bugs/recovery/remade-never-level.md) | Homes at different blocks before a lost change of roster never got level |
 | [restore-wipes-rival-history.md](bugs/recovery/restore-wipes-rival-history.md) | A restore destroyed the only copy of final blocks |
 | [restore-without-state-forgets-height.md](bugs/recovery/restore-without-state-forgets-height.md) | A home without its state forgot how far it had come |
-| [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain does not go on from a last block that only a snapshot brought back (open) |
+| [restored-last-block-never-resumes.md](bugs/recovery/restored-last-block-never-resumes.md) | The chain did not go on from a last block that only a snapshot brought back |
 | [restored-peers-make-holder-erase.md](bugs/recovery/restored-peers-make-holder-erase.md) | The only holder of some blocks erased them on its peers' word |
 | [rival-draft-strands-validator.md](bugs/recovery/rival-draft-strands-validator.md) | A validator that took a rival draft never came back |
 | [same-recovery-twice.md](bugs/recovery/same-recovery-twice.md) | Two recoveries from the same backups signed alike |
@@ -841,6 +856,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [restart-makes-backup-intact.md](bugs/restarts/restart-makes-backup-intact.md) | A restart turned a backup into an intact vote record |
 | [rollback-makes-copies.md](bugs/restarts/rollback-makes-copies.md) | Going back to 0.5.0 and forward again made copies of all homes |
 | [silent-upstream-hides-follower-from-vouch.md](bugs/restarts/silent-upstream-hides-follower-from-vouch.md) | One silent upstream node kept a follower from stopping a false word |
+| [silent-witness-stops-serving.md](bugs/restarts/silent-witness-stops-serving.md) | A validator refuses clients while its witness is down (open) |
 | [superseded-process-refills-witness.md](bugs/restarts/superseded-process-refills-witness.md) | A replaced process refilled a rebooted witness, and forked the chain |
 | [true-word-refused-in-passing.md](bugs/restarts/true-word-refused-in-passing.md) | `node vouch` refused a true word while the node applied its last block |
 | [unreachable-witnesses-called-lost-marks.md](bugs/restarts/unreachable-witnesses-called-lost-marks.md) | Unreachable witnesses were reported as lost marks (K41) |
@@ -860,9 +876,11 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [abandoned-archive-erases-live-home.md](bugs/storage/abandoned-archive-erases-live-home.md) | A restore erased a live home before it refused an abandoned archive |
 | [archive-copies-damage.md](bugs/storage/archive-copies-damage.md) | A follower archived a damaged state in silence |
 | [archive-damage-halts-follower.md](bugs/storage/archive-damage-halts-follower.md) | A read of a damaged archive halted its follower |
 | [archive-disk-unmounted.md](bugs/storage/archive-disk-unmounted.md) | A follower archived beneath a mount point |
+| [archive-restore-fails-after-roster-change.md](bugs/storage/archive-restore-fails-after-roster-change.md) | A restore ran no archived block if validators had changed after the archive's end |
 | [archive-restore-stops-before-roster-change.md](bugs/storage/archive-restore-stops-before-roster-change.md) | A restore failed on an archive that began just before a change of validators |
 | [archive-serves-lost-branch.md](bugs/storage/archive-serves-lost-branch.md) | An archive served blocks that a recovery had given up |
 | [archive-skips-after-damaged-block.md](bugs/storage/archive-skips-after-damaged-block.md) | One damaged block kept the rest of its file from the archive |
@@ -871,6 +889,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [archive-stuck-after-loss.md](bugs/storage/archive-stuck-after-loss.md) | Moving abandoned files away did not restart the archive |
 | [archive-unusable-after-next-upgrade.md](bugs/storage/archive-unusable-after-next-upgrade.md) | An archive could not be audited after the next upgrade |
 | [archived-feed-times-out.md](bugs/storage/archived-feed-times-out.md) | A quiet stretch of the archived feed could not be read |
+| [audit-archive-tears-history-archive.md](bugs/storage/audit-archive-tears-history-archive.md) | A new history archive began with an old migration and a lasting gap |
 | [bad-sector-halts-for-good.md](bugs/storage/bad-sector-halts-for-good.md) | One unreadable sector halted a validator for good |
 | [cells-lost-before-checkpoint.md](bugs/storage/cells-lost-before-checkpoint.md) | A killed node with an index could not open its state |
 | [cut-in-short-cut-erases-history.md](bugs/storage/cut-in-short-cut-erases-history.md) | Losing the links during the short cut erased a validator's history |
@@ -888,20 +907,26 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [killed-archive-restore-is-refused.md](bugs/storage/killed-archive-restore-is-refused.md) | A killed `restore --archive` could not be run again |
 | [known13-kill-in-short-cut.md](bugs/storage/known13-kill-in-short-cut.md) | A kill during the state-sync short cut erased a validator's history |
 | [known29-damaged-blocks-on-all.md](bugs/storage/known29-damaged-blocks-on-all.md) | With recent blocks damaged on all validators, no recovery could start |
+| [later-gap-fails-earlier-audit.md](bugs/storage/later-gap-fails-earlier-audit.md) | A later gap made the audit of a sound upgrade fail |
 | [loss-takes-kept-blocks-out-of-archive.md](bugs/storage/loss-takes-kept-blocks-out-of-archive.md) | Kept blocks left the archive with abandoned ones |
 | [lost-chain-file-is-never-rewritten.md](bugs/storage/lost-chain-file-is-never-rewritten.md) | A lost chain file made a whole archive unrestorable |
 | [nightly-backup-outgrows-disk.md](bugs/storage/nightly-backup-outgrows-disk.md) | Incremental backups grew until they could not be restored |
+| [old-backup-tears-archive.md](bugs/storage/old-backup-tears-archive.md) | Restoring a backup from before the archive made its check fail for good |
 | [old-history-damage-wipes-node.md](bugs/storage/old-history-damage-wipes-node.md) | Damage to old blocks erased the whole node, or halted it for good |
 | [outdated-latest-manifest.md](bugs/storage/outdated-latest-manifest.md) | A power cut could bring back a commit whose segment was gone |
 | [replaced-disk-gaps-archive.md](bugs/storage/replaced-disk-gaps-archive.md) | A new disk left a gap in the archive |
 | [restore-archive-keeps-damage.md](bugs/storage/restore-archive-keeps-damage.md) | A restore from an archive said "Restored", and kept a damaged state |
 | [restore-archive-stops-short.md](bugs/storage/restore-archive-stops-short.md) | A restore did not run the blocks that it had just archived |
 | [restore-archives-abandoned-blocks.md](bugs/storage/restore-archives-abandoned-blocks.md) | A restore archived abandoned blocks |
+| [restore-disarms-unmount-guard.md](bugs/storage/restore-disarms-unmount-guard.md) | Seeding a follower hid that its archive's disk had gone |
 | [restore-erases-unarchived-blocks.md](bugs/storage/restore-erases-unarchived-blocks.md) | A restore erased blocks that the archive lacked |
 | [restore-leaves-archive-gap.md](bugs/storage/restore-leaves-archive-gap.md) | A restore left a gap that upstream could fill |
 | [restore-links-backup.md](bugs/storage/restore-links-backup.md) | A restored node shared its files with its backup |
+| [restore-lists-per-height.md](bugs/storage/restore-lists-per-height.md) | A restore of a damaged follower listed its archive once for every height |
 | [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
+| [roster-change-keeps-archive-gap-open.md](bugs/storage/roster-change-keeps-archive-gap-open.md) | After a change of validators, a gap in the archive stayed though a peer had its blocks |
 | [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
+| [snapshot-without-its-bodies-passes.md](bugs/storage/snapshot-without-its-bodies-passes.md) | A snapshot passes its check without its file of bodies |
 | [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |
 | [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
