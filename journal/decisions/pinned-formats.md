@@ -71,7 +71,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | The latest commit of the state, which may not be durable | `stepwise-latest-v1` in `manifest.latest` | `state/tests/suite/checkpoints.rs` |
 | A pack of consensus. The plain folders of earlier releases move into it at the first start, and `node release` moves them back | 1, after `SWPACK` in each frame | `host/src/runtime/pack/tests.rs` |
 | The vote record and recent blocks | `v1-` in each folder's name. A later term's folders also have `-termN` | `consensus/tests/network/formats.rs`, released |
-| A snapshot, archive or genesis folder | `format` in `snapshot.json` | `chain/tests/chain/golden.rs`, released |
+| A snapshot, archive or genesis folder. Since 0.8.0 a snapshot has its last blocks, and may name the `first_block` | `format` in `snapshot.json` | `chain/tests/chain/golden.rs`, released |
 | `validator.key` | `stepwise-validator-v1` | `consensus/tests/network/formats.rs`, released |
 | Other keys, `config.toml` | Not marked | `sim/tests/nodes/home.rs`, released |
 | `names.toml` | Not marked | `sim/tests/nodes/home.rs` |
@@ -92,6 +92,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | Since 0.8.0 that index also has a numbered mark of each write, and the block at which each answered time fell. A replaced index ends in `.retired-N` | The same | `statements/src/soundness.rs`, `statements/src/cutoffs.rs`, released |
 | `owners/v1-CHAIN-DECISION`, since 0.8.0: the accounts that an upgrade moved, in Borsh with its SHA-256 | `v1-` in its name | `server/src/routes/feed/owner_tests.rs`, released |
 | `history/archived`, since 0.8.0: where a node archives and which blocks it has seen there, in Borsh with its SHA-256 | Not marked | `chain/tests/chain/history_archive.rs` |
+| `state/manifest.kept`, `history/reserved` and `history/awaited`, since 0.8.0: the state before a migration that a node keeps for a follower, or waits for | That of the manifest, and otherwise not marked | `the_records_of_a_reserved_state_are_pinned` |
 | `shares`, since 0.8.0: a SHA-256, and the members' usual volumes in Borsh. A damaged one is ignored | Not marked | `pool/src/tests/outage.rs` |
 | `trusted-time` and `claimed-height`, since 0.8.0: a number in 8 little-endian bytes. `shown-seal`: recoveries and a sealed header | Not marked | `sim/tests/nodes/clocks.rs`, and the outside test `test_witness.py` |
 | Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests.rs` |
