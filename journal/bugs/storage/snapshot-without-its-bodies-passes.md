@@ -1,4 +1,4 @@
-# A snapshot passes its check without its file of bodies
+# A snapshot passed its check without its file of bodies
 
 **Found by** running the test of changed, cut and missing files on a snapshot that has its last blocks' bodies.
 

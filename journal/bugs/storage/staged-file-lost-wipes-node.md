@@ -19,4 +19,4 @@ A commit takes a staged file as it is, so the file becomes the state. Any check 
 
 So such a flip is damage to the state, like one in any older file. The record's checksum finds it, and the node fetches its state again. `a_bit_that_flips_just_before_a_commit_is_found_like_one_that_flips_just_after` shows that the two are one case.
 
-Reading every staged byte again at the commit would catch the earlier flips. It was not built: it adds that read to the block's time, and the page cache would answer in the disk's place. The expected failure stays for those flips.
+Reading every staged byte again catches the earlier flips. That [was built](../../../experiments/reread-staged) in the checkpoint, outside a block's time, and passes the test. It was not kept: it adds half to a migration's disk traffic, unpaced, and delays the checkpoints that free old files. On a slow disk that could overrun budgets or fill it, which was not measured. It guards only the few blocks between staging and checkpoint. The expected failure stays for those flips.
