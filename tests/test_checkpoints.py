@@ -10,7 +10,18 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from harness import HANG_SECONDS, attempt, eventually, fetch, frozen, own_ports
+from harness import (
+    HANG_SECONDS,
+    PROGRAM,
+    Devnet,
+    attempt,
+    eventually,
+    fetch,
+    follower,
+    frozen,
+    own_ports,
+    running,
+)
 from stepwise_client import Client, Key, Succeeded, Unavailable, calls
 
 ANN = json.dumps({"account": {"account": "ann"}})
@@ -138,3 +149,20 @@ def test_a_read_after_an_unnoticed_pause_is_right_for_the_height_that_it_names(d
         assert json.loads(fresh)["result"]
         for answer in map(json.loads, filter(None, answers)):
             assert bool(answer["result"]) == (answer["height"] >= opened)
+
+
+def test_a_paused_follower_takes_no_word_of_an_upstream_node_that_hears_no_quorum(devnet: Devnet) -> None:
+    home = devnet.folder / "follower"
+    query = f"http://{follower(devnet, home)}/v1/query"
+    with (
+        running([PROGRAM, "node", "--home", home], devnet.folder / "follower.log") as node,
+        ExitStack() as others,
+    ):
+        eventually("an answer", lambda: fetch(query, ANN.encode()))
+        for pid in devnet.pids[1:]:
+            others.enter_context(frozen(pid))
+            eventually("its stop", lambda pid=pid: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
+        with frozen(node.pid):
+            eventually("its stop", lambda: "(stopped)" in Path(f"/proc/{node.pid}/status").read_text())
+            time.sleep(0.5)  # A shorter pause is not noticed.
+        assert not fetch(query, ANN.encode())

@@ -26,8 +26,10 @@ A peer of 0.7.0 counted with what it had applied, and so did one that had restar
 
 That limit also made an updated node refuse reads after any pause of over 300 ms.
 
-**Fix.** If no tip is confirmed after a pause, the node catches up with what a quorum has applied, or on a follower with an upstream node that serves. It is then as fresh as one that was never paused. The test is `test_a_validator_answers_right_after_a_pause_in_a_rolling_update`.
+**Fix.** If no tip is confirmed after a pause, a validator catches up with what a quorum has applied. It is then as fresh as one that was never paused. The test is `test_a_validator_answers_right_after_a_pause_in_a_rolling_update`.
 
-**Cost.** A node that wakes and hears nobody can take 6 s to refuse a read, where it took 3 s.
+**Taken back.** At first a follower went by an upstream node that serves. A model showed that it then gave old answers if that node was cut off. So a follower of updated validators still refuses for a while after a pause. The test is `test_a_paused_follower_takes_no_word_of_an_upstream_node_that_hears_no_quorum`.
+
+**Cost.** A validator that wakes and hears nobody can take 6 s to refuse a read, where it took 3 s.
 
 **Still open.** `POST /v1/tip` promises more, so governance commands and `verify` get no tip from such a node: `test_known_issue_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down`. The silent validator may have applied a block that peers of 0.7.0 have only voted for, and counting their tips was the bug above. Waiting for the node's own next block would be sound, but takes a whole round of leaders, and was not built. It ends once a quorum is updated or the validator returns.

@@ -84,7 +84,7 @@ impl Node {
         self.0.tips.ask_now(hops).boxed()
     }
 
-    /// Asks only what a quorum, or an upstream node that serves, has applied. Peers of 0.7.0 can tell that too.
+    /// Has a validator ask only what a quorum has applied. Peers of 0.7.0 can tell that too.
     pub fn ask_applied_tip(&self) -> BoxFuture<'_, Option<Height>> {
         self.0.tips.ask_applied().boxed()
     }

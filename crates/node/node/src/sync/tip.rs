@@ -74,9 +74,10 @@ impl Tips {
         answers.filter_map(ready).next().await
     }
 
-    /// The same for what those peers have applied, which may lack a block that is just being decided.
+    /// The same for what those peers have applied, which may lack a block that is just being decided. A follower
+    /// gets none, since an upstream node that is cut off would answer too.
     pub async fn ask_applied(self: &Arc<Self>) -> Option<Height> {
-        let peers = self.peers.lock().upgrade()?;
+        let peers = self.peers.lock().upgrade().filter(|_| self.env.identity.is_some())?;
         self.ask(&peers).await.ok()
     }
 

@@ -78,7 +78,7 @@ pub async fn tip(
     Ok(Json(ConfirmedTip { height: confirmed_tip(&app, hops.unwrap_or(MAX_HOPS).min(MAX_HOPS)).await? }))
 }
 
-/// A confirmed tip, or else as far as a node must be to serve. In a rolling update too few peers may confirm one.
+/// A confirmed tip, or else what a quorum has applied. In a rolling update too few peers may confirm one.
 pub async fn best_tip(app: &App) -> Result<Height, Problem> {
     let node = app.node.clone();
     match confirmed_tip(app, MAX_HOPS).await {
