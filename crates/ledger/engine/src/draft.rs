@@ -174,7 +174,7 @@ impl Draft {
 
     /// Whether a stager can do the next step's work beforehand. For pacing only.
     pub fn next_can_be_staged(&self) -> bool {
-        self.last().system.can_be_staged()
+        self.last().system.can_be_staged(self.parent.params().step_weight)
     }
 
     /// Whether new code takes over in this block.

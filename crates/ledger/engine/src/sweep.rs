@@ -42,10 +42,10 @@ pub(crate) struct Sweep<'a> {
 
 impl System {
     /// Whether the next steps are of a kind that can be staged. Deleting cells is not, and nor is a retry that gives way to jobs.
-    pub(crate) fn can_be_staged(&self) -> bool {
+    pub(crate) fn can_be_staged(&self, step_weight: u64) -> bool {
         self.open_migration().is_some_and(|it| {
             (it.retry.is_none() || it.jobs.all().is_empty() || self.rules().retries_first)
-                && (!it.is_filing() || it.merging().is_some())
+                && (!it.is_filing() || it.merging(step_weight).is_some())
         })
     }
 

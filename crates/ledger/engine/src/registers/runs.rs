@@ -34,7 +34,7 @@ const CHUNK_CELLS: usize = 32;
 /// A head is ordered by this much of its key, padded with zeros.
 const START_BYTES: usize = 112;
 
-/// Under a lower ceiling on items, blocks merge so little that they need no stager.
+/// Under this ceiling on items a merge is staged, however many chunks a step may take.
 const AMPLE_CEILING: u64 = 10_000;
 
 /// A migration's work on registers, while there is any.
@@ -62,9 +62,11 @@ impl Migration {
     }
 
     /// The filing, if the next step merges, and no ceiling is likely to cut that short. A stager can then take it ahead.
-    pub(crate) fn merging(&self) -> Option<&Filing> {
+    pub(crate) fn merging(&self, step_weight: u64) -> Option<&Filing> {
+        // A ceiling counts chunks, and each weighs a read at least.
+        let ample = step_weight.div_ceil(weight::RANDOM_READ).min(AMPLE_CEILING);
         let is_whole =
-            |filing: &Filing| self.ceiling.items.is_none_or(|most| most >= filing.waiting.min(AMPLE_CEILING));
+            |filing: &Filing| self.ceiling.items.is_none_or(|most| most >= filing.waiting.min(ample));
         self.filing.as_ref().filter(|filing| self.is_filing() && filing.waiting > 0 && is_whole(filing))
     }
 

@@ -172,7 +172,7 @@ impl Stager {
 
     /// Whether the next steps after `state` are of a kind that it stages.
     pub fn can_stage(&self, state: &State) -> bool {
-        state.next_system().is_ok_and(|system| system.can_be_staged())
+        state.next_system().is_ok_and(|system| system.can_be_staged(state.params().step_weight))
     }
 
     /// Whether something has changed a staged file that a fork may use.
@@ -220,7 +220,7 @@ impl Stager {
 
     /// What is staged for the migration that is open in `system`.
     pub(crate) fn table(&self, system: &System, step_weight: u64) -> Option<Arc<Table>> {
-        system.can_be_staged().then_some(())?;
+        system.can_be_staged(step_weight).then_some(())?;
         Some(self.0.published.load_full()).filter(|table| table.terms == Terms::of(system, step_weight))
     }
 }

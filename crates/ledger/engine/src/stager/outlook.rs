@@ -108,7 +108,7 @@ impl Outlook {
             return Ok(gap);
         }
 
-        if let Some(filing) = migration.merging() {
+        if let Some(filing) = migration.merging(units.step_weight) {
             let staged = table.merges_from(filing);
             self.steps += staged.len() as u32;
             self.bytes += staged.iter().map(|merge| merge.bytes).sum::<u64>();

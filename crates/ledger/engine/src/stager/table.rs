@@ -141,11 +141,11 @@ impl Table {
         limit: Limit,
         adopted: &mut Adopted,
     ) -> Option<Filed> {
-        let is_whole = self.terms.as_ref()?.step_weight == limit.weight;
+        let step_weight = self.terms.as_ref()?.step_weight;
         let staged = self
-            .merges_from(migration.merging()?)
+            .merges_from(migration.merging(step_weight)?)
             .first()
-            .filter(|it| is_whole && it.filed.visited <= limit.items)?;
+            .filter(|it| limit.weight == step_weight && it.filed.visited <= limit.items)?;
         *tree = adopted.from(&staged.seal, || staged.on(tree))?;
         migration.filing = Some(staged.to.clone());
         adopted.weight += staged.filed.weight;

@@ -148,8 +148,10 @@ impl Work {
             jobs.insert(key, turns);
         }
         (self.table.stretches, self.table.jobs, self.is_published) = (stretches, jobs, false);
-        self.table.merges =
-            migration.merging().map_or(&[][..], |filing| self.table.merges_from(filing)).to_vec();
+        self.table.merges = migration
+            .merging(state.params().step_weight)
+            .map_or(&[][..], |filing| self.table.merges_from(filing))
+            .to_vec();
         self.merged = None;
         self.shadows.clear();
         self.lead = Lead::default();

@@ -259,3 +259,48 @@ fn known_issue_a_slow_validator_whose_disk_is_nearly_full_keeps_its_budget() {
         assert!(longest <= budget, "known issue: slower-validator-overruns: {longest:?}");
     });
 }
+
+/// Node 3 goes back to a backup from before a migration of so many accounts. Gives the time until it serves again.
+fn return_from_backup(accounts: u64) -> Duration {
+    let mut took = Duration::MAX;
+    simulate_from(
+        genesis_of(accounts, 40 * STEP_WEIGHT, STEP_WEIGHT),
+        Protocol::newest(),
+        4,
+        31,
+        async |cluster| {
+            let model = |cluster: &Cluster, index| {
+                let percent = |effort| if matches!(effort, Effort::Commit { .. }) { 5 } else { 400 };
+                cluster.node(index).model_costs(move |effort| cost(effort, percent(effort)));
+            };
+            (0..4).for_each(|index| model(cluster, index));
+            let enactment = cluster.upgrade_at_full_pace().await;
+            let backup = cluster.back_up(3);
+            cluster.reach(enactment, ALL).await;
+            cluster.until("finished", || cluster.phase(3) == Some(Phase::Finished)).await;
+            cluster.kill(3).await;
+            cluster.sites[3].restore(&backup);
+            let start = cluster.host().elapsed();
+            cluster.start(3).await;
+            model(cluster, 3);
+            cluster.until("caught up", || cluster.height(3) >= Some(cluster.held(0))).await;
+            took = cluster.host().elapsed() - start;
+        },
+    );
+    took
+}
+
+#[test]
+fn a_validator_whose_backup_is_from_before_a_short_or_a_long_migration_returns_within_ten_blocks() {
+    for accounts in [10_000, 80_000] {
+        let took = return_from_backup(accounts);
+        assert!(took <= 10 * BLOCK_TIME, "{accounts} accounts: {took:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: short-replay-is-never-skipped")]
+fn known_issue_a_restored_validator_returns_within_ten_short_blocks() {
+    let took = return_from_backup(60_000);
+    assert!(took <= 10 * BLOCK_TIME, "known issue: short-replay-is-never-skipped: {took:?}");
+}
