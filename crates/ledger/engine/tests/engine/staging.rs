@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use std::sync::Arc;
-use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked};
+use stepwise_engine::{Draft, Proposal, Staged, Stager, State, Worked, item::account_key};
 use stepwise_fixtures::ledger::*;
 use stepwise_state::{Disk, Store};
 use stepwise_types::{
@@ -485,4 +485,37 @@ fn a_census_from_before_h_knows_the_entries_that_later_blocks_add() {
         );
         follower.stage_all();
     }
+}
+
+/// Payments convert the first accounts after a step was staged. Gives the weights that it then converts and adopts.
+fn unstaged_after_payments(is_refreshed: bool) -> (u64, u64) {
+    let mut follower = Follower::before("marrow-v3", &accounts(3000, 0), 1, Protocol::newest());
+    follower.block(0, &[], |_| ());
+    follower.stager.set_owed(1);
+    follower.stage(&follower.chain.state, 1);
+    assert_eq!(follower.stager.staged(&follower.chain.state).steps, 1);
+    let mut ids = Vec::from_iter((0..3000).map(|index| format!("a{index}")));
+    ids.sort_by_cached_key(|id| account_key(id).0);
+    follower.block(0, &Vec::from_iter(ids[..50].chunks(2).map(|it| transfer(&it[0], &it[1], 1))), |_| ());
+    follower.stager.set_awaited(true);
+    follower.stage(&follower.chain.state, is_refreshed.into());
+    let mut draft = follower.chain.state.draft().unwrap().adopting(&follower.stager);
+    if draft.waits_for_staging() {
+        follower.stage_all();
+    }
+    draft.step().unwrap();
+    (draft.unstaged_weight(), draft.adopted_weight())
+}
+
+#[test]
+fn a_step_that_payments_have_lightened_is_staged_further_once_the_stager_has_seen_them() {
+    let (unstaged, adopted) = unstaged_after_payments(true);
+    assert!(unstaged < adopted / 4, "{unstaged} beside {adopted}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: lightened-step")]
+fn known_issue_a_step_that_payments_have_lightened_converts_little_in_its_block() {
+    let (unstaged, adopted) = unstaged_after_payments(false);
+    assert!(unstaged < adopted / 4, "known issue: lightened-step: {unstaged} beside {adopted}");
 }

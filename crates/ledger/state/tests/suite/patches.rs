@@ -204,6 +204,35 @@ fn spooled_patches_keep_their_pages_though_the_commits_meanwhile_use_none() {
     swept.check_tree(&store.latest().0);
 }
 
+/// Spools patches for pages that a commit has just given up, and commits them. Gives what their seal said before that.
+fn spool_after_the_pages_went() -> stepwise_state::Result<()> {
+    let (disk, store) = new_store();
+    let swept = rewrap(bulky(&store, 1));
+    let excerpt = swept.tree.excerpt(Range::ALL.map(|_| Spans::between(&[], None))).unwrap();
+    store.commit(&store.empty(), &[]).unwrap();
+    let mut spool = store.spool().unwrap();
+    let (_, seal) = spool.write(&excerpt, 0).unwrap();
+    spool.sync().unwrap();
+    let checked = seal.check();
+    store.commit(&store.empty().overlaid(&excerpt).unwrap(), &[]).unwrap();
+    disk.crash(1);
+    let store = Store::open(Arc::new(disk)).unwrap();
+    store.audit().unwrap();
+    swept.check_tree(&store.latest().0);
+    checked
+}
+
+#[test]
+fn patches_that_were_spooled_after_their_pages_went_are_committed_whole() {
+    drop(spool_after_the_pages_went());
+}
+
+#[test]
+#[should_panic(expected = "known issue: own-commit-spoils-staging")]
+fn known_issue_a_stores_own_commit_spoils_nothing_that_is_staged() {
+    spool_after_the_pages_went().expect("known issue: own-commit-spoils-staging");
+}
+
 /// A node commits one block while it runs the next, so a page can reach the disk in the middle of its edit.
 #[test]
 fn a_page_that_is_committed_during_its_edit_comes_out_right() {

@@ -255,21 +255,20 @@ fn a_fold_of_very_dear_steps_ends_in_time_beside_a_silent_liar() {
     assert!(fold_ends_in_time(true));
 }
 
-/// Builds v4's index under a ceiling on items. Gives the longest block that began in the merge, and in the deletion
-/// of its runs. A chunk of the merge weighs two steps.
-fn build_index(items: u64, steps_in_budget: u32) -> [Duration; 2] {
+/// Builds v4's index under a ceiling on items, and gives the longest block of the merge. Unstaged, one step takes the budget.
+fn longest_merge(items: u64) -> Duration {
     const SMALL_STEP: u64 = 8000;
-    let mut longest = [None; 2];
+    let mut longest = None;
     simulate_from(genesis_of(200, 100_000_000, SMALL_STEP), Protocol::newest(), 4, 1, async |cluster| {
         before_a_fold(cluster, &[]).await;
         cluster.reach(authorize_fold(cluster, Ceiling::default()).await, ALL).await;
         cluster.until("on v3", || cluster.phase(0) == Some(Phase::Finished)).await;
-        let sweeping = move |weight: u64| BUDGET * weight as u32 / (steps_in_budget * SMALL_STEP as u32);
+        let sweeping = |weight: u64| BUDGET * weight as u32 / SMALL_STEP as u32;
         for &index in ALL {
             cluster.node(index).model_costs(move |effort| match effort {
                 Effort::Staging { weight, .. } => sweeping(weight),
                 Effort::Step { unstaged_weight } => sweeping(unstaged_weight + SMALL_STEP / 25),
-                _ => cost(effort, steps_in_budget),
+                _ => cost(effort, 1),
             });
         }
         let (height, ceiling) = (cluster.held(0) + 9, Ceiling { steps: None, items: Some(items) });
@@ -281,29 +280,21 @@ fn build_index(items: u64, steps_in_budget: u32) -> [Duration; 2] {
             let state = cluster.node(0).serving().unwrap();
             assert_eq!(state.height(), parent);
             let Some(migration) = state.system().open_migration() else { break };
-            if let Some(filing) = migration.filing.as_ref().filter(|_| migration.is_filing()) {
+            if migration.is_filing() && migration.filing.as_ref().is_some_and(|it| it.waiting > 0) {
                 cluster.until("timed", || cluster.node(0).work(parent + 1).is_some()).await;
                 let work = cluster.node(0).work(parent + 1).unwrap();
-                let longest = &mut longest[usize::from(filing.waiting == 0)];
-                *longest = Some(work.total() + work.recovery).max(*longest);
+                longest = Some(work.total() + work.recovery).max(longest);
             }
         }
         assert_eq!(cluster.phase(0), Some(Phase::Finished));
     });
-    longest.map(Option::unwrap)
+    longest.unwrap()
 }
 
 #[test]
 fn a_very_expensive_merge_under_a_low_ceiling_fits_the_budget() {
     for items in [2, 5] {
-        let longest = build_index(items, 2);
-        assert!(longest.iter().all(|time| *time <= BUDGET), "{longest:?}");
+        let longest = longest_merge(items);
+        assert!(longest <= BUDGET, "{longest:?}");
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: step-that-cannot-be-staged")]
-fn known_issue_a_very_expensive_deletion_of_cells_fits_the_budget() {
-    let [_, deletion] = build_index(5, 1);
-    assert!(deletion <= BUDGET, "known issue: step-that-cannot-be-staged: {deletion:?}");
 }

@@ -6,7 +6,7 @@ use super::{
 use std::time::Duration;
 use stepwise_node::{Halt, Limiter, recorded_halt};
 use stepwise_producer::Effort;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate_from};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from};
 use stepwise_state::Disk;
 use stepwise_types::{
     Height, Phase, Protocol,
@@ -303,4 +303,29 @@ fn a_validator_whose_backup_is_from_before_a_short_or_a_long_migration_returns_w
 fn known_issue_a_restored_validator_returns_within_ten_short_blocks() {
     let took = return_from_backup(60_000);
     assert!(took <= 10 * BLOCK_TIME, "known issue: short-replay-is-never-skipped: {took:?}");
+}
+
+/// Consensus asks for the last block that the node has fetched, and delivers no later one while that request is open.
+#[test]
+#[should_panic(expected = "known issue: late-commits-after-a-restart")]
+fn known_issue_a_restarted_validator_that_votes_commits_each_block_as_it_comes() {
+    for seed in 0..240 {
+        simulate(seed, async |cluster| {
+            cluster.sim.set_delay(Duration::from_millis(1)..=Duration::from_millis(20));
+            cluster.reach(3, ALL).await;
+            cluster.kill(3).await;
+            cluster.reach(5 + seed % 4, &[0]).await;
+            cluster.pass(BLOCK_TIME - Duration::from_millis(100 * (seed / 4 % 6))).await;
+            cluster.start(3).await;
+            cluster.until("back", || cluster.height(3).is_some() && cluster.node(3).health().voting).await;
+            for _ in 0..60 {
+                cluster.pass(BLOCK_TIME / 20).await;
+                let behind = cluster.held(0).saturating_sub(cluster.held(3));
+                assert!(
+                    behind < 2 || !cluster.node(3).health().voting,
+                    "known issue: late-commits-after-a-restart: seed {seed}"
+                );
+            }
+        });
+    }
 }
