@@ -2,7 +2,7 @@
 
 Models listed these 168 from the journal, the manual, failed seeds and their own trials. A row that is fixed only in part counts as open.
 
-Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
+Fixed: 104, Open: 32, Impossible: 22, Does not happen: 10.
 
 | Row | Verdict | Why | Test |
 |---|---|---|---|
@@ -18,7 +18,7 @@ Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
 | K10 | Fixed | [The bound covers arm64](../bugs/checks/known35-native-stack.md), and a leader leaves out a call that overflows | `the_frames_of_arm64_are_read` |
 | K11 | Fixed | [A kept block is staged on disk](../bugs/storage/k11-heavy-block-swept-in-memory.md) | `a_heavy_block_that_nobody_staged_is_not_swept_in_memory` |
 | K12 | Fixed | [A leader reads headers in small rounds](../bugs/pool/batch-loads-before-weighing.md) | `a_leader_does_not_read_the_large_headers_of_all_its_candidates` |
-| K13 | Open | [A flip after the last check cannot be kept out](../bugs/storage/staged-file-lost-wipes-node.md), and is healed like any damage. Rereading at the commit, for earlier flips, was not built | `known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state` |
+| K13 | Open | [Rereading at the checkpoint was built, and reads every staged byte again](../bugs/storage/staged-file-lost-wipes-node.md). A later flip cannot be kept out, and is healed like any damage | `known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state` |
 | K14 | Fixed | [A roster has a bound](../bugs/governance/k14-roster-without-bound.md) | `a_roster_never_outgrows_a_record` |
 | K15 | Fixed | [Unused modules are freed](../bugs/operations/k15-modules-are-never-freed.md) | `the_module_of_a_cancelled_upgrade_is_freed` |
 | K16 | Fixed | A recovery gives no mark without a receipt or a word ([journal](../bugs/recovery/recovery-from-backup-before-move-forks.md)) | `no_file_in_a_home_lets_a_recovery_give_a_mark_and_a_word_for_that_serves_one_run` |
@@ -35,7 +35,7 @@ Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
 | K27 | Fixed | No recovery keeps a block with a void payment ([journal](../bugs/recovery/invalid-kept-block.md)) | `no_recovery_keeps_a_liars_block_with_a_void_payment_or_a_future_stamp` |
 | K28 | Fixed | No recovery keeps a block with a future stamp ([journal](../bugs/recovery/invalid-kept-block.md)) | `no_recovery_keeps_a_liars_block_with_a_void_payment_or_a_future_stamp` |
 | K29 | Fixed | A draft runs no payment of a block that a rival may have replaced ([journal](../bugs/recovery/kept-block-runs-expired-payment.md)) | `a_draft_runs_no_transaction_of_a_block_that_a_rival_may_have_replaced` |
-| K30 | Impossible | Fixed in protocol 5, which demands the tag after any loss. Frozen protocols [cannot change](what-no-node-can-tell.md), so they are protected only against replays by clients after 0.6.0's loss, and a newcomer's choice of branch is K34 ([journal](../bugs/recovery/k30-loss-of-an-early-release.md)) | `a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back` |
+| K30 | Impossible | Fixed in protocol 5, which demands the tag after any loss. Frozen protocols [cannot change](what-no-node-can-tell.md), so there validators withhold their votes, which they can only after 0.6.0's loss. A newcomer's choice of branch is K34 ([journal](../bugs/recovery/k30-loss-of-an-early-release.md)) | `a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back` |
 | K31 | Impossible | Below protocol 4 the liar's block equals an honest one that the frozen rules accept. Protocol 4 refuses it ([journal](what-no-node-can-tell.md)) | `known_issue_no_lost_approval_counts_below_protocol_4_after_a_loss_that_0_6_0_signed` |
 | K32 | Open | [Scheduled calls now wait](../bugs/clocks/k32-quorum-boots-with-wrong-clocks.md), but timestamps still follow such clocks | `known_issue_a_quorum_that_boots_with_wrong_clocks_sets_nothing_off` |
 | K33 | Impossible | A node that reaches only a retired quorum's history sees one that verifies ([journal](what-no-node-can-tell.md)) | `known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_blocks` |
@@ -67,13 +67,13 @@ Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
 | K59 | Fixed | [Pages of different lengths are cut to what they share](../bugs/clients/gap-on-one-of-two-stalls-mirror.md) | `test_pages_of_different_lengths_give_what_they_share` |
 | K60 | Fixed | [The mirror waits for a standby](../bugs/clients/dead-mirror-blocks-its-twin.md) | `test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication` |
 | K61 | Fixed | [Peers fill the gap](../bugs/storage/replaced-disk-gaps-archive.md) | `peers_fill_as_much_of_a_gap_as_they_have_and_the_rest_is_counted` |
-| K62 | Open | [A lease ends with its peer's process](../bugs/storage/archive-copies-damage.md) | `known_issue_a_damaged_node_gets_its_archive_from_a_peer_that_has_restarted` |
+| K62 | Open | [Fixed for peers that restart, and for damage that shows before H. No peer keeps that state for a follower that is off](../bugs/storage/archive-copies-damage.md) | `known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive` |
 | K63 | Fixed | [The archive follows a correction](../bugs/storage/k63-archive-lacks-correction.md) | `a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_ones` |
 | K64 | Fixed | [A restore archives first](../bugs/storage/restore-erases-unarchived-blocks.md) | `a_restore_archives_a_history_that_was_set_aside` |
 | K65 | Fixed | [A restore links only on request](../bugs/storage/restore-links-backup.md) | `test_a_conversion_of_every_byte_and_a_second_backup_take_little_room` |
 | K66 | Fixed | [The file ends with its count](../bugs/clients/killed-balances-open-a-mirror.md) | `test_a_mirror_refuses_balances_that_have_lost_a_whole_line` |
-| K67 | Impossible | [A cut file is a smaller ledger's whole file](../bugs/import/known23-killed-export-imports.md) | `known_issue_an_export_that_was_cut_after_a_row_is_refused` |
-| K68 | Impossible | [A plain source writes the same bytes](../bugs/import/import-keeps-escapes-and-guards.md) | `known_issue_a_file_joined_from_an_escaping_and_a_plain_source_is_refused` |
+| K67 | Fixed | [An export marks its first and last row](../bugs/import/known23-killed-export-imports.md) | `an_export_that_was_cut_after_a_row_is_refused` |
+| K68 | Open | [Fixed for ids. The same refusal for memos was built, and stops ordinary files](../bugs/import/import-keeps-escapes-and-guards.md) | `known_issue_memos_joined_from_an_escaping_and_a_plain_source_are_refused` |
 | K69 | Fixed | [A node mends its consensus data](../bugs/restarts/hot-backups-stop-the-chain.md) | `two_of_four_mend_ruined_consensus_storage_although_the_chain_needs_them` |
 | K70 | Fixed | [Peers keep blocks while a node catches up](../bugs/storage/sync-that-never-ends.md) | `a_sync_that_takes_over_a_window_still_finds_its_next_block` |
 | K71 | Fixed | [The restore goes on](../bugs/storage/killed-archive-restore-is-refused.md) | `test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive` |
@@ -93,7 +93,7 @@ Fixed: 103, Open: 31, Impossible: 24, Does not happen: 10.
 | K85 | Fixed | [A follower reads a renewed certificate as it runs](../bugs/operations/k85-follower-keeps-old-certificate.md) | `test_a_follower_takes_up_a_renewed_certificate_as_it_runs` |
 | K86 | Fixed | [Only the operators name the collector of fees](../bugs/checks/any-treasury.md) | `no_member_can_make_the_treasury_its_own` |
 | K87 | Fixed | [A call is compared by meaning with every past decision](../bugs/governance/respaced-call-runs-twice.md) | `test_a_call_runs_once_however_often_it_is_asked_for_unless_the_operators_say_again` |
-| K88 | Open | [Returns are tried and owners are guarded, but not another field of a record that is written after the lock height](../bugs/corrections/k88-return-is-not-tried.md) | `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` |
+| K88 | Open | [Protocol 5 fails a call whose record would return with another exported value](../bugs/corrections/k88-return-is-not-tried.md). Protocol 4 is frozen, and renamed or unexported fields are left to the trial | `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` |
 | K89 | Fixed | [Validators give such a block no vote](../bugs/governance/k89-leader-misuses-approvals.md) | `a_valid_block_that_misuses_approvals_gets_no_votes` |
 | K90 | Impossible | [Such a module's sound issue looks like a faulty payment, and none is stored any more](../bugs/governance/k89-frozen-rules.md) | `a_sound_module_without_buckets_issues_money_and_declares_none` |
 | K91 | Impossible | [The two ledgers have one root, and without those options the commands refuse](../bugs/governance/k89-frozen-rules.md) | `only_the_blocks_show_that_a_hold_was_placed_again` |
