@@ -14,7 +14,7 @@ On a default chain, that page is well under a hundredth of a step. So a real cha
 
 **Fix.** The stager converts parked units ahead too, and keeps the results in memory. A block takes such a step only once it is staged, and only writes the results. No block's result changes.
 Below protocol 5 a large account's job goes before the retry, and while both wait, neither is staged, as before. A model found that case in review.
-Blocks still delete cells themselves, and merge them under a low ceiling, but no module runs for that.
+Blocks still delete cells themselves, and merge them under [a ceiling that may cut a step short](merge-under-a-low-ceiling.md), but no module runs for that.
 The simulator charges those steps like conversions. So with its drawn costs, seed 0 of `features` still passes the budget, by up to 85 ms, in two blocks for which nothing was staged.
 
 **Cost.** The retry may begin a block after the repair.
