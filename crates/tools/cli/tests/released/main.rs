@@ -207,8 +207,9 @@ fn check_files(version: &str, writes: u64) {
         .output()
         .unwrap();
     // Earlier releases did not mark the first and the last row with tabs. A value's own tabs are escaped.
+    let mark = if version < "0.8.0" { "" } else { "\t" };
     let rows = |text: &[u8]| -> BTreeSet<String> {
-        str::from_utf8(text).unwrap().lines().map(|row| row.replace('\t', "")).collect()
+        str::from_utf8(text).unwrap().lines().map(|row| row.replace('\t', mark)).collect()
     };
     let mut right = rows(&fs::read(dir.join("rows.jsonl")).unwrap());
     right.extend((version == "0.7.0").then(|| KEYS_OF_0_7_0.to_owned()));
