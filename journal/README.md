@@ -166,6 +166,8 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [third-outside-tests.md](decisions/third-outside-tests.md) | What outside tests of commit 1cd20c70 covered |
 | [verdicts.md](decisions/verdicts.md) | A verdict on each suspected bug of 0.7.0 |
 | [seeds-of-0.8.0.md](decisions/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
+| [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
+| [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
 
 ## Changed tests
 
@@ -238,14 +240,18 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [k134-long-lived-outcomes-weigh-nothing.md](bugs/budget/k134-long-lived-outcomes-weigh-nothing.md) | A long-lived call's outcome weighed nothing |
 | [k145-swept-passes-the-ceiling.md](bugs/budget/k145-swept-passes-the-ceiling.md) | `swept` rose by more than the ceiling (no bug) |
 | [k150-several-steps-that-cannot-be-staged.md](bugs/budget/k150-several-steps-that-cannot-be-staged.md) | A leader took more steps that cannot be staged than a returning validator could run |
+| [late-commits-after-a-restart.md](bugs/budget/late-commits-after-a-restart.md) | A restarted validator can commit nothing for 5 s, while it votes (open) |
+| [lightened-step.md](bugs/budget/lightened-step.md) | A step that counts as staged can convert in its block (open) |
 | [long-absence.md](bugs/budget/long-absence.md) | A validator that was away for over 32 blocks replayed them over its budget |
 | [long-lived-ids-slow-every-later-block.md](bugs/budget/long-lived-ids-slow-every-later-block.md) | Long-lived ids slowed every later block (K135) |
 | [lost-staging.md](bugs/budget/lost-staging.md) | A restart loses staged work, and the next blocks pass the budget (not fixed, but no longer counted) |
 | [lying-leader.md](bugs/budget/lying-leader.md) | A lying leader forced overruns in its turns (open in part) |
 | [many-return.md](bugs/budget/many-return.md) | Validators exceed the budget while hundreds of others reconnect (open) |
+| [merge-under-a-low-ceiling.md](bugs/budget/merge-under-a-low-ceiling.md) | Under a low ceiling, the merge of a new index was not staged |
 | [needless-wait-for-staging.md](bugs/budget/needless-wait-for-staging.md) | A returning validator waited for staging in a block that it could have swept |
 | [new-holds-starve-the-sweep.md](bugs/budget/new-holds-starve-the-sweep.md) | New holds keep a migration with a low ceiling from ending |
 | [newcomer-in-a-migration.md](bugs/budget/newcomer-in-a-migration.md) | A slow newcomer waits for staging before it has a seat (open) |
+| [own-commit-spoils-staging.md](bugs/budget/own-commit-spoils-staging.md) | A node's own commit can cost it all that it has staged (open) |
 | [pace-under-churn.md](bugs/budget/pace-under-churn.md) | Constant restarts slow the sweep and payments more than they should |
 | [payday-backlog.md](bugs/budget/payday-backlog.md) | A backlog never drains beside a slow validator (open) |
 | [replay-after-sample.md](bugs/budget/replay-after-sample.md) | A returning validator passes its budget in the block after it has timed a download (open) |
@@ -253,6 +259,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [retry-behind-jobs.md](bugs/budget/retry-behind-jobs.md) | After a repair, large accounts kept a fold from being staged |
 | [seeds-of-the-new-pace.md](bugs/budget/seeds-of-the-new-pace.md) | What new seeds found in the new pace |
 | [short-pause-in-fold.md](bugs/budget/short-pause-in-fold.md) | A short pause in a migration made later blocks overrun |
+| [short-replay-is-never-skipped.md](bugs/budget/short-replay-is-never-skipped.md) | With short blocks, a restored validator can miss its deadline (open) |
 | [slow-replay.md](bugs/budget/slow-replay.md) | A slow validator passes its budget in full blocks that it missed (open) |
 | [slower-validator-overruns.md](bugs/budget/slower-validator-overruns.md) | A much slower validator overruns, and refuses clients in a migration (open) |
 | [step-that-cannot-be-staged.md](bugs/budget/step-that-cannot-be-staged.md) | A very expensive step that could not be staged passed the budget |
@@ -926,7 +933,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [resumed-save-keeps-damage.md](bugs/storage/resumed-save-keeps-damage.md) | A resumed `snapshot save` kept damaged pages |
 | [roster-change-keeps-archive-gap-open.md](bugs/storage/roster-change-keeps-archive-gap-open.md) | After a change of validators, a gap in the archive stayed though a peer had its blocks |
 | [smaller-roster-damage-never-heals.md](bugs/storage/smaller-roster-damage-never-heals.md) | A damaged validator never healed once the roster was smaller than the founders' quorum |
-| [snapshot-without-its-bodies-passes.md](bugs/storage/snapshot-without-its-bodies-passes.md) | A snapshot passes its check without its file of bodies |
+| [snapshot-without-its-bodies-passes.md](bugs/storage/snapshot-without-its-bodies-passes.md) | A snapshot passed its check without its file of bodies |
 | [staged-damage.md](bugs/storage/staged-damage.md) | Touching staged files just before a block overran the budget |
 | [staged-file-lost-wipes-node.md](bugs/storage/staged-file-lost-wipes-node.md) | A lost staged file made a validator erase its state and history |
 | [sync-keeps-old-state-open.md](bugs/storage/sync-keeps-old-state-open.md) | State sync kept the discarded state open, and filled the disk |
