@@ -20,6 +20,7 @@ Models that wrote none of the code tried all but the last row. These are their o
 |---|---|
 | Proofs across an update, a protocol, a roster and two losses | Held |
 | Privacy with parked accounts, in a sweep and in a fold | Held in 1,512 requests, of which none met a converting account |
+| Privacy in a correction and a recovery | [Held](fourth-outside-tests.md) |
 | Torn sectors | Held in 38 power losses with slow flushes |
 | Witnesses that lose power together | Held in six states of a small network |
 | Recoveries of seven validators | Seven held. Further ones, with kept blocks and second drafts, found bugs |
@@ -33,6 +34,5 @@ Models that wrote none of the code tried all but the last row. These are their o
 | A return on a bad day, and witnesses losing power at scale | They need separate machines |
 | arm64 | The machine has no such processor, and its Rust has no such target. Emulation was not tried |
 | Long fuzzing | No cores were free |
-| Privacy in a correction or a recovery | Nobody got to it |
 
 A recovery beside 0.6.0 can no longer happen, since its validators are refused.
