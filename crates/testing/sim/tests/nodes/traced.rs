@@ -2,7 +2,7 @@
 
 use crate::recoveries::{ALL, apply, restore_to_the_start};
 use stepwise_node::recorded_halt;
-use stepwise_sim::cluster::{BLOCK_TIME, Folders, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, simulate};
 use stepwise_types::limits::EXPIRY_WINDOW;
 
 /// The block time changes as they fetch, which starts their catching up afresh.
@@ -86,4 +86,80 @@ fn known_issue_one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follo
     let follows = |upstream| [false, true].map(|is_early| follows_the_live_branch(upstream, is_early));
     assert_eq!(follows(ALL), [true; 2]);
     assert_eq!(follows(&[0, 1, 2, 3, 4]), [true; 2], "known issue: it halts");
+}
+
+/// It knows a loss and a later recovery, and has none of their blocks. A second loss then takes that recovery's number.
+#[test]
+fn a_newcomer_leaves_a_recovery_that_a_later_loss_gave_up() {
+    simulate(1, async |cluster| {
+        let recover = async |cluster: &Cluster, is_loss| {
+            cluster.start_all(ALL).await;
+            let file = cluster.draft(ALL).await;
+            assert_eq!(file.loss().is_some(), is_loss);
+            apply(cluster, &file, ALL).await;
+            cluster.all_vote(ALL).await;
+        };
+        let new = cluster.newcomers(1, ALL).await[0];
+        cluster.crash(new).await;
+        cluster.grow(40).await;
+        cluster.crash_all(ALL).await;
+        ALL.iter().for_each(|&index| restore_to_the_start(cluster, index));
+        recover(cluster, true).await;
+        cluster.grow(15).await;
+        cluster.crash_all(ALL).await;
+        [2, 3].into_iter().for_each(|index| cluster.lose_mark(index));
+        recover(cluster, false).await;
+        cluster.crash_all(ALL).await;
+        let known = Vec::from_iter(cluster.open(0).epochs().handovers().cloned());
+        restore_to_the_start(cluster, new);
+        cluster.open(new).learn(&known).unwrap();
+        for &index in ALL {
+            cluster.remake(index, ALL);
+            cluster.lose_mark(index);
+            restore_to_the_start(cluster, index);
+            cluster.open(index).learn(&known[..1]).unwrap();
+        }
+        recover(cluster, true).await;
+        assert_eq!(cluster.node(0).epochs().unwrap().term(), known[1].term());
+        cluster.start(new).await;
+        cluster.schedule_in(500, 0, &[new], &[]).await;
+        cluster.until("it kept up", || cluster.held(new) == cluster.held(0)).await;
+    });
+}
+
+/// The founders go back to height 0 twice. It says whether a newcomer with no block then keeps up, or at least halts.
+fn copes_with_two_losses(knows_the_first: bool) -> bool {
+    let mut copes = false;
+    simulate(1, async |cluster| {
+        let new = cluster.newcomers(1, ALL).await[0];
+        cluster.crash(new).await;
+        cluster.wipe(new);
+        restore_to_the_start(cluster, new);
+        for is_known in [knows_the_first, false] {
+            cluster.crash_all(ALL).await;
+            for &index in ALL {
+                cluster.remake(index, ALL);
+                restore_to_the_start(cluster, index);
+            }
+            cluster.start_all(ALL).await;
+            apply(cluster, &cluster.draft(ALL).await, ALL).await;
+            cluster.all_vote(ALL).await;
+            let handovers = Vec::from_iter(cluster.node(0).epochs().unwrap().handovers().cloned());
+            if is_known {
+                cluster.open(new).learn(&handovers).unwrap();
+            }
+        }
+        cluster.start(new).await;
+        cluster.schedule_in(500, 0, &[new], &[]).await;
+        cluster.pass(30 * BLOCK_TIME).await;
+        copes = cluster.held(new) > 20 || recorded_halt(&cluster.sites[new].folders.home).is_some();
+    });
+    copes
+}
+
+#[test]
+#[should_panic(expected = "known issue: it is stuck")]
+fn known_issue_a_newcomer_leaves_a_loss_that_a_later_one_has_replaced() {
+    assert!(copes_with_two_losses(false));
+    assert!(copes_with_two_losses(true), "known issue: it is stuck");
 }
