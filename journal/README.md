@@ -101,6 +101,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 | [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
 | [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
+| [scripts-of-0.8.0.md](decisions/scripts-of-0.8.0.md) | The scripts of earlier bugs before 0.8.0's release |
 
 ## Measurements
 
@@ -168,6 +169,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [seeds-of-0.8.0.md](decisions/seeds-of-0.8.0.md) | The seeds of 0.8.0 |
 | [overruns-in-the-seeds-of-0.8.0.md](decisions/overruns-in-the-seeds-of-0.8.0.md) | Overruns, short blocks and late returns in the seeds of 0.8.0 |
 | [release-0.8.0.md](decisions/release-0.8.0.md) | The checks before 0.8.0's release |
+| [fourth-outside-tests.md](decisions/fourth-outside-tests.md) | What outside tests of commit f3edb2fa covered |
 
 ## Changed tests
 
@@ -789,6 +791,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [loss-across-a-term.md](bugs/recovery/loss-across-a-term.md) | A loss could not be accepted if the lost blocks held a change of roster |
 | [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
 | [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
+| [newcomer-keeps-a-replaced-loss.md](bugs/recovery/newcomer-keeps-a-replaced-loss.md) | A newcomer that knows a replaced loss neither keeps up nor halts (open) |
 | [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
 | [one-stale-upstream-halts-empty-follower.md](bugs/recovery/one-stale-upstream-halts-empty-follower.md) | One upstream node that missed a loss halts an empty follower (open) |
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
