@@ -210,12 +210,17 @@ impl Voter {
         certificates.final_view() > certificates.tip_view()
     }
 
-    /// The same as [`Self::votes`], but it then votes to finalize nothing until a quorum with marks has answered anew.
+    /// The same as [`Self::votes`], after [`Self::suspend_votes`] and the delivery of its stored blocks.
     pub async fn testify(&self) -> Votes {
-        self.post.gate.update(Signer::testify);
-        self.roll_call.wake();
+        self.suspend_votes();
         self.deliver_stored().await;
         self.votes().await
+    }
+
+    /// Votes to finalize nothing until a quorum with marks has answered anew.
+    pub fn suspend_votes(&self) {
+        self.post.gate.update(Signer::testify);
+        self.roll_call.wake();
     }
 
     /// A recovery must see every final block, even if no peer has answered.

@@ -101,10 +101,11 @@ impl Recoveries {
         if let Err(halted @ Unavailable::Halted(_)) = self.life.serving() {
             return Err(halted.into());
         }
-        if self.testifier.testify().await?.must_be_led_by(&recovery, &basis) {
+        let testify = || self.testifier.testify_with_vote(&handovers);
+        if testify().await?.0.must_be_led_by(&recovery, &basis) {
             data.lead_to(recovery.last.clone());
             let is_level = async {
-                while !self.testifier.testify().await.is_ok_and(|it| !it.must_be_led_by(&recovery, &basis)) {
+                while !testify().await.is_ok_and(|(it, _)| !it.must_be_led_by(&recovery, &basis)) {
                     self.env.host.sleep(self.env.tick()).await;
                 }
             };
@@ -112,7 +113,7 @@ impl Recoveries {
                 return Err(Refused::Early(format!("it is still fetching block {}", recovery.last.height)));
             }
         }
-        let (testimony, voted) = self.testifier.testify_with_vote().await?;
+        let (testimony, voted) = testify().await?;
         testimony.weigh(&recovery, &basis).map_err(|objection| match objection {
             Objection::Behind(_) => Refused::Early(objection.to_string()),
             _ => rejected(objection),

@@ -13,7 +13,7 @@ use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicBool, Ordering},
 };
-use stepwise_chain::{Data, Sealed, Tenure};
+use stepwise_chain::{Data, Handover, Sealed, Tenure};
 use stepwise_consensus::{Voter, Votes, Wait};
 use stepwise_trust::{Heard, NextRoster, Recovery, Testimony};
 use stepwise_types::{Block, Hash, Header, lag::stale_after};
@@ -63,19 +63,29 @@ impl Testifier {
     /// What this node knows of the end of the chain. It answers once it has a state, and a validator once it has
     /// read its consensus storage or halted.
     pub async fn testify(self: &Arc<Self>) -> Result<Testimony, Unavailable> {
-        Ok(self.testify_with_vote().await?.0)
+        Ok(self.testify_with_vote(&[]).await?.0)
     }
 
     /// It comes with the highest view of the [`Votes`] that it rests on.
-    pub async fn testify_with_vote(self: &Arc<Self>) -> Result<(Testimony, u64), Unavailable> {
+    ///
+    /// If an `offered` recovery accepts a loss, no stored block is delivered for its sake, since it may give that up.
+    pub async fn testify_with_vote(
+        self: &Arc<Self>,
+        offered: &[Handover],
+    ) -> Result<(Testimony, u64), Unavailable> {
         let data = self.chain.data().ok_or(Unavailable::Syncing)?;
         if let Some(testimony) = self.without_state(data) {
             return Ok((testimony, 0));
         }
         let (voter, has_no_seat) = (self.voting.voter(), self.life.status().wait() == Some(&Wait::NoSeat));
         let may_be_stopped = self.is_stopped(true);
+        let is_loss = offered.iter().filter_map(Handover::recovery).any(|it| it.recovery.may_lose_payments);
         let votes = match &voter {
             _ if self.life.is_halted() => None,
+            Some(voter) if may_be_stopped && is_loss => {
+                voter.suspend_votes();
+                Some(voter.votes().await)
+            }
             // A draft may rest on this word, so no later vote may complete a block that it lacks.
             Some(voter) if may_be_stopped => Some(voter.testify().await),
             Some(voter) => Some(voter.votes().await),

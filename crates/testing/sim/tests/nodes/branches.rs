@@ -320,20 +320,26 @@ fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_bl
     });
 }
 
+/// Validator 3 goes off with blocks that only its consensus data has, and the others lose them. Gives the last height.
+async fn lose_unapplied_blocks(cluster: &mut Cluster) -> u64 {
+    cluster.crash_all(FOUNDERS).await;
+    let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
+    let ledger = cluster.sites[3].folders.copy();
+    cluster.start_all(FOUNDERS).await;
+    cluster.all_vote(FOUNDERS).await;
+    let lost = cluster.held(3) + 3;
+    cluster.reach(lost, FOUNDERS).await;
+    cluster.crash(3).await;
+    cluster.sites[3].folders = ledger;
+    lose(cluster, &[0, 1, 2], &backups).await;
+    cluster.start_all(&[0, 1, 2]).await;
+    lost
+}
+
 #[test]
 fn a_validator_applies_no_given_up_block_from_its_consensus_data() {
     each_way(async |cluster, _, _| {
-        cluster.crash_all(FOUNDERS).await;
-        let backups = Vec::from_iter(FOUNDERS.iter().map(|&index| cluster.back_up(index)));
-        let ledger = cluster.sites[3].folders.copy();
-        cluster.start_all(FOUNDERS).await;
-        cluster.all_vote(FOUNDERS).await;
-        let lost = cluster.held(3) + 3;
-        cluster.reach(lost, FOUNDERS).await;
-        cluster.crash(3).await;
-        cluster.sites[3].folders = ledger;
-        lose(cluster, &[0, 1, 2], &backups).await;
-        cluster.start_all(&[0, 1, 2]).await;
+        let lost = lose_unapplied_blocks(cluster).await;
         recover(cluster, &[0, 1, 2], |_| ()).await;
         cluster.split(&[&[0, 1, 2], &[3]]);
         cluster.start(3).await;
@@ -342,6 +348,28 @@ fn a_validator_applies_no_given_up_block_from_its_consensus_data() {
         cluster.sim.heal();
         cluster.all_vote(FOUNDERS).await;
     });
+}
+
+#[test]
+fn a_validator_that_is_offered_a_loss_applies_no_given_up_block() {
+    for keeps_mark in [false, true] {
+        each_way(async |cluster, _, _| {
+            let lost = lose_unapplied_blocks(cluster).await;
+            let file = cluster.draft(&[0, 1, 2]).await;
+            assert!(file.loss().is_some());
+            // The new term has no quorum, so its recovery stays a proposal.
+            cluster.split(&[&[0, 1, 3], &[2]]);
+            crate::recoveries::apply(cluster, &file, &[0, 1, 2]).await;
+            if !keeps_mark {
+                cluster.lose_mark(3);
+            }
+            cluster.start(3).await;
+            cluster.pass(20 * BLOCK_TIME).await;
+            assert!(cluster.held(3) < lost, "it applied a given-up block");
+            cluster.sim.heal();
+            cluster.all_vote(FOUNDERS).await;
+        });
+    }
 }
 
 #[test]
