@@ -8,4 +8,8 @@
 
 **Test.** `a_leader_passes_only_one_of_two_drafts_of_a_call`.
 
-**Cost and limit.** Checking an approval of a call reads each decision since its draft. A leader that lies or runs 0.7.0 can still count a twin, if a quorum of operators has signed both.
+**Cost.** Checking an approval of a call reads each decision since its draft.
+
+**Still open.** A leader that lies or runs 0.7.0 can count a twin, if a quorum of operators has signed both. Its block is valid, and from protocol 3 on updated validators vote for it. A model raced two drafts beside two validators of 0.7.0, and both ran in 4 of 6 races. `known_issue_a_lying_leader_passes_only_one_of_two_drafts_of_a_call` shows the valid block.
+
+No fix for that was tried, for lack of time. A later protocol could void open calls by their parsed JSON. Under the present ones, validators could withhold their votes, as they do below protocol 3.

@@ -12,7 +12,7 @@ Below protocol 5 its block with a lost payment is valid, so the payment ran agai
 
 - **Fix.** After 0.6.0's loss, a validator withholds its first vote from a block with a payment that it calls void. It still runs the block if the others notarize it, so no block's validity changes.
 - **Test.** `a_lying_leader_runs_no_lost_payment_under_an_earlier_protocol_after_a_loss_that_0_6_0_signed`, which fails without the fix.
-- **Cost.** In a rolling update of such a chain, a leader of 0.7.0 loses its view whenever it proposes an untagged payment. The protection begins once over f validators are updated.
+- **Cost.** In a rolling update of such a chain, a leader of 0.7.0 loses its view whenever it proposes an untagged payment, which [can halve the block rate](untagged-payments-slow-a-rolling-update.md). The protection begins once over f validators are updated.
 
 ## What remains
 

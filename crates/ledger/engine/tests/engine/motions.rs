@@ -1,7 +1,8 @@
 //! Changes of protocol, and several motions at once.
 
+use serde_json::json;
 use stepwise_engine::{Ending, Fault, MessageError};
-use stepwise_fixtures::ledger::{Chain, accounts, approvals, operator, transfer, validator};
+use stepwise_fixtures::ledger::{Chain, accounts, approvals, member, operator, transfer, validator};
 use stepwise_types::{
     Hash, Newcomer, Phase, Protocol, RosterChange, Validator,
     governance::{Action, Motion, ProtocolChange},
@@ -215,4 +216,22 @@ fn a_leader_passes_only_one_of_two_drafts_of_a_call() {
         assert_eq!(chain.govern(approvals(&other, 0..3)), 3);
         assert_eq!(chain.govern(approvals(&chain.motion(twin.action), 0..3)), 3, "a later draft is a repeat");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the call ran twice")]
+fn known_issue_a_lying_leader_passes_only_one_of_two_drafts_of_a_call() {
+    let mut chain = Chain::on_v2(&accounts(3, 0));
+    let call = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
+    let [first, twin] = [format!("{call}"), format!("{call:#}")].map(|call| chain.motion(Action::Call(call)));
+    assert_eq!(chain.govern(approvals(&first, 0..3)), 3);
+    assert_eq!(chain.state.decision(first.sequence).unwrap().unwrap().refusal, None);
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.governance = approvals(&twin, 0..3);
+    let Ok(result) = chain.state.draft().unwrap().result_of(&block) else { return };
+    block.header = result.state.header().clone();
+    chain.finalize(block);
+    // A call is decided by running it.
+    let second = chain.state.decision(first.sequence + 1).unwrap();
+    assert!(second.is_none(), "known issue: the call ran twice");
 }
