@@ -14,3 +14,9 @@
 - **Fix.** Weighing a recovery that accepts a loss begins no delivery. The validator still suspends its votes, and objects by its votes and certificates.
 - **Test.** `a_validator_that_is_offered_a_loss_applies_no_given_up_block`, which fails without the fix. On real processes all five nodes then served in 3 of 3 runs, and in the control.
 - **Cost.** Stored blocks that such a recovery does not give up come from peers, unless the draft asked this validator.
+
+## What remains
+
+`GET /v1/recovery`, which the `recover` commands send to the nodes that they are given, still begins delivery. If it reaches such a validator before the recovery's first block, that applies the given-up block and later halts. In one run of one on real processes its follower halted too. No node confirmed the lost payment, and the chain went on.
+
+`known_issue_a_validator_that_is_asked_to_testify_applies_no_given_up_block` shows it. No fix was tried: a draft must see every final block, and an offered loss may yet be replaced by one that keeps this block.

@@ -350,16 +350,22 @@ fn a_validator_applies_no_given_up_block_from_its_consensus_data() {
     });
 }
 
+/// The same, and the others take a recovery that gives those blocks up.
+async fn propose_loss(cluster: &mut Cluster) -> u64 {
+    let lost = lose_unapplied_blocks(cluster).await;
+    let file = cluster.draft(&[0, 1, 2]).await;
+    assert!(file.loss().is_some());
+    // The new term has no quorum, so its recovery stays a proposal.
+    cluster.split(&[&[0, 1, 3], &[2]]);
+    crate::recoveries::apply(cluster, &file, &[0, 1, 2]).await;
+    lost
+}
+
 #[test]
 fn a_validator_that_is_offered_a_loss_applies_no_given_up_block() {
     for keeps_mark in [false, true] {
         each_way(async |cluster, _, _| {
-            let lost = lose_unapplied_blocks(cluster).await;
-            let file = cluster.draft(&[0, 1, 2]).await;
-            assert!(file.loss().is_some());
-            // The new term has no quorum, so its recovery stays a proposal.
-            cluster.split(&[&[0, 1, 3], &[2]]);
-            crate::recoveries::apply(cluster, &file, &[0, 1, 2]).await;
+            let lost = propose_loss(cluster).await;
             if !keeps_mark {
                 cluster.lose_mark(3);
             }
@@ -370,6 +376,21 @@ fn a_validator_that_is_offered_a_loss_applies_no_given_up_block() {
             cluster.all_vote(FOUNDERS).await;
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: it applied a given-up block")]
+fn known_issue_a_validator_that_is_asked_to_testify_applies_no_given_up_block() {
+    each_way(async |cluster, _, _| {
+        let lost = propose_loss(cluster).await;
+        cluster.lose_mark(3);
+        cluster.start(3).await;
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(cluster.held(3) < lost);
+        drop(cluster.node(3).testify().await);
+        cluster.pass(5 * BLOCK_TIME).await;
+        assert!(cluster.held(3) < lost, "known issue: it applied a given-up block");
+    });
 }
 
 #[test]
