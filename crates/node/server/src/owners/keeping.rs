@@ -113,7 +113,9 @@ impl OwnerKeeper {
 
 impl Watcher for OwnerKeeper {
     fn before_commit(&self, around @ [_, state]: [&State; 2], store: &Store) {
-        if ends_upgrade(state) && self.comparisons.needs_record(around).unwrap_or(true) {
+        // It may read the module. A panic in that would stop every validator at this block, and again at each start.
+        let needs_record = || panics::contain(|| self.comparisons.needs_record(around));
+        if ends_upgrade(state) && !matches!(needs_record(), Ok(Ok(false))) {
             self.comparisons.begin(around, self.is_validator);
             self.keep(state.height(), BEFORE, store);
         }
