@@ -8,4 +8,4 @@
 
 **Test.** `an_archive_fits_no_home_that_has_given_up_its_last_block`.
 
-**Not fixed.** The finder once saw `archive check` pass an archive that ended in abandoned blocks. That command knows only the recoveries that the last file names.
+**Open.** `archive check` passes an archive that ends in abandoned blocks: `known_issue_a_check_fails_an_archive_that_ends_in_abandoned_blocks`. It knows only the recoveries that the last file names, and the file of kept blocks names none either. A fix needs followers to leave a recovery in the archive, and readers to weigh every chain file, also those of branches that were given up. None was built.

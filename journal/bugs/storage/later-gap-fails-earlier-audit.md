@@ -4,6 +4,10 @@
 
 **Cause.** As in [a restore](archive-restore-fails-after-roster-change.md), it wanted every header back from the epoch's end.
 
-**Fix.** If an archive is the only source and lacks one of those, the epoch's blocks count by their seals. A forger gains nothing, since he could as well end the archive before the change.
+**Tried.** If an archive was the only source and lacked one of those, the epoch's blocks counted by their seals. A model that read that change found that a former quorum's forgery before the gap would then pass, where 0.7.0 fails it. The forger could also end the archive before the change, but only by removing files, and the report would then show neither the true tip nor the true handovers. Users are promised that a handover, once seen, ends the trust in former keys.
 
-**Test.** `blocks_before_a_gap_are_read_though_their_epoch_ends_after_it`.
+**Fix.** The audit no longer calls the upgrade false. It refuses to run, and names the cause.
+
+**Test.** `no_audit_rests_on_the_seals_of_validators_that_it_knows_to_have_left`.
+
+**Open.** That upgrade cannot be audited from the whole archive: `known_issue_an_upgrade_is_audited_before_a_gap_and_a_change_of_validators`. A copy without the files of blocks after the gap can, if nobody has gathered the former keys.

@@ -8,4 +8,4 @@
 
 **Test.** `the_blocks_of_an_old_snapshot_are_archived_only_if_later_ones_follow`.
 
-**Limit.** A longer run is still written, since it may be the only copy. The check then names the gap after it, and `--from` passes that.
+**Open.** A longer run is still written, since it may be the only copy. The check then names the gap after it, and `--from` passes that: `known_issue_a_long_run_of_old_blocks_opens_no_gap_in_an_archive`. Leaving the run out would lose blocks, and a check that skipped it would miss its loss. Neither was built.

@@ -227,6 +227,14 @@ impl Chain {
         chain
     }
 
+    pub fn with_history_archive(archive: stepwise_chain::HistoryArchive) -> Self {
+        Self::on(
+            ledger(),
+            Options { history_archive: Some(archive), ..Options::default() },
+            params(BLOCK_TIME),
+        )
+    }
+
     fn on(ledger: Ledger, options: Options, params: Params) -> Self {
         let snapshot = Snapshot::open(&ledger.path, crate::runtimes()).unwrap();
         let validators: Vec<_> = (20..24).map(|number| Keys::from_seed([number; 32])).collect();

@@ -128,6 +128,16 @@ impl Remote {
 
     /// Some headers that follow `after`. The last has a seal.
     pub fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>, Unusable> {
+        // A restored node traces such blocks later, but nothing follows an audit.
+        let from = after.height + 1;
+        if let Some(end) = self.peers.untraceable_end(from) {
+            return Err(Error::Refused(format!(
+                "the archive lacks some of blocks {from} to {end}, after which the validators changed, so it cannot \
+                 show that the former ones forged none. `archive check` names the gap. Fill it, or audit from nodes \
+                 that have those blocks"
+            ))
+            .into());
+        }
         self.patiently(|| self.runtime.block_on(self.peers.headers(after)))
     }
 

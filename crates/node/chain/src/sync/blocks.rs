@@ -121,7 +121,7 @@ impl Peers {
         height: Height,
         ours: Hash,
     ) -> Result<Vec<(Header, Option<Seal>)>> {
-        let end = self.end_of_epoch(height + 1).filter(|(last, _)| self.may_hold(height + 1..=last.height));
+        let end = self.end_of_epoch(height + 1).filter(|_| self.untraceable_end(height + 1).is_none());
         self.headers_towards(height, ours, &end).await
     }
 

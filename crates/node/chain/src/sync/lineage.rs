@@ -28,6 +28,11 @@ impl Peers {
         })
     }
 
+    /// The last height of the epoch of `height`, if that has ended and the peers are an archive that lacks the way there.
+    pub fn untraceable_end(&self, height: Height) -> Option<Height> {
+        Some(self.end_of_epoch(height)?.0.height).filter(|end| !self.may_hold(height..=*end))
+    }
+
     pub(super) fn signed_end(&self) -> Option<Header> {
         self.data()?.signed_end()
     }

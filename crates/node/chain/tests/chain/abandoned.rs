@@ -91,3 +91,12 @@ fn an_archive_fits_no_home_that_has_given_up_its_last_block() {
     assert_eq!(fits(|disk| follower(disk, 3)), [true, true]);
     assert_eq!(fits(after_a_loss), [true, true]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: no file names the recovery")]
+fn known_issue_a_check_fails_an_archive_that_ends_in_abandoned_blocks() {
+    let disk = MemDisk::new();
+    follower(&disk, 6).archive_history(true).unwrap();
+    after_a_loss(&disk).survey_archive().unwrap();
+    assert_ne!(last_archived(&disk), Ok(6), "known issue: no file names the recovery");
+}

@@ -2,11 +2,13 @@
 
 use stepwise_chain::{Data, Options, Request, Response};
 use stepwise_fixtures::{
-    chain::{Machine, RUNTIMES, peer, simulate},
-    epochs::{GENESIS, approach_a_change, blocks, first_header, founded, height, peers},
+    chain::{Machine, RUNTIMES, operators, peer, simulate},
+    epochs::{GENESIS, approach_a_change, blocks, first_header, founded, height, peers, recovery, seal},
     objects::MemObjects,
 };
 use stepwise_state::{Disk, MemDisk};
+use stepwise_trust::Handover;
+use stepwise_types::{Block, limits::EXPIRY_WINDOW};
 
 /// An archive of three epochs with several files each, and a node at the end of its first file.
 fn archived() -> (Data, MemDisk, Machine) {
@@ -100,4 +102,73 @@ fn blocks_before_a_gap_are_read_though_their_epoch_ends_after_it() {
         assert_eq!(reader.headers(&first_header()).await.unwrap().len(), 2);
         assert_eq!((reader.epochs().term().epoch, reader.first_lie()), (2, None));
     });
+}
+
+/// The block 3 that a follower serves, once it has asked `upstream` to fill a gap there. It knows every handover of `data`.
+fn filled_from(upstream: &Data, data: &Data, disk: &MemDisk) -> Option<Block> {
+    let options = Options { history_archive: Some(MemObjects::archive(disk)), ..Options::default() };
+    let synced = Data::open(Machine::default().disks(), &GENESIS, RUNTIMES.clone(), options).unwrap();
+    // So the follower has no header of its own in the gap.
+    blocks(data, 2 * EXPIRY_WINDOW);
+    while data.archive_history(true).unwrap() {}
+    disk.remove(&format!("{:020}-{:020}.blocks", 3, 4)).unwrap();
+    simulate(0, async |host| {
+        let pruned = peer(host, data, |request, response| match request {
+            Request::Piece { part: stepwise_chain::Part::Body, .. } => Some(Response::Pruned),
+            _ => Some(response),
+        });
+        peers(host, [pruned]).sync(&synced, &|_| {}).await.unwrap();
+        while synced.archive_history(true).unwrap() {}
+        let gapped = peer(host, upstream, |request, response| {
+            Some(if let Request::Window(_) = request { Response::Pruned } else { response })
+        });
+        let peers = peers(host, [gapped]);
+        peers.attach(&synced);
+        peers.note_final(height(&synced));
+        _ = peers.fill_archive(&synced).await;
+    });
+    synced.whole_history().block(3).unwrap()
+}
+
+/// A node with other blocks 3 and 4, which the first validators have sealed.
+fn rival() -> Data {
+    let data = founded().run().unwrap();
+    blocks(&data, 2);
+    let state = data.state().unwrap();
+    let other = state.draft().unwrap().propose(0, 1000, Vec::new(), Vec::new(), &|| true).unwrap();
+    let seal = seal(&data.epochs().latest().committee, &other.block.header);
+    data.commit(&other.block, &other.applied, Some(&seal)).unwrap();
+    blocks(&data, 1);
+    data
+}
+
+#[test]
+fn no_abandoned_block_fills_a_gap_in_an_ended_epoch() {
+    for is_abandoned in [false, true] {
+        let disk = MemDisk::new();
+        let options = Options { history_archive: Some(MemObjects::archive(&disk)), ..Options::default() };
+        let data = Data::open(founded().disks(), &GENESIS, RUNTIMES.clone(), options).unwrap();
+        blocks(&data, 2);
+        data.archive_history(true).unwrap();
+        let mut signed = recovery(&data, &[]);
+        signed.recovery.may_lose_payments = true;
+        operators().iter().for_each(|key| signed.approve(key));
+        data.adopt(&[Handover::Recovery(signed)], || Ok(())).unwrap();
+        blocks(&data, 2);
+        data.archive_history(true).unwrap();
+        approach_a_change(&data);
+        let upstream = if is_abandoned { rival() } else { data.clone() };
+        let kept = data.history().block(3).unwrap();
+        assert_eq!(filled_from(&upstream, &data, &disk), kept.filter(|_| !is_abandoned));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the seal is checked")]
+fn known_issue_no_forgery_of_a_former_quorum_fills_a_gap() {
+    let (data, disk, _) = archived();
+    let forger = rival();
+    let forged = forger.history().block(3).unwrap();
+    assert_ne!(forged, data.history().block(3).unwrap());
+    assert_ne!(filled_from(&forger, &data, &disk), forged, "known issue: only the seal is checked");
 }

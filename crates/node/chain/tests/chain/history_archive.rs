@@ -508,3 +508,17 @@ fn a_new_archive_does_not_begin_with_an_old_migration_and_a_gap() {
     archive_and_prune(&open(Some(MemObjects::archive(&disk))), true).unwrap();
     assert_eq!(check(&disk), Ok((LAST - 1, LAST)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: those blocks may be the only copy")]
+fn known_issue_a_long_run_of_old_blocks_opens_no_gap_in_an_archive() {
+    let (late, disk) = archived(&[]);
+    late.restore(&saved(100).1, false).unwrap();
+    advance(&late, LAST).and_then(|()| archive_and_prune(&late, true)).unwrap();
+    assert_eq!(check(&disk), Ok((101, LAST)));
+    let old = follower(&Machine::at(30), &disk);
+    simulate(0, async |host| peers(host, [honest(host, &late)]).sync(&old, &|_| {}).await).unwrap();
+    archive_and_prune(&old, true).unwrap();
+    assert_eq!(check_between(&MemObjects::archive(&disk), Some(101), None), Ok((101, LAST)));
+    check(&disk).expect("known issue: those blocks may be the only copy");
+}
