@@ -10,7 +10,7 @@ SPY = '#include <stdio.h>\nint syncfs(int file) { return fputs("syncfs\\n", stde
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the consensus library has no other way to start"
+    strict=True, raises=pytest.fail.Exception, reason="the consensus library has no other way to start"
 )
 def test_known_issue_a_starting_node_flushes_only_its_own_files(shared_devnet, tmp_path):
     subprocess.run(
@@ -22,4 +22,5 @@ def test_known_issue_a_starting_node_flushes_only_its_own_files(shared_devnet, t
     )
     with running([PROGRAM, "node", "--home", tmp_path / "home"], tmp_path / "log", env=env):
         eventually("the follower", lambda: fetch(f"http://{api}/readyz"))
-    assert "syncfs" not in (tmp_path / "log").read_text()
+    if "syncfs" in (tmp_path / "log").read_text():
+        pytest.fail("it flushed the whole filesystem")

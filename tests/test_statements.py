@@ -316,12 +316,15 @@ def test_no_node_gives_the_outcome_of_a_transaction_of_another_chain(net):
     assert eventually("an answer", lambda: answer("11" * 32)).get("type") == "urn:stepwise:bad-signature"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows where that branch began")
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing shows where that branch began")
 def test_known_issue_a_mirror_rewinds_from_a_branch_whose_recovery_was_lost_too(net):
     database = new_mirror(net, "--balances=genesis-whole.jsonl")
     mirror(net, database, "run", "--until", net.end).check_returncode()
     rows(database, "UPDATE stepwise.progress SET next = (complete_height + 1) || '.0.7' RETURNING next")
-    assert mirror(net, database, "rewind", 1).returncode == 0
+    ended = mirror(net, database, "rewind", 1)
+    if "if its recovery was given up" in ended.stderr:
+        pytest.fail(ended.stderr)
+    assert ended.returncode == 0, ended.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no node knows that its chain has ended")
