@@ -216,6 +216,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [changed-tests-judges.md](decisions/changed-tests-judges.md) | Changes to `load`'s judge, and to the tests around it |
 | [weakened-ci.md](decisions/weakened-ci.md) | What 0.7.0 weakened in CI, and the bugs that this hid |
 | [fourth-reading-of-changed-tests.md](decisions/fourth-reading-of-changed-tests.md) | The fourth reading of changed tests |
+| [fifth-reading-of-changed-tests.md](decisions/fifth-reading-of-changed-tests.md) | The fifth reading of changed tests |
 | [changed-tests-for-0.8.0-release.md](decisions/changed-tests-for-0.8.0-release.md) | Tests that changed with 0.8.0's pins and archive |
 | [changed-tests-for-0.8.0-books.md](decisions/changed-tests-for-0.8.0-books.md) | Tests of feeds and statements that changed for 0.8.0 |
 | [changed-tests-for-0.8.0-core.md](decisions/changed-tests-for-0.8.0-core.md) | Tests of consensus, clocks and the engine that changed for 0.8.0 |
