@@ -101,7 +101,6 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 | [what-0-7-0-keeps-of-0-6-0.md](decisions/what-0-7-0-keeps-of-0-6-0.md) | Which code for peers of 0.6.0 had to stay |
 | [real-custody-in-the-simulator.md](decisions/real-custody-in-the-simulator.md) | The simulator runs the real custody of marks |
 | [what-no-node-can-tell.md](decisions/what-no-node-can-tell.md) | Forks and waits that no rule can tell from their harmless twins |
-| [scripts-of-0.8.0.md](decisions/scripts-of-0.8.0.md) | The scripts of earlier bugs before 0.8.0's release |
 
 ## Measurements
 
@@ -130,6 +129,7 @@ those of the day of the decision. [docs/](../docs) has the current ones, and [ex
 
 | File | Subject |
 |---|---|
+| [scripts-of-0.8.0.md](decisions/scripts-of-0.8.0.md) | The scripts of earlier bugs before 0.8.0's release |
 | [verdicts-on-forks.md](decisions/verdicts-on-forks.md) | Which suspected forks remain open |
 | [release-0.7.0.md](decisions/release-0.7.0.md) | The checks before 0.7.0's release |
 | [newcomer-operator.md](decisions/newcomer-operator.md) | An operator's trial of the ceremony and the dashboard |
@@ -365,6 +365,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 
 | File | Bug |
 |---|---|
+| [abandoned-comparison.md](bugs/clients/abandoned-comparison.md) | A restore left an abandoned branch's comparison of owners |
 | [advice-for-a-future-moment.md](bugs/clients/advice-for-a-future-moment.md) | A balance for today gave advice that fits only a statement |
 | [again-after-any-number.md](bugs/clients/again-after-any-number.md) | `--again-after` with a wrong number ran a call each time |
 | [array-429-after-taken.md](bugs/clients/array-429-after-taken.md) | An array got 429 after its payment was taken |
@@ -428,6 +429,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [mirror-opened-on-a-lost-block.md](bugs/clients/mirror-opened-on-a-lost-block.md) | A mirror that was opened on a lost block tried again for ever |
 | [mirror-opens-from-another-genesis.md](bugs/clients/mirror-opens-from-another-genesis.md) | The mirror takes the balances of any genesis folder for its chain's, and stays wrong in silence |
 | [mirror-stops-in-published-database.md](bugs/clients/mirror-stops-in-published-database.md) | The mirror stored nothing under logical replication |
+| [module-read-in-a-commit.md](bugs/clients/module-read-in-a-commit.md) | A panic in reading a module could have stopped every validator at an upgrade |
 | [new-member-cannot-open-mirror.md](bugs/clients/new-member-cannot-open-mirror.md) | The mirror called the balances of a member with no account damaged |
 | [no-failover-after-proxy-4xx.md](bugs/clients/no-failover-after-proxy-4xx.md) | One proxy's 404 stopped a command that named healthy nodes |
 | [nul-id-stops-postgresql-loaders.md](bugs/clients/nul-id-stops-postgresql-loaders.md) | An id with U+0000 stopped other members' PostgreSQL loaders |
@@ -819,6 +821,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [successor-drops-decisions.md](bugs/recovery/successor-drops-decisions.md) | A successor chain dropped the operators' holds without a word |
 | [successor-from-given-up-branch.md](bugs/recovery/successor-from-given-up-branch.md) | A successor was founded on a branch that a recovery gave up |
 | [unsealed-download.md](bugs/recovery/unsealed-download.md) | A damaged node took a past recovery for a second history |
+| [untagged-payments-slow-a-rolling-update.md](bugs/recovery/untagged-payments-slow-a-rolling-update.md) | One member's untagged payments slow the chain in a rolling update |
 | [void-comes-back.md](bugs/recovery/void-comes-back.md) | A later outage made new payments void |
 | [void-depended-on-clocks.md](bugs/recovery/void-depended-on-clocks.md) | After an accepted loss, wrong clocks let a payment run twice |
 | [waits-for-lost-tip.md](bugs/recovery/waits-for-lost-tip.md) | A node kept waiting for a tip that a loss had given up |
