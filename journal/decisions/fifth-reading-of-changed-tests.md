@@ -1,6 +1,6 @@
 # The fifth reading of changed tests
 
-A model that wrote none of the changes read them, from 66ab3c59 up to a1b422f7. It compared them with the lists of changed tests for 0.8.0, and read the new tests for races. It also read the edits that followed [the fourth reading](fourth-reading-of-changed-tests.md). It ran only the two tests that it edited.
+A model that wrote none of the changes read them, from 66ab3c59 up to 5bc3a15a. It compared them with the lists of changed tests for 0.8.0, and read the new tests for races. It also read the edits that followed [the fourth reading](fourth-reading-of-changed-tests.md). It ran only the two tests that it edited.
 
 | Test or judge | What is weaker, unlisted or doubtful | Smallest edit |
 |---|---|---|
@@ -17,6 +17,9 @@ A model that wrote none of the changes read them, from 66ab3c59 up to a1b422f7. 
 | `test_a_released_network_is_rolled_...` | **Stricter, listed, with a small race.** The check `answers` fails a node that takes over 100 ms to stop serving in a long wait for staging. The other tests with a load have that check too | None, unless it is seen |
 | `test_a_paused_follower_takes_no_word_...`, `test_known_issue_a_follower_of_a_chain_that_has_ended_...` | **New.** Any refusal counts, whatever its cause | Check the problem's type |
 | `a_check_notices_a_changed_cut_or_missing_file` | **Listed twice.** The judges' list still calls its twin with bodies an expected failure. It was fixed since | None |
+| `known_issue_a_lying_leader_passes_only_one_of_two_drafts_...` | **New.** It fails on any second decision. A fix that records a refusal and runs nothing would not make it pass | Look at the call's effect |
+| `a_restore_forgets_only_the_comparisons_...` | **New.** It is given the cut. No new test covers `new_cut`, or the call in `restore` | Restore a home after a loss |
+| The fix in 43c7fbe6, for a panic in reading a module | **It came with no test** | Add one |
 
 **Mended during the reading.** In two expected failures, a failed assertion of the setup counted as the known issue. They are `test_known_issue_a_mirror_rewinds_...` and `test_known_issue_a_starting_node_flushes_...`. Each now expects only its own cause, and was seen to fail for it.
 
