@@ -180,8 +180,11 @@ impl Network {
         let (is_open, committee) = (inquiry.is_term_open(last), inquiry.committee());
         if !self.keeper().update(|signer| signer.stand_by(committee, last, is_open, self.host.now_ms())) {
             let trouble = self.keeper().read(|signer| signer.trouble().map(|it| Wait::from(it).to_string()));
+            let remedy = self.keeper().read(|signer| signer.awaited_release_to_stand_by(committee));
             return Err(Error(
-                trouble.unwrap_or("it has no mark, and no quorum of validators has answered it".into()),
+                trouble
+                    .or(remedy.filter(|_| is_open))
+                    .unwrap_or("it has no mark, and no quorum of validators has answered it".into()),
             ));
         }
         // The record lets an operator vouch for the home, should every machine reboot as the epoch begins.

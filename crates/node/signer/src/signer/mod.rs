@@ -127,6 +127,11 @@ impl Signer {
         (self.guards_mark(committee) && self.has_informed_quorum(0)).then(|| OTHER_BRANCH.to_owned())
     }
 
+    /// The same for a key that has no seat in `committee`.
+    pub fn awaited_release_to_stand_by(&self, committee: &Committee) -> Option<String> {
+        self.guards_mark(committee).then(|| OTHER_BRANCH.to_owned())
+    }
+
     /// Whether the mark holds votes on another branch than the committee's. Only an operator knows which is live.
     fn guards_mark(&self, committee: &Committee) -> bool {
         self.unreleased.is_some() && is_foreign(self.custody.wanted(), Some(committee))

@@ -2,7 +2,7 @@
 
 use crate::recoveries::{ALL, apply, restore_to_the_start};
 use stepwise_node::recorded_halt;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, simulate};
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, Folders, LastWitness, simulate};
 use stepwise_types::limits::EXPIRY_WINDOW;
 
 /// The block time changes as they fetch, which starts their catching up afresh.
@@ -162,4 +162,30 @@ fn copes_with_two_losses(knows_the_first: bool) -> bool {
 fn known_issue_a_newcomer_leaves_a_loss_that_a_later_one_has_replaced() {
     assert!(copes_with_two_losses(false));
     assert!(copes_with_two_losses(true), "known issue: it is stuck");
+}
+
+/// A newcomer's witness holds a mark of a branch that a second loss gave up.
+#[test]
+fn a_newcomer_with_a_mark_of_another_branch_is_ready_only_on_its_operators_word() {
+    simulate(1, async |cluster| {
+        cluster.all_vote(ALL).await;
+        cluster.crash_all(ALL).await;
+        let backups = Vec::from_iter(ALL.iter().map(|&index| cluster.back_up(index)));
+        cluster.start_all(ALL).await;
+        cluster.all_vote(ALL).await;
+        cluster.grow(10).await;
+        crate::branches::go_back(cluster, ALL, &backups).await;
+        let (new, all) = (cluster.newcomers(1, ALL).await, &[0, 1, 2, 3, 4]);
+        cluster.change(all, &new, &[]).await;
+        crate::branches::go_back(cluster, all, &backups).await;
+        cluster.sites[4].settings.is_unattended = true;
+        let past = |cluster: &Cluster| cluster.sites[4].witness().get().unwrap().past;
+        let old = past(cluster);
+        cluster.start(4).await;
+        cluster.schedule_in(500, 0, &new, &[]).await;
+        cluster.pass(40 * BLOCK_TIME).await;
+        assert!(past(cluster) == old && cluster.held(4) + 2 >= cluster.held(0));
+        cluster.console(&cluster.sites[4]).release(LastWitness::Gone).await.unwrap();
+        cluster.until("it had a new mark", || past(cluster) != old).await;
+    });
 }
