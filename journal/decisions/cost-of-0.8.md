@@ -23,4 +23,15 @@ Every answer was checked. No payment was lost or expired, and no block overran, 
 
 Peak capacity fell by 42 to 44%, where arithmetic had predicted at most 40%. It is the price of [the margin](../bugs/budget/replay-overruns-after-absence.md) that lets a validator take twice as long as it expected. These runs had no fault in full blocks, so they show that price and not its gain.
 
-H to F is in [an earlier comparison](cost-of-the-margin.md). Eight-core validators were not timed.
+## H to F
+
+This repeats [an earlier comparison](cost-of-the-margin.md), with `fde68af1`. Every run passed the load's checks.
+
+| Case | Commit | H to F, s | Finality p99, s | Slowest block, ms | Overruns with waits counted |
+|---|---|---|---|---|---|
+| `none` | 0.7.0 | 12, 12, 18 | 7.0, 7.1, 7.8 | 721, 922, 815 | 0, 0, 0 |
+| | fde68af1 | 12, 12, 12 | 7.1, 7.4, 7.0 | 733, 997, 902 | 0, 0, 0 |
+| `down` | 0.7.0 | 12, 12, 18 | 7.2, 7.2, 8.1 | 629, 623, 1,089 | 2, 1, 2 |
+| | fde68af1 | 12, 12, 12 | 7.0, 6.9, 7.0 | 641, 673, 852 | 1, 1, 2 |
+
+In the third pair the cores waited 145 and 65 s for their host, so its 18 s show no gain. Eight-core validators, provisional upgrades and the building of an index were not timed.

@@ -1,19 +1,19 @@
 # The seeds of 0.8.0
 
-Each family starts at seed 8000000, at commit f3edb2fa. **2,393 ran, and 48 failed.** None had a fork, a lost payment, a double vote or a wrong answer.
+Each family starts at seed 8000000, at commit f3edb2fa. **3,000 ran, and 61 failed.** None had a fork, a lost payment, a double vote or a wrong answer.
 
 | Family | Ran | Failed |
 |---|---|---|
-| `disasters` | 1,360 | 3 |
-| `migration` | 400 | 1 |
-| `features` | 240 | 33 |
-| `keys` | 112 | 1 |
-| `block-times` | 79 | 4 |
-| `everything` | 63 | 0 |
-| `way-back` | 48 | 2 |
-| `churn` | 32 | 0 |
-| `schedules` | 30 | 1 |
-| `jobs` | 29 | 3 |
+| `disasters` | 1,700 | 3 |
+| `migration` | 500 | 1 |
+| `features` | 300 | 43 |
+| `keys` | 140 | 1 |
+| `block-times` | 100 | 5 |
+| `everything` | 80 | 1 |
+| `way-back` | 60 | 2 |
+| `churn` | 40 | 0 |
+| `schedules` | 40 | 2 |
+| `jobs` | 40 | 3 |
 
 ## The failures
 
@@ -29,6 +29,8 @@ Most broke only a limit on time, and have [a list of their own](overruns-in-the-
 | `keys` 94 | A validator with a full disk staged nothing, and converted four steps in the block | Known: [a nearly full disk](../bugs/budget/slower-validator-overruns.md#at-half-speed) |
 | `features` 80 and 138 | The faults had left several migrations, or 8 s blocks. Blocks and steps went on until the 300 s for all of them ran out | The checker's limit, which was made for one migration. It was left so |
 | `features` 210 and 233, `way-back` 36 | Two waits for staging, and a late return | Not traced |
+| `features` 242, 250, 263, 268, 270, 282, 286 and 290, `everything` 62, `schedules` 36 | Nine overruns, and a late return | Not replayed |
+| `block-times` 70, `features` 281 and 284 | Two chains made no block, and one did not finish its migrations, in 300 s | Not replayed |
 
 ## Earlier seeds
 

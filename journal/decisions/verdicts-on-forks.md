@@ -16,7 +16,7 @@ The README's known issues describe each open one, and name its test.
 | K40 | No node can tell. A key whose machine has rebooted may have voted, and `test_slips_in_a_founding_...` demands the refusal |
 | K42 | Did not happen in `a_follower_that_has_halted_a_fork_halts_too` |
 | K146 | Its traced cause is removed, but [no test fails without that](../bugs/restarts/k146-votes-before-catching-up.md) |
-| K147 | [Fixed](../bugs/recovery/k147-given-up-block-in-consensus-storage.md) |
+| K147 | [Fixed in part](../bugs/recovery/k147-given-up-block-in-consensus-storage.md) |
 
 ## New seeds
 

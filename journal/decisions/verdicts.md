@@ -2,7 +2,7 @@
 
 Models listed these 168 from the journal, the manual, failed seeds and their own trials. A row that is fixed only in part counts as open.
 
-Fixed: 104, Open: 32, Impossible: 22, Does not happen: 10.
+Fixed: 103, Open: 33, Impossible: 22, Does not happen: 10.
 
 | Row | Verdict | Why | Test |
 |---|---|---|---|
@@ -152,7 +152,7 @@ Fixed: 104, Open: 32, Impossible: 22, Does not happen: 10.
 | K144 | Impossible | Signed calls with a false root [waste the same view](../bugs/budget/lying-leader.md#unsigned-calls-k144) | `only_a_final_block_halts_a_node_over_inconsistent_state` |
 | K145 | Does not happen | A large account [is counted at its end](../bugs/budget/k145-swept-passes-the-ceiling.md), and each block keeps the ceiling | `a_large_account_keeps_a_ceiling_on_items_and_is_counted_at_its_end` |
 | K146 | Fixed | It [signs only at the tip of an informed quorum](../bugs/restarts/k146-votes-before-catching-up.md). The test fails with the cause put back | `restored_validators_that_a_late_answer_informs_fetch_its_blocks_before_they_vote` |
-| K147 | Fixed | Stored blocks wait for the peers' answers ([journal](../bugs/recovery/k147-given-up-block-in-consensus-storage.md)) | `a_validator_applies_no_given_up_block_from_its_consensus_data` |
+| K147 | Open | [Stored blocks wait for the peers' answers, but a draft's request still releases them](../bugs/recovery/k147-given-up-block-in-consensus-storage.md) | `known_issue_a_validator_that_is_asked_to_testify_applies_no_given_up_block` |
 | K148 | Fixed | [Traced](traced-seeds.md) to K35. The follower now halts and names the remedy | `a_misled_follower_halts_although_one_upstream_node_is_off` |
 | K149 | Open | [Each was one very dear step that was not staged](traced-seeds.md). Retries are staged now, but `features` 0 still overran once. The test is of a related case | `known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget` |
 | K150 | Open | [Its build was never committed](traced-seeds.md), so it is untraced. The test is of a related case | `known_issue_a_very_dear_step_that_a_validator_could_not_stage_fits_its_budget` |
@@ -168,9 +168,9 @@ Fixed: 104, Open: 32, Impossible: 22, Does not happen: 10.
 | K160 | Does not happen | No stall was found, and [the same symptom came](../bugs/checks/k160-ten-blocks-sweep-nothing.md) from a sweep that passes converted items | `a_flood_is_refused_at_the_door_while_the_sweep_goes_on_and_the_brakes_work` |
 | K161 | Fixed | [The test damaged a block that the node still had in memory](../bugs/checks/unchecked-write-to-a-bucket.md). Its check no longer retries | `test_pruned_blocks_are_read_checked_audited_and_restored_from_the_archive` |
 | K162 | Fixed | [A module that misses its notice gets a longer one](../bugs/checks/k162-devnet-upgrade-lapses.md) | `test_a_module_that_misses_its_notice_gets_a_longer_one` |
-| K163 | Open | [581 new seeds ran](traced-seeds.md), and 3 failed. `features` is unchanged. The test is of a failure that another seed found | `known_issue_a_slow_newcomer_keeps_its_budget_in_a_migration` |
+| K163 | Open | [3,000 new seeds ran](seeds-of-0.8.0.md), and 61 failed. The test is of a failure that another seed found | `known_issue_a_slow_newcomer_keeps_its_budget_in_a_migration` |
 | K164 | Fixed | [It ran and passed](traced-seeds.md), and stays out of CI for its length | `so_does_one_of_several_thousand_blocks` |
 | K165 | Impossible | No fingerprint can cover all behaviour. [Ten more chains](../bugs/checks/k165-unpinned-paths.md) pin protocols 1 to 4 to 0.7.0's results | `a_repair_in_a_fold_is_pinned_under_every_released_protocol` |
 | K166 | Open | [Four of the six triggers have a test](forced-triggers.md). The race in `devnet recover` and the limits on memory have none | None, since no bug is known |
 | K167 | Open | [These need other machines or idle cores](what-is-still-untried.md) | None, since no bug is known |
-| K168 | Open | [Most has been tried](what-is-still-untried.md), but not privacy in a correction or a recovery | None, since no bug is known |
+| K168 | Open | [Most has been tried](what-is-still-untried.md), but no test of privacy met a converting account | None, since no bug is known |
