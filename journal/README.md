@@ -795,6 +795,7 @@ Each file says who found the bug, how it showed, its cause, the fix, its test an
 | [misled-follower.md](bugs/recovery/misled-follower.md) | A follower that learnt an abandoned epoch waited for ever (K35) |
 | [newcomer-follows-first-answer.md](bugs/recovery/newcomer-follows-first-answer.md) | A new node or a snapshot followed whichever history answered first |
 | [newcomer-keeps-a-replaced-loss.md](bugs/recovery/newcomer-keeps-a-replaced-loss.md) | A newcomer that knows a replaced loss neither keeps up nor halts (open) |
+| [newcomer-names-the-wrong-obstacle.md](bugs/recovery/newcomer-names-the-wrong-obstacle.md) | A newcomer with a mark of another branch named the wrong obstacle |
 | [old-home-keeps-halting-its-successor.md](bugs/recovery/old-home-keeps-halting-its-successor.md) | An old home kept halting the validator that replaced it |
 | [one-stale-upstream-halts-empty-follower.md](bugs/recovery/one-stale-upstream-halts-empty-follower.md) | One upstream node that missed a loss halts an empty follower (open) |
 | [passing-errors-taken-for-answers.md](bugs/recovery/passing-errors-taken-for-answers.md) | Two passing errors were said to be taken for answers (no fault) |
