@@ -110,6 +110,22 @@ pub struct Rules {
     pub tags_after_any_loss: bool,
     /// A validator that has reported ready for a change of validators may still object, until that locks in.
     pub roster_objections: bool,
+    /// A leader schedules the newest protocol once every validator has it, and operators can cancel that.
+    pub raises_itself: bool,
+    /// A transaction runs once, whatever start it is signed with.
+    pub has_one_payment_identity: bool,
+    /// A decision on an operators' call voids the open ones that parse to the same call.
+    pub voids_twin_calls: bool,
+    /// Members' calls are held under a module whose totals cannot be checked.
+    pub holds_unchecked_modules: bool,
+    /// A motion to upgrade names the module that it replaces.
+    pub names_replaced_module: bool,
+    /// A conversion that changes an owner parks the item, or is listed in the state if its author declared that.
+    pub checks_owners: bool,
+    /// The state keeps the hashes of some earlier headers, so that any run of old blocks can be proven.
+    pub links_headers: bool,
+    /// While a correction is prepared or runs, the state lists the records that calls write.
+    pub lists_writes_in_correction: bool,
 }
 
 impl Rules {
@@ -121,7 +137,7 @@ impl Rules {
 
 /// A released row never changes, since stored history replays by it. So a new rule is off in the first row, and
 /// the newest row turns it on.
-static TABLE: [Rules; 5] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5];
+static TABLE: [Rules; 6] = [PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5, PROTOCOL_6];
 
 /// Released with 0.4.0.
 const PROTOCOL_1: Rules = Rules {
@@ -174,6 +190,14 @@ const PROTOCOL_1: Rules = Rules {
     lists_changes_of_owner: false,
     tags_after_any_loss: false,
     roster_objections: false,
+    raises_itself: false,
+    has_one_payment_identity: false,
+    voids_twin_calls: false,
+    holds_unchecked_modules: false,
+    names_replaced_module: false,
+    checks_owners: false,
+    links_headers: false,
+    lists_writes_in_correction: false,
 };
 
 /// Released with 0.5.0.
@@ -251,6 +275,21 @@ const PROTOCOL_5: Rules = Rules {
     tags_after_any_loss: true,
     roster_objections: true,
     ..PROTOCOL_4
+};
+
+/// Not released yet, so its rules and its fingerprint may still change.
+const PROTOCOL_6: Rules = Rules {
+    version: 6,
+    fingerprint: "2a102e05d4b6c047492e66ade664ead5e850ab3e12b90255e7178d0ea3280992",
+    raises_itself: true,
+    has_one_payment_identity: true,
+    voids_twin_calls: true,
+    holds_unchecked_modules: true,
+    names_replaced_module: true,
+    checks_owners: true,
+    links_headers: true,
+    lists_writes_in_correction: true,
+    ..PROTOCOL_5
 };
 
 /// Names a set of rules. Two builds with different drafts of a version give it different fingerprints, so
@@ -395,9 +434,16 @@ mod tests {
     }
 
     #[test]
-    fn the_newest_fingerprint_leaves_no_rule_out() {
-        let hash = Hash::of_parts(&[b"stepwise-rules-v4", &encode(&TABLE[4])]);
+    fn the_fingerprint_of_protocol_5_is_the_hash_of_its_pinned_rules() {
+        const PINNED_BYTES: usize = 4 + 4 * 8 + 43;
+        let hash = Hash::of_parts(&[b"stepwise-rules-v4", &encode(&TABLE[4])[..PINNED_BYTES]]);
         assert_eq!(hash.to_string(), TABLE[4].fingerprint);
+    }
+
+    #[test]
+    fn the_newest_fingerprint_leaves_no_rule_out() {
+        let hash = Hash::of_parts(&[b"stepwise-rules-v5", &encode(&TABLE[5])]);
+        assert_eq!(hash.to_string(), TABLE[5].fingerprint);
     }
 
     fn rules_of_protocol_3(rules: &Rules) -> Vec<u8> {
