@@ -241,6 +241,19 @@ def test_a_restore_from_an_archive_keeps_no_damage_and_runs_the_nodes_own_blocks
     assert devnet.run(*restore, "--discard-newer")["archive"]["last_height"] == archived()
 
 
+@pytest.mark.parametrize("devnet", [{"block_time": "200ms", "accounts": 200}], indirect=True)
+def test_a_follower_that_is_stopped_archives_its_last_blocks(devnet, tmp_path):
+    chain, api = devnet.run("status")["chain_id"], f"http://{follower(devnet, tmp_path / 'follower')}"
+    devnet.run("snapshot", "restore", "genesis", "--home=follower")
+    (tmp_path / "blocks").mkdir()
+    height = devnet.run("status")["height"] + 5
+    with running(
+        [PROGRAM, "node", "--home=follower", "--history-archive=blocks"], tmp_path / "log", cwd=tmp_path
+    ):
+        eventually("blocks", lambda: fetch(f"{api}/v1/blocks/{height + 5}"))
+    devnet.run("archive", "check", "blocks", "--chain-id", chain, "--from=1", "--until", height)
+
+
 def test_missing_credentials_are_an_error_and_nothing_is_asked_for_them():
     nowhere = f"http://127.0.0.1:{own_ports(1)[0]}"
     env = BARE | {"AWS_ENDPOINT_URL": nowhere, "AWS_METADATA_ENDPOINT": nowhere, "AWS_ALLOW_HTTP": "true"}

@@ -341,6 +341,7 @@ impl<'a> Execution<'a> {
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }
+        crate::links::record(&mut changes, system.rules(), parent.header());
         system.ballots.expire(height);
         system.pass_deadline(height);
         changes.system(&written.tree, &system)?;

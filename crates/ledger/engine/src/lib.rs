@@ -33,6 +33,7 @@ mod inverse;
 pub mod item;
 mod keyring;
 mod ledger;
+mod links;
 mod long_lived;
 mod migration;
 mod numbering;

@@ -24,6 +24,7 @@ const CODE: &[u8] = b"code/";
 const PAST_CODE: &[u8] = b"past-code/";
 const FORMER_OWNER: &[u8] = b"former-owner/";
 const CHANGED_ACCOUNTS: &[u8] = b"changed-accounts/";
+const LINK: &[u8] = b"link/";
 const MEMBER: &[u8] = b"member/";
 const SIGNING_KEYS: &[u8] = b"keys/";
 const DECISION: &[u8] = b"decision/";
@@ -114,6 +115,10 @@ impl Changes {
         for member in owners.iter().flatten() {
             self.0.insert(changed_accounts_key(member, height), Some(Vec::new()));
         }
+    }
+
+    pub fn link(&mut self, height: Height, hash: &Hash) {
+        self.0.insert([LINK, &height.to_be_bytes()].concat(), Some(encode(hash)));
     }
 
     pub fn member(&mut self, key: &PublicKey, is_member: bool) {
@@ -271,6 +276,10 @@ pub(crate) fn changed_accounts_of(tree: &Tree, member: &PublicKey, height: Heigh
 
 fn changed_accounts_key(member: &PublicKey, height: Height) -> Vec<u8> {
     [CHANGED_ACCOUNTS, &member.0, &height.to_be_bytes()].concat()
+}
+
+pub(crate) fn link(tree: &Tree, height: Height) -> Result<Option<Hash>, Fault> {
+    record(tree, &[LINK, &height.to_be_bytes()].concat())
 }
 
 pub(crate) fn is_member(tree: &Tree, key: &PublicKey) -> Result<bool, Fault> {

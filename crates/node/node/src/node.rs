@@ -53,6 +53,13 @@ impl Node {
         wiring::run(&self.0, role).boxed()
     }
 
+    /// Gives its archive, if it has one, the blocks that fill no file yet. After a fork they may be abandoned, so they stay out.
+    pub async fn archive_last_blocks(&self) -> stepwise_chain::Result<()> {
+        let has_met_fork = self.0.life.status().halt().is_some_and(Halt::is_fork);
+        let Some(data) = self.0.chain.data().filter(|_| !has_met_fork).cloned() else { return Ok(()) };
+        self.0.env.host.blocking(move || data.archive_every_block()).await
+    }
+
     /// The document that founded the chain.
     pub fn genesis(&self) -> &Genesis {
         &self.0.env.genesis

@@ -27,6 +27,9 @@ const ASYNC_THREADS: usize = 8;
 /// their time waking each other. See `journal/decisions/cost-of-a-peer.md`.
 const CROWD: usize = 100;
 
+/// How long a stop waits for the archive.
+const LAST_ARCHIVING: Duration = Duration::from_secs(20);
+
 /// Says at which height the node has stopped.
 type Farewell<'a> = &'a dyn Fn(Height) -> anyhow::Result<()>;
 
@@ -110,13 +113,22 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             result = server => result?.context("the HTTP server stopped")?,
             _ = runner => return Err(restart::now(FailedRuns(0))).context("starting again after a fault"),
         }
+        archive_last_blocks(&node).await;
         tracing::info!("stopped");
         end_soon(0);
         let height = *node.heights().borrow();
         farewell(height)?;
-        // Every answer and vote was durable before it left, so there is nothing to flush or wait for.
+        // Every answer and vote was durable before it left, so there is nothing else to flush or wait for.
         process::exit(0)
     })
+}
+
+async fn archive_last_blocks(node: &Node) {
+    let archived =
+        async { anyhow::Ok(tokio::time::timeout(LAST_ARCHIVING, node.archive_last_blocks()).await??) };
+    if let Err(error) = archived.await {
+        tracing::error!("the last blocks are not archived, so keep this home and start it again: {error}");
+    }
 }
 
 /// Ends the process soon, even if its last line waits for a reader that never comes.

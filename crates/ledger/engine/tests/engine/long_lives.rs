@@ -46,7 +46,9 @@ fn the_state_tells_how_it_ended_and_never_calls_a_forgotten_one_expired() {
         assert_eq!(fates(&chain), [Some(Fate::Succeeded), Some(Fate::Failed), unsent]);
     }
     chain.idle_until(121);
-    assert_eq!((fates(&chain), records(&chain)), ([None; 3], before));
+    // The one new record is the hash of block 100.
+    assert!(chain.state.link(100).unwrap().is_some());
+    assert_eq!((fates(&chain), records(&chain)), ([None; 3], before + 1));
 }
 
 #[test]

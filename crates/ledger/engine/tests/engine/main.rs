@@ -12,6 +12,7 @@ mod golden_4;
 mod golden_5;
 mod golden_corners;
 mod keys;
+mod links;
 mod loading;
 mod long_lives;
 mod migration;

@@ -24,6 +24,13 @@ impl Data {
         self.archive_below(self.history().end(), all, &self.epochs())
     }
 
+    /// Archives every sealed block that the node has now.
+    pub fn archive_every_block(&self) -> Result<()> {
+        let (end, epochs) = (self.history().end(), self.epochs());
+        while self.archive_below(end, true, &epochs)? {}
+        Ok(())
+    }
+
     /// Archives every sealed block that restoring `snapshot` would erase, but none that its chain has given up. If the
     /// node `has_met_fork`, no seal shows that, so it stops at the last block that the snapshot names too.
     pub fn archive_before_restoring(&self, snapshot: &Snapshot, has_met_fork: bool) -> Result<()> {

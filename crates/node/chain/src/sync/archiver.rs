@@ -21,6 +21,9 @@ const PAUSE: Duration = Duration::from_secs(2);
 /// How long the archive is left alone after a failure, and a gap that nobody could fill.
 const REST: Duration = Duration::from_secs(10);
 
+/// Blocks that fill no file are archived once no other has come for so many block times, and for [`REST`].
+const STILL_BLOCKS: u32 = 3;
+
 /// A large archive is listed less often, so that this takes at most one part in so many of the time.
 const SURVEY_SHARE: u32 = 100;
 
@@ -46,8 +49,14 @@ impl Peers {
         // If this fails, so does the next step.
         let survey = || self.on_data(data, Data::survey_archive).map(drop);
         survey().await;
+        let (mut last, mut since) = (data.history().last(), self.host().elapsed());
         loop {
-            match self.on_data(data, |data| data.archive_history(false)).await {
+            if last != data.history().last() {
+                (last, since) = (data.history().last(), self.host().elapsed());
+            }
+            let patience = data.state().map_or(REST, |it| REST.max(it.params().block_time() * STILL_BLOCKS));
+            let has_stopped = self.host().elapsed() >= since + patience;
+            match self.on_data(data, move |data| data.archive_history(has_stopped)).await {
                 Ok(true) => {}
                 Ok(false) => self.host().sleep(PAUSE).await,
                 Err(error) => {

@@ -282,7 +282,29 @@ fn a_block_that_was_damaged_while_it_waited_is_archived_from_a_peer() {
     let data = follower(&machine, &disk);
     assert_eq!(data.history().block(7), Ok(None));
     run_archiver(&data, Some(&Machine::at(LAST).open().unwrap()));
-    assert_eq!(check(&disk), Ok((1, 100)));
+    assert_eq!(check(&disk), Ok((1, LAST)));
+}
+
+#[test]
+fn the_last_blocks_of_a_stopped_chain_are_archived_and_those_of_a_running_one_fill_files() {
+    let disk = MemDisk::new();
+    let data = follower(&Machine::at(100), &disk);
+    simulate(0, async |host| {
+        let run = async {
+            for height in 101..=110 {
+                advance(&data, height).unwrap();
+                host.sleep(Duration::from_secs(12)).await;
+            }
+            assert_eq!(check(&disk), Ok((1, 100)));
+            host.sleep(Duration::from_secs(12)).await;
+        };
+        let peers = peers(host, []);
+        tokio::select! {
+            () = run => {}
+            never = peers.archive_history(&data) => match never {},
+        }
+    });
+    assert_eq!(check(&disk), Ok((1, 110)));
 }
 
 #[test]
