@@ -13,10 +13,7 @@ So the node takes no fault for damage while the store knows of a staged file tha
 
 **An unseen flip (K13)** that failed a block or a commit still counted as damage to the state. After a fault the store now reads the staged file that it names, and compares its checksum: `a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state`.
 
-## No check can keep every flip out
+## Flips that nothing reads before the commit
 
-A commit takes a staged file as it is, so the file becomes the state. Any check reads a byte for the last time at some moment. A run in which the byte flips just after that looks the same as one in which it does not, and only the second may commit. Copying the file moves that moment to the copy.
-
-So such a flip is damage to the state, like one in any older file. The record's checksum finds it, and the node fetches its state again. `a_bit_that_flips_just_before_a_commit_is_found_like_one_that_flips_just_after` shows that the two are one case.
-
-Reading every staged byte again catches the earlier flips. That [was built](../../../experiments/reread-staged) in the checkpoint, outside a block's time, and passes the test. It was not kept: it adds half to a migration's disk traffic, unpaced, and delays the checkpoints that free old files. On a slow disk that could overrun budgets or fill it, which was not measured. It guards only the few blocks between staging and checkpoint. The expected failure stays for those flips.
+A commit takes a staged file as it is, so 0.8.0 let such a flip into the state, and the node later fetched its whole state again. Now [the checkpoint reads staged bytes again](../../decisions/rereading-staged-bytes.md), and a mismatch costs a restart and the replay of a few blocks.
+The test is `a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state`. A flip after the checkpoint is damage to the state, like one in any older file.

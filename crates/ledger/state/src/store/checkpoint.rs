@@ -43,9 +43,33 @@ pub struct Unsynced {
     kept_files: Vec<Arc<dyn DiskFile>>,
     /// The segments that only those commits use, with their sizes.
     unused: BTreeMap<u32, u32>,
+    /// The segments among `written` that a spool has filled, and whether they must stay out of memory.
+    staged: BTreeMap<u32, bool>,
     latest: Option<Arc<dyn DiskFile>>,
     /// The manifest of the latest commit, unless a checkpoint has taken it.
     newest: Option<Manifest>,
+}
+
+/// Bytes that were written ahead of the commit that uses them.
+struct StagedRun {
+    file: Arc<dyn DiskFile>,
+    run: Run,
+    is_bulk: bool,
+}
+
+impl StagedRun {
+    /// Fails if they have changed since. The next start then finds the same, goes back to the last checkpoint, and
+    /// runs the blocks again.
+    fn check(&self, buffer: &mut Vec<u8>) -> Result<()> {
+        let (at, checksum) = self.run;
+        buffer.resize(at.size as usize, 0);
+        self.file.read_at(at.offset.into(), buffer)?;
+        if self.is_bulk {
+            self.file.uncache(at.offset.into(), at.size.into());
+        }
+        let is_whole = crc32fast::hash(buffer) == checksum;
+        is_whole.then_some(()).ok_or_else(|| Fault::Unstaged(segment::file_name(at.segment)))
+    }
 }
 
 fn outline(manifest: &Manifest) -> (Hash, BTreeSet<u32>) {
@@ -60,6 +84,20 @@ impl Unsynced {
 
     pub fn note(&mut self, file: &Arc<dyn DiskFile>, run: Run) {
         self.written.entry(run.0.segment).or_insert_with(|| (file.clone(), Vec::new())).1.push(run);
+    }
+
+    /// Notes a run that a commit may take up much later, so that its checkpoint has to read it again.
+    pub fn note_staged(&mut self, file: &Arc<dyn DiskFile>, run: Run, is_bulk: bool) {
+        self.note(file, run);
+        self.staged.insert(run.0.segment, is_bulk);
+    }
+
+    fn staged_runs_of(&self, manifest: &Manifest) -> Vec<StagedRun> {
+        let staged = |run: Run| {
+            let is_bulk = *self.staged.get(&run.0.segment)?;
+            Some(StagedRun { file: self.written[&run.0.segment].0.clone(), run, is_bulk })
+        };
+        self.runs_of(manifest).filter_map(staged).collect()
     }
 
     /// The runs that lie within a commit.
@@ -137,10 +175,12 @@ impl Store {
         let mut files = mem::take(&mut unsynced.kept_files);
         files.extend(dirty.iter().map(|number| unsynced.written[number].0.clone()));
         let has_new_files = !dirty.is_subset(&unsynced.saved[0].1);
+        let (staged, mut buffer) = (unsynced.staged_runs_of(&manifest), Vec::new());
         unsynced.saved.push(outline(&manifest));
         drop(unsynced);
 
         disk.sync_files(&files)?;
+        staged.iter().try_for_each(|run| run.check(&mut buffer))?;
         if has_new_files {
             disk.sync()?;
         }
@@ -152,6 +192,8 @@ impl Store {
             runs.retain(|run| !is_within(run, &manifest));
             !runs.is_empty()
         });
+        let Unsynced { staged, written, .. } = &mut *unsynced;
+        staged.retain(|number, _| written.contains_key(number));
         let removable = unsynced.take_removable();
         drop(unsynced);
         self.remove_segments(removable)

@@ -158,7 +158,8 @@ impl Spool {
         let (store, before) = (&self.store, self.open.size());
         let placed = store.place_new_records(&mut self.open, &excerpt.tree, segment::full_size(store_bytes));
         self.register();
-        let Placed { plan, bulk, .. } = placed?;
+        let Placed { plan, mut bulk, .. } = placed?;
+        bulk.retain(|_| store_bytes > CACHED_STORE_BYTES);
         let runs = plan.chunk_by(|(a, _), (b, _)| a.segment == b.segment);
         let numbers = BTreeSet::from_iter(runs.map(|run| run[0].0.segment));
         let mut seal = Seal(numbers.iter().map(|number| self.pins[number].clone()).collect());
@@ -169,7 +170,8 @@ impl Spool {
             let mut hasher = Hasher::new();
             hasher.update(bytes);
             let run = (Location { size: bytes.len() as u32, ..start }, hasher.clone().finalize());
-            self.store.shared.unsynced.lock().note(&self.open.all[&start.segment].file, run);
+            let (file, is_bulk) = (&self.open.all[&start.segment].file, bulk.contains(&start.segment));
+            self.store.shared.unsynced.lock().note_staged(file, run, is_bulk);
             runs.lock().insert((start.segment, start.offset), (bytes.len() as u32, hasher));
         };
         let no_cache = Cache::off();
@@ -186,9 +188,7 @@ impl Spool {
             spooled.set_version(spooled.grow(own).ok().filter(|_| written.is_ok()).unwrap_or(SPOILED));
         }
         written?;
-        if store_bytes > CACHED_STORE_BYTES {
-            self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
-        }
+        self.bulk.extend(bulk.into_iter().map(|number| (number, self.open.all[&number].synced)));
         seal.include(&Seal(
             excerpt.borrowed.iter().map(|(&number, file)| self.borrow(number, file)).collect(),
         ));
@@ -272,7 +272,7 @@ impl Spool {
 
 impl Seal {
     /// Fails if anyone but the spool has changed one of the files, or cut or removed it. A file with a new
-    /// version is read to tell. Damage that the file system does not see is found as in any record: when it is read.
+    /// version is read to tell. Damage that the file system does not see is found by the next checkpoint.
     pub fn check(&self) -> Result<()> {
         self.0.iter().try_for_each(|spooled| spooled.check())
     }

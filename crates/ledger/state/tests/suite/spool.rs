@@ -106,16 +106,23 @@ fn a_fault_from_an_unseen_flip_in_a_staged_file_is_no_damage_to_the_state() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a commit takes up a damaged staged file")]
-fn known_issue_a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state() {
-    assert!(check_after_a_flip(true).is_ok(), "known issue: a commit takes up a damaged staged file");
+fn a_bit_that_flips_unseen_in_a_staged_file_does_not_reach_the_state() {
+    check_after_a_flip(true).unwrap();
 }
 
 #[test]
-fn a_bit_that_flips_just_before_a_commit_is_found_like_one_that_flips_just_after() {
-    let [before, after] = [true, false].map(|is_before| check_after_a_flip(is_before).unwrap_err());
-    assert!(matches!(before, stepwise_state::Fault::Damaged { .. }), "{before}");
-    assert_eq!(before.to_string(), after.to_string());
+fn a_bit_that_flips_just_after_a_commit_is_found_as_damage() {
+    let fault = check_after_a_flip(false).unwrap_err();
+    assert!(matches!(fault, stepwise_state::Fault::Damaged { .. }), "{fault}");
+}
+
+#[test]
+fn a_checkpoint_reads_each_staged_byte_once() {
+    let (disk, store, adopted) = staged();
+    store.commit_unsynced(&adopted, &[]).unwrap();
+    let before = disk.read_bytes();
+    (0..2).for_each(|_| store.checkpoint().unwrap());
+    assert_eq!(disk.read_bytes() - before, store.disk_bytes());
 }
 
 #[test]
