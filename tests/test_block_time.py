@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+from dataclasses import replace
 
 from harness import PROGRAM, RUNTIMES, Devnet, attempt, eventually
 from stepwise_client import Client, Expired, Key, Succeeded, Transaction, calls
@@ -66,3 +67,22 @@ def test_the_block_time_changes_in_a_migration_and_no_payment_runs_twice(tmp_pat
         life = [f"--starts={stored.starts}", f"--expires={stored.expires}", f"--nonce={stored.nonce}"]
         signed = net.run("tx", "sign", stored.call, f"--key={key}", f"--chain-id={chain}", *life)
         assert Transaction.from_json(json.dumps(signed), chain) == stored
+
+
+def test_a_payment_that_is_signed_again_with_another_start_gets_the_first_outcome(tmp_path):
+    with Devnet(tmp_path, block_time="200ms") as net:
+        key = Key.load(min(tmp_path.glob("genesis/**/*.key")))
+        client = Client(net.apis, net.run("status")["chain_id"])
+        expires = client.status().height + 100
+        ran = []
+        for name, starts in [("short", [None, 0, 1]), ("long", [1, 0, None])]:
+            payment = key.sign(calls.open_account(name), client.chain_id, expires)
+            first, second, late = (key.resign(replace(payment, starts=it)) for it in starts)
+            outcome = client.settle(first)
+            assert isinstance(outcome, Succeeded) and client.settle(second) == outcome
+            ran.append((late, outcome))
+        net.status_when("the expiry", lambda status: status["height"] > expires)
+        for late, outcome in ran:
+            (tmp_path / "late.json").write_text(late.to_json())
+            assert net.run("tx", "send", "--signed=late.json")["height"] == outcome.height
+            assert client.settle(late) == outcome

@@ -63,6 +63,8 @@ class MockNode(ThreadingHTTPServer):
                 )
             case ["check"]:
                 return 204, b"", {}
+            case ["outcome"]:
+                return self.answer(f"/v1/transactions/{Transaction.from_json(body, CHAIN_ID).id}", {}, "")
             case ["transactions"]:
                 transaction = Transaction.from_json(body, CHAIN_ID)
                 if transaction.expires <= self.height:

@@ -1,7 +1,6 @@
 """Payments, against the documented vectors and mock nodes that lose and garble answers."""
 
 import re
-from contextlib import suppress
 from dataclasses import replace
 
 import pytest
@@ -285,10 +284,3 @@ def test_a_chosen_nonce_must_name_the_start_of_a_long_lived_payment():
     with pytest.raises(ValueError, match=start):
         KEY.sign("{}", CHAIN_ID, 900, b"invoice 00004711", starts=5)
     assert KEY.sign("{}", CHAIN_ID, 900, bytes.fromhex(start) + b"00004711", starts=5).is_signed
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a nonce looks like any other")
-def test_known_issue_a_long_lived_payment_of_0_7_0_is_not_signed_again_without_its_start():
-    first = KEY.resign(Transaction(CHAIN_ID, KEY.member, 900, "22" * 16, "{}", "", starts=5))
-    with suppress(ValueError):
-        assert KEY.sign("{}", CHAIN_ID, 900, bytes.fromhex(first.nonce)).id == first.id

@@ -14,7 +14,4 @@ A model found it, testing 0.7.0 from outside.
 
 **Those of 0.7.0.** `tx send` refuses a nonce that names no start together with an expiry over 200 blocks ahead. It used to wait, and then pay again. The test is `test_what_may_repeat_a_long_lived_payment_of_0_7_0_without_its_start_is_not_sent`.
 
-**What remains.** One that 0.7.0 has signed can be signed again with no start offline, or in its last 200 blocks. Its nonce looks like any other, and the chain keeps only its id.
-
-No signer can refuse that. Its arguments are exactly those of a new ordinary payment with a chosen nonce, which 0.7.0's manual allows. A node would have to try up to a million starts for every payment that it takes, to find the first id.
-The state files those ids by a height that follows from the start, so the starts in use could be listed. But they are still one for each block of a life. To refuse every chosen nonce would break each program that makes its own.
+**In the ledger.** No signer can refuse every such copy, since its arguments are those of a new payment with a chosen nonce. Protocol 6 gives a payment [one identity](../../decisions/one-identity.md), and nodes search for the copies that ran before it.

@@ -262,9 +262,11 @@ class Client:
 
     def _confirmed(self, transaction: Transaction, wait: float, deadline: float) -> Outcome | None:
         """Gives the final status that the witnesses share, unless the first node has none after `wait`."""
-        # A long-lived one that ran long ago is only in the state.
+        # A long-lived copy that ran long ago is only in the state. With no wait, an expiry may follow.
         stored = Request("/v1/outcome", body=transaction.to_json())
-        if transaction.starts is not None and (outcome := self._shared(transaction, stored, deadline)):
+        if (transaction.starts is not None or not wait) and (
+            outcome := self._shared(transaction, stored, deadline)
+        ):
             return outcome
         return self._shared(transaction, Request(f"/v1/transactions/{transaction.id}", wait=wait), deadline)
 

@@ -15,7 +15,7 @@ use crate::{
     weight,
 };
 use rayon::prelude::*;
-use std::iter;
+use std::{collections::BTreeSet, iter};
 use stepwise_state::{Range, Seal};
 use stepwise_types::{
     Body, Hash, Header, Outcome, Receipt, Receipts, Transaction, encode,
@@ -71,6 +71,8 @@ pub(crate) struct Execution<'a> {
     write_limit: WriteLimit,
     /// The places of the receipts, by id.
     ids: Numbering,
+    /// The identities of the long-lived transactions among them.
+    identities: BTreeSet<Hash>,
     receipts: Vec<Receipt>,
 }
 
@@ -155,6 +157,7 @@ impl<'a> Execution<'a> {
             outcome_bytes: 0,
             write_limit: WriteLimit::NONE,
             ids: Numbering::default(),
+            identities: BTreeSet::new(),
             receipts: Vec::new(),
         })
     }
@@ -283,7 +286,8 @@ impl<'a> Execution<'a> {
         for (transaction, (id, mut fate)) in batch.iter().zip(checked) {
             if fate.is_ok() {
                 let bytes = self.transaction_bytes + transaction.encoded_size();
-                fate = if self.ids.find(&id.0, |at| &self.receipts[at].id.0).is_some() {
+                let identity = self.parent.second_name(transaction);
+                fate = if self.holds(&identity.unwrap_or(id)) {
                     self.calls.skip(&mut calls)?;
                     Err(LeftOut::Repeated)
                 } else if bytes > most_bytes
@@ -295,6 +299,7 @@ impl<'a> Execution<'a> {
                     let ran = self.calls.run(&mut calls)?;
                     ran.map_err(LeftOut::Deferred).map(|outcome| {
                         self.transaction_bytes = bytes;
+                        self.identities.extend(identity);
                         self.outcome_bytes += transaction.starts.map_or(0, |_| Range::System.page_bytes());
                         self.receipts.push(Receipt { id, expires: transaction.expires, outcome });
                         self.ids.insert(self.receipts.len() - 1, |at| &self.receipts[at].id.0);
@@ -308,6 +313,11 @@ impl<'a> Execution<'a> {
             }
         }
         Ok(fates)
+    }
+
+    /// Whether the block has a transaction with this id or identity.
+    fn holds(&self, name: &Hash) -> bool {
+        self.ids.find(&name.0, |at| &self.receipts[at].id.0).is_some() || self.identities.contains(name)
     }
 
     /// Stores the block's writes and computes its header.
@@ -337,7 +347,7 @@ impl<'a> Execution<'a> {
             migration.enter(&mut written.tree, written.entering.into())?;
             migration.settle(height);
         }
-        crate::long_lived::record(&mut changes, &written.tree, height, &body.transactions, &receipts)?;
+        let by_identity = crate::long_lived::record(&mut changes, parent, &body.transactions, &receipts)?;
         if system.rules().lists_past_code && system.code_hash != parent.system().code_hash {
             changes.past_code(&parent.system().code_hash);
         }
@@ -360,7 +370,7 @@ impl<'a> Execution<'a> {
             weight: self.sweep_weight + calls_weight,
             migration: system.progress(),
         };
-        let state = parent.child(tree, header, system, &receipts)?;
+        let state = parent.child(tree, header, system, &receipts, by_identity)?;
         Ok(Applied {
             state,
             receipts,

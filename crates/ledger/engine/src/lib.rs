@@ -75,6 +75,7 @@ pub use former_owners::FormerOwner;
 pub use holds::Holds;
 pub use inverse::{Inverse, Reverted, Reverter};
 pub use keyring::{Keyring, SigningKeys};
+pub use long_lived::{Copies, SEARCHED_STARTS};
 pub use migration::{Cursor, Migration, Parked, Pause};
 pub use owners::Owners;
 pub use postings::{GiftPage, Totals, Withheld};

@@ -1,15 +1,19 @@
 //! The outcomes of long-lived transactions, so that none runs twice.
 //!
 //! The receipts of a short-lived one's whole life fit in memory. These outcomes are in the state instead, so every
-//! snapshot and state sync brings them along. Each stays for as long again as its life, to tell a sender what became of it.
+//! snapshot and state sync brings them along. They outlast the expiry, to tell a sender what became of its transaction.
+//!
+//! *Copies* of a transaction differ only in their start. They are one payment, so an outcome is filed under the
+//! identity that they share. Earlier protocols filed it under the id of the copy that ran.
 
 use crate::{
     Fault, Rejection, State,
-    records::{self, Changes},
+    records::{Changes, Filed},
 };
+use std::sync::Arc;
 use stepwise_state::Tree;
 use stepwise_types::{
-    Hash, Height, Receipt, Transaction,
+    Hash, Height, Outcome, Receipt, Transaction,
     api::{Fate, TransactionStatus},
     limits::{EXPIRY_WINDOW, MAX_LIFE_BLOCKS},
 };
@@ -17,28 +21,82 @@ use stepwise_types::{
 /// A block forgets at most so many more outcomes than it adds.
 const FORGOTTEN_PER_BLOCK: usize = 4096;
 
-/// The last height whose state surely has the transaction's outcome, if it is long-lived and has run.
-fn kept_through(transaction: &Transaction) -> Option<Height> {
-    let life = transaction.expires.saturating_sub(transaction.starts?);
-    Some(transaction.expires.saturating_add(life).saturating_add(EXPIRY_WINDOW))
+/// A search for a copy that is filed by id tries at most so many starts.
+pub const SEARCHED_STARTS: usize = 256;
+
+/// The block in which a payment ran, and its outcome.
+type Ran = (Height, Outcome);
+
+/// The last height whose state surely has the outcome of a transaction with this life.
+fn kept_through(starts: Height, expires: Height) -> Height {
+    expires.saturating_add(expires.saturating_sub(starts)).saturating_add(EXPIRY_WINDOW)
 }
 
-/// Keeps the outcomes of the long-lived transactions in block `height`, and forgets some whose time is up.
+/// The same for the longest-lived copy that there can be.
+fn kept_for_all_copies(expires: Height) -> Height {
+    kept_through(expires.saturating_sub(MAX_LIFE_BLOCKS), expires)
+}
+
+/// What a state holds in memory about outcomes that are filed by identity.
+#[derive(Clone, Default)]
+pub(crate) struct LongLives {
+    /// Whether a short-lived transaction of the next block can be a copy of one. Usually it spares each a lookup.
+    may_have_short_copy: bool,
+    /// Those of the state's own block.
+    latest: Arc<[Receipt]>,
+}
+
+impl LongLives {
+    pub fn after(tree: &Tree, height: Height, latest: Vec<Receipt>) -> Result<Self, Fault> {
+        let [first, last] = [1, 1 + EXPIRY_WINDOW].map(|ahead| kept_for_all_copies(height + ahead));
+        let may_have_short_copy = Filed::ByIdentity.next_height(tree, first)?.is_some_and(|it| it <= last);
+        Ok(Self { may_have_short_copy, latest: latest.into() })
+    }
+}
+
+/// Keeps the outcomes of the long-lived transactions in the block after `parent`, and forgets some whose time is up.
+/// It gives the receipts that it has filed by identity.
 pub(crate) fn record(
     changes: &mut Changes,
-    tree: &Tree,
-    height: Height,
+    parent: &State,
     transactions: &[Transaction],
     receipts: &[Receipt],
-) -> Result<(), Fault> {
-    let mut added = 0;
+) -> Result<Vec<Receipt>, Fault> {
+    let (height, mut added, mut by_identity) = (parent.height() + 1, 0, Vec::new());
     for (transaction, receipt) in transactions.iter().zip(receipts) {
-        if let Some(through) = kept_through(transaction) {
-            changes.outcome(through, height, receipt);
-            added += 1;
+        let Some(starts) = transaction.starts else { continue };
+        added += 1;
+        if let Some(id) = parent.second_name(transaction) {
+            let receipt = Receipt { id, ..receipt.clone() };
+            changes.outcome(Filed::ByIdentity, kept_for_all_copies(receipt.expires), height, &receipt);
+            by_identity.push(receipt);
+        } else {
+            changes.outcome(Filed::ById, kept_through(starts, receipt.expires), height, receipt);
         }
     }
-    changes.forget_outcomes(tree, height, added + FORGOTTEN_PER_BLOCK)
+    changes.forget_outcomes(&parent.tree, height, added + FORGOTTEN_PER_BLOCK)?;
+    Ok(by_identity)
+}
+
+/// Finds the outcome of whichever long-lived copy of a transaction has run.
+pub struct Copies<'s> {
+    state: &'s State,
+    /// The heights through which outcomes are filed by id. With an expiry, each gives one start.
+    kept_by_id: Vec<Height>,
+}
+
+impl Copies<'_> {
+    /// How the payment has ended, if a long-lived copy of it has run and the state still knows.
+    pub fn ran(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
+        let (state, expires) = (self.state, transaction.expires);
+        let filed = state.filed(transaction)?;
+        if filed.is_some() || self.kept_by_id.is_empty() || transaction.names_start(state.chain_id()) {
+            return Ok(filed);
+        }
+        let start = |through: &Height| kept_through(0, expires).checked_sub(*through);
+        let starts = self.kept_by_id.iter().filter_map(start).filter(|it| *it <= state.height().min(expires));
+        starts.filter_map(|starts| state.filed_by_id(transaction, starts).transpose()).next().transpose()
+    }
 }
 
 impl State {
@@ -57,12 +115,41 @@ impl State {
         }
     }
 
-    /// Whether the transaction with this `id` has run. Only reliable until it expires.
+    /// The identity of a long-lived transaction, if the next block's rules know it by that as well as by its id.
+    pub(crate) fn second_name(&self, transaction: &Transaction) -> Option<Hash> {
+        (transaction.starts.is_some() && self.rules().has_one_payment_identity)
+            .then(|| transaction.identity(self.chain_id()))
+    }
+
+    fn filed_by_id(&self, transaction: &Transaction, starts: Height) -> Result<Option<Ran>, Fault> {
+        let id = transaction.id_with(Some(starts), self.chain_id());
+        Filed::ById.get(&self.tree, kept_through(starts, transaction.expires), &id)
+    }
+
+    /// The outcome under the transaction's identity, or under its own id.
+    fn filed(&self, transaction: &Transaction) -> Result<Option<Ran>, Fault> {
+        if !self.may_have_copy(transaction) {
+            return Ok(None);
+        }
+        let identity = transaction.identity(self.chain_id());
+        let filed = Filed::ByIdentity.get(&self.tree, kept_for_all_copies(transaction.expires), &identity)?;
+        match transaction.starts {
+            Some(starts) if filed.is_none() => self.filed_by_id(transaction, starts),
+            _ => Ok(filed),
+        }
+    }
+
+    /// False if only a transaction with the same id can have run in its place. It reads no page.
+    pub fn may_have_copy(&self, transaction: &Transaction) -> bool {
+        transaction.starts.is_some()
+            || self.long_lives.may_have_short_copy
+            || transaction.expires <= self.height()
+    }
+
+    /// Whether the transaction with this `id` has run, or a copy that bars it. Only reliable until it expires.
     pub(crate) fn try_has_run(&self, id: &Hash, transaction: &Transaction) -> Result<bool, Fault> {
-        Ok(match kept_through(transaction) {
-            Some(through) => records::outcome(&self.tree, through, id)?.is_some(),
-            None => self.recent.contains(id, transaction.expires),
-        })
+        let name = self.second_name(transaction).unwrap_or(*id);
+        Ok(self.recent.contains(&name, transaction.expires) || self.filed(transaction)?.is_some())
     }
 
     /// The same for a pool. One that cannot be looked up counts as run, so that it is never called expired.
@@ -70,15 +157,32 @@ impl State {
         self.try_has_run(id, transaction).unwrap_or(true)
     }
 
-    /// How a long-lived transaction has ended, if it has and this state still knows.
+    /// The receipts of this block's long-lived transactions, as their copies with no start would have had them.
+    pub fn receipts_by_identity(&self) -> &Arc<[Receipt]> {
+        &self.long_lives.latest
+    }
+
+    /// Prepares to look for copies. It finds more than a block does, which cannot afford to try starts.
+    pub fn copies(&self) -> Result<Copies<'_>, Fault> {
+        let (mut kept_by_id, mut from) = (Vec::new(), 0);
+        while kept_by_id.len() < SEARCHED_STARTS
+            && let Some(through) = Filed::ById.next_height(&self.tree, from)?
+        {
+            kept_by_id.push(through);
+            from = through + 1;
+        }
+        Ok(Copies { state: self, kept_by_id })
+    }
+
+    /// How a payment has ended, if this state knows. It is `expired` if the transaction is long-lived and no long-lived
+    /// copy has run. Only the blocks of its last [`EXPIRY_WINDOW`] show whether the copy with no start has.
     pub fn ending_of(&self, transaction: &Transaction) -> Result<Option<TransactionStatus>, Fault> {
-        let Some(through) = kept_through(transaction) else { return Ok(None) };
-        let id = transaction.id(self.chain_id());
-        Ok(match records::outcome(&self.tree, through, &id)? {
+        let (id, expires) = (transaction.id(self.chain_id()), transaction.expires);
+        Ok(match self.copies()?.ran(transaction)? {
             Some((height, outcome)) => Some(TransactionStatus::ran(id, height, outcome)),
-            None => (transaction.expires..=through)
-                .contains(&self.height())
-                .then(|| TransactionStatus::not_run(id, Fate::Expired)),
+            None => (transaction.starts)
+                .filter(|starts| (expires..=kept_through(*starts, expires)).contains(&self.height()))
+                .map(|_| TransactionStatus::not_run(id, Fate::Expired)),
         })
     }
 }

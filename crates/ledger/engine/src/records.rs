@@ -19,6 +19,7 @@ const MOTIONS: &[u8] = b"motions/";
 const PROTOCOL: &[u8] = b"protocol";
 const TIMING: &[u8] = b"timing";
 const OUTCOME: &[u8] = b"transaction/";
+const PAYMENT: &[u8] = b"payment/";
 const GENESIS: &[u8] = b"genesis/";
 const CODE: &[u8] = b"code/";
 const PAST_CODE: &[u8] = b"past-code/";
@@ -36,6 +37,37 @@ const BOOKMARK: &[u8] = b"bookmark-v1/";
 
 /// The genesis document and the open motions can outgrow a record, so they are stored in parts.
 const PART_BYTES: usize = 1 << 20;
+
+/// The two tables of outcomes. Each is in the order of the heights through which they are kept.
+#[derive(Clone, Copy)]
+pub(crate) enum Filed {
+    ById,
+    ByIdentity,
+}
+
+impl Filed {
+    fn prefix(self) -> &'static [u8] {
+        match self {
+            Self::ById => OUTCOME,
+            Self::ByIdentity => PAYMENT,
+        }
+    }
+
+    fn key(self, through: Height, name: &Hash) -> Vec<u8> {
+        [self.prefix(), &through.to_be_bytes(), &name.0].concat()
+    }
+
+    /// The block and the outcome that [`Changes::outcome`] has kept.
+    pub fn get(self, tree: &Tree, through: Height, name: &Hash) -> Result<Option<(Height, Outcome)>, Fault> {
+        record(tree, &self.key(through, name))
+    }
+
+    /// The first height, `from` this one on, through which some outcome is kept.
+    pub fn next_height(self, tree: &Tree, from: Height) -> Result<Option<Height>, Fault> {
+        let first = under(tree, self.prefix(), &from.to_be_bytes()).next().transpose()?;
+        Ok(first.and_then(|(key, _)| key.first_chunk().copied()).map(Height::from_be_bytes))
+    }
+}
 
 /// Changes to the system range.
 #[derive(Default)]
@@ -147,18 +179,20 @@ impl Changes {
     }
 
     /// Keeps a receipt of block `height` at least `through` that later one.
-    pub fn outcome(&mut self, through: Height, height: Height, receipt: &Receipt) {
-        self.0.insert(outcome_key(through, &receipt.id), Some(encode(&(height, &receipt.outcome))));
+    pub fn outcome(&mut self, table: Filed, through: Height, height: Height, receipt: &Receipt) {
+        self.0.insert(table.key(through, &receipt.id), Some(encode(&(height, &receipt.outcome))));
     }
 
-    /// Deletes at `most` so many of the outcomes that need not be kept through `height`.
+    /// Deletes from each table at `most` so many of the outcomes that need not be kept through `height`.
     pub fn forget_outcomes(&mut self, tree: &Tree, height: Height, most: usize) -> Result<(), Fault> {
-        for record in under(tree, OUTCOME, &[]).take(most) {
-            let key = record?.0;
-            if key[..] >= height.to_be_bytes()[..] {
-                break;
+        for prefix in [OUTCOME, PAYMENT] {
+            for record in under(tree, prefix, &[]).take(most) {
+                let key = record?.0;
+                if key[..] >= height.to_be_bytes()[..] {
+                    break;
+                }
+                self.0.insert([prefix, &key].concat(), None);
             }
-            self.0.insert([OUTCOME, &key].concat(), None);
         }
         Ok(())
     }
@@ -166,15 +200,6 @@ impl Changes {
     pub fn apply(self, tree: &Tree) -> Result<Tree, Fault> {
         Ok(tree.apply(Range::System, self.0.into_iter().collect())?)
     }
-}
-
-fn outcome_key(through: Height, id: &Hash) -> Vec<u8> {
-    [OUTCOME, &through.to_be_bytes(), &id.0].concat()
-}
-
-/// The block and the outcome that [`Changes::outcome`] has kept.
-pub(crate) fn outcome(tree: &Tree, through: Height, id: &Hash) -> Result<Option<(Height, Outcome)>, Fault> {
-    record(tree, &outcome_key(through, id))
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.

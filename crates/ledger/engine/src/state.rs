@@ -8,6 +8,7 @@ use crate::{
     fold::{KnownGiants, Obstacle},
     governance::Governance,
     ledger::{Halted, Ledger, Stored},
+    long_lived::LongLives,
     privacy::Guard,
     recent::Recent,
     records::{self, Changes},
@@ -39,6 +40,7 @@ pub struct State {
     /// Sorted.
     members: Arc<[PublicKey]>,
     pub(crate) recent: Arc<Recent>,
+    pub(crate) long_lives: LongLives,
     pub(crate) giants: Arc<KnownGiants>,
 }
 
@@ -134,6 +136,7 @@ impl State {
             system: Arc::new(system),
             genesis: Arc::new(genesis),
             members: records::members(&tree)?,
+            long_lives: LongLives::after(&tree, header.height, Vec::new())?,
             tree,
             header: Arc::new(header),
             recent: Arc::new(recent),
@@ -150,9 +153,21 @@ impl State {
         chain_id: Hash,
     ) -> Result<Self, Fault> {
         let (system, header) = (Arc::new(records::system_for_queries(&tree)?), Arc::new(header));
-        let (members, recent, giants) = Default::default();
+        let (members, recent, long_lives, giants) = Default::default();
         let params = Arc::new(genesis.params);
-        Ok(Self { runtimes, chain_id, genesis, params, tree, header, system, members, recent, giants })
+        Ok(Self {
+            runtimes,
+            chain_id,
+            genesis,
+            params,
+            tree,
+            header,
+            system,
+            members,
+            recent,
+            long_lives,
+            giants,
+        })
     }
 
     pub(crate) fn child(
@@ -161,14 +176,26 @@ impl State {
         header: Header,
         system: System,
         receipts: &[Receipt],
+        by_identity: Vec<Receipt>,
     ) -> Result<Self, Fault> {
+        let long_lives = LongLives::after(&tree, header.height, by_identity)?;
         let mut recent = Recent::clone(&self.recent);
         recent.add(header.height, receipts);
         let has_decided = system.ballots.sequence > self.system.ballots.sequence;
         let members = if has_decided { records::members(&tree)? } else { self.members.clone() };
         let params = Arc::new(system.params_after(&self.genesis.params, header.height));
         let (header, system, recent) = (Arc::new(header), Arc::new(system), Arc::new(recent));
-        Ok(Self { tree, header, system, params, members, recent, giants: Arc::default(), ..self.clone() })
+        Ok(Self {
+            tree,
+            header,
+            system,
+            params,
+            members,
+            recent,
+            long_lives,
+            giants: Arc::default(),
+            ..self.clone()
+        })
     }
 
     /// All stored items.

@@ -89,7 +89,12 @@ impl Transaction {
     /// Shows `take` those bytes in a few parts, which needs no allocation.
     #[inline]
     pub fn signed_parts<T>(&self, chain_id: &Hash, take: impl FnOnce(&[&[u8]]) -> T) -> T {
-        let (starts, expires) = (self.starts.map(Height::to_be_bytes), self.expires.to_be_bytes());
+        self.parts_with(self.starts, chain_id, take)
+    }
+
+    #[inline]
+    fn parts_with<T>(&self, starts: Option<Height>, chain_id: &Hash, take: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let (starts, expires) = (starts.map(Height::to_be_bytes), self.expires.to_be_bytes());
         let (domain, starts) =
             starts.as_ref().map_or((DOMAIN, &[][..]), |starts| (LONG_LIVED_DOMAIN, starts));
         take(&[domain, &chain_id.0, &self.signer.0, starts, &expires, &self.nonce.0, self.call.as_bytes()])
@@ -98,6 +103,21 @@ impl Transaction {
     /// The id. It does not cover the signature.
     pub fn id(&self, chain_id: &Hash) -> Hash {
         self.signed_parts(chain_id, Hash::of_parts)
+    }
+
+    /// The id of the *copy* of this transaction that has another start, and is otherwise the same.
+    pub fn id_with(&self, starts: Option<Height>, chain_id: &Hash) -> Hash {
+        self.parts_with(starts, chain_id, Hash::of_parts)
+    }
+
+    /// What all copies share: the id of the one with no start.
+    pub fn identity(&self, chain_id: &Hash) -> Hash {
+        self.id_with(None, chain_id)
+    }
+
+    /// Whether its nonce names its start, or that it has none. The supplied clients sign no other copy of it.
+    pub fn names_start(&self, chain_id: &Hash) -> bool {
+        self.nonce.0.starts_with(&Nonce::naming(chain_id, &self.signer, self.starts))
     }
 
     /// Whether the signature holds.
@@ -168,6 +188,17 @@ impl Void {
 }
 
 impl Nonce {
+    /// Starts every nonce that names its chain, member and start.
+    pub const MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
+
+    /// The first bytes of a nonce that names these.
+    pub fn naming(chain_id: &Hash, member: &PublicKey, starts: Option<Height>) -> [u8; 8] {
+        let starts = Vec::from_iter(starts.into_iter().flat_map(Height::to_be_bytes));
+        let (Hash([a, b, c, d, ..]), [w, x, y, z]) =
+            (Hash::of_parts(&[&chain_id.0, &member.0, &starts]), Self::MARK);
+        [w, x, y, z, a, b, c, d]
+    }
+
     /// This nonce, for a new transaction that `void` must not cover.
     pub fn after(self, void: Option<Void>) -> Self {
         self.ending_in(void.map(|void| void.nonce_tag))

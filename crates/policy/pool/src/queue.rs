@@ -129,12 +129,19 @@ impl Queue {
         self.shares.divide(size.cost(), size.members);
     }
 
-    /// Takes out what a finalized block ran or left expired, and gives clients' transactions among that.
-    pub fn finalized(&mut self, height: Height, receipts: &[Receipt], volume: &Volume) -> Vec<Arc<Checked>> {
+    /// Takes out what a finalized block ran, left expired or otherwise `barred`, and gives clients' transactions
+    /// among that.
+    pub fn finalized(
+        &mut self,
+        height: Height,
+        receipts: &[Receipt],
+        volume: &Volume,
+        barred: impl Fn(&Checked) -> bool,
+    ) -> Vec<Arc<Checked>> {
         receipts.iter().for_each(|receipt| self.copies.take(&receipt.id));
         let ran = Vec::from_iter(receipts.iter().filter_map(|receipt| self.take(&receipt.id)));
         self.carried = ran.iter().map(|entry| entry.cost).sum::<u64>().max(self.carried / 2);
-        let mut gone = self.remove(height, |_| false);
+        let mut gone = self.remove(height, barred);
         // A node counts on less than blocks are planned for, until it has timed one.
         let room = BlockSize { calls: self.size.calls.max(volume.planned), ..self.size }.cost();
         self.is_crowded = self.is_backlogged || 8 * volume.cost() > 7 * room;

@@ -201,7 +201,7 @@ impl Node {
         let foreign = (block.len()..calls)
             .map(|it| signed(MEMBERS as u16 + it as u16 % 50, !(it as u64), self.height() + 50, 2));
         block.extend(foreign.take_while(|_| self.others_fill_blocks));
-        let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block));
+        let gone = self.queue.finalized(self.height() + 1, &receipts(&block), &volume(&block), |_| false);
         self.queue.expect(self.queue.size);
         self.queue.record().into_iter().for_each(|record| self.stored = record);
         self.confirmed.extend(&numbers);

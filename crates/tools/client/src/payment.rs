@@ -9,9 +9,6 @@ use stepwise_types::{
     limits::{EXPIRY_WINDOW, MAX_CALL_BYTES, MAX_LIFE_BLOCKS, PROMISED_EXPIRY},
 };
 
-/// Starts a nonce that was chosen here. Its [`binding`] follows.
-const NONCE_MARK: [u8; 4] = [0x57, 0xe9, 0x31, 0x5e];
-
 /// A call to sign. With a nonce it may be a repeat.
 pub struct Order<'a> {
     /// The call's JSON text.
@@ -75,10 +72,10 @@ impl MemberKey {
     /// Nothing could stop a repeat that left the start out, if the nonce did not name it.
     fn check_names_start(&self, chain_id: &Hash, starts: Option<Height>, nonce: Nonce) -> Result<()> {
         ensure!(
-            starts.is_none() || nonce.0.starts_with(&NONCE_MARK),
+            starts.is_none() || nonce.0.starts_with(&Nonce::MARK),
             "the nonce of a new long-lived payment must begin with {}, which names its start. To repeat one that has this \
              nonce, send its stored copy with --signed: another nonce, or no start, would make a second payment",
-            hex::encode([NONCE_MARK, binding(chain_id, self, starts)].concat())
+            hex::encode(Nonce::naming(chain_id, &self.member, starts))
         );
         Ok(())
     }
@@ -115,7 +112,7 @@ impl Order<'_> {
         let nonce = nonce.unwrap_or_else(|| new_nonce(&tip.chain_id, &key, starts).after(tip.void));
         key.check_names_start(&tip.chain_id, starts, nonce)?;
         ensure!(
-            nonce.0.starts_with(&NONCE_MARK) || expires <= tip.height.saturating_add(2 * EXPIRY_WINDOW),
+            nonce.0.starts_with(&Nonce::MARK) || expires <= tip.height.saturating_add(2 * EXPIRY_WINDOW),
             "with so late an expiry, the first copy may be a long-lived payment of 0.7.0, and this would be a second payment. \
              Send the stored copy with --signed. If the first named no start, `stepwise tx sign` makes it again"
         );
@@ -140,7 +137,7 @@ impl Payment {
 
     /// Whether its nonce names its chain, so that a repeat need not.
     pub fn names_chain(&self) -> bool {
-        self.transaction.nonce.0.starts_with(&NONCE_MARK)
+        self.transaction.nonce.0.starts_with(&Nonce::MARK)
     }
 }
 
@@ -175,19 +172,13 @@ pub fn check_life(starts: Option<Height>, expires: Height) -> Result<()> {
 /// A nonce that names its chain, member and start. A repeat signs anew, and with others it would be a second payment.
 fn new_nonce(chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> Nonce {
     let mut nonce: [u8; 16] = rand::random();
-    nonce[..4].copy_from_slice(&NONCE_MARK);
-    nonce[4..8].copy_from_slice(&binding(chain_id, key, starts));
+    nonce[..8].copy_from_slice(&Nonce::naming(chain_id, &key.member, starts));
     Nonce(nonce)
-}
-
-fn binding(chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> [u8; 4] {
-    let starts = Vec::from_iter(starts.into_iter().flat_map(Height::to_be_bytes));
-    Hash::of_parts(&[&chain_id.0, &key.member.0, &starts]).0.as_chunks().0[0]
 }
 
 /// Whether a nonce names this chain, member and start, or none.
 fn suits(nonce: Nonce, chain_id: &Hash, key: &MemberKey, starts: Option<Height>) -> bool {
-    nonce.0.strip_prefix(&NONCE_MARK).is_none_or(|rest| rest[..4] == binding(chain_id, key, starts))
+    !nonce.0.starts_with(&Nonce::MARK) || nonce.0.starts_with(&Nonce::naming(chain_id, &key.member, starts))
 }
 
 /// Finds the chain and the key of what may be a repeat. The account's owner may have changed since the first copy.
@@ -200,7 +191,7 @@ async fn find_first_signer(
     path: &Path,
 ) -> Result<(Tip, MemberKey)> {
     ensure!(
-        named.is_some() || nonce.0.starts_with(&NONCE_MARK),
+        named.is_some() || nonce.0.starts_with(&Nonce::MARK),
         "the nonce does not say which chain it is for; give --chain-id, with the chain of the first try"
     );
     let is_wanted = |chain_id: &Hash| {

@@ -175,10 +175,10 @@ async fn follow(
         Some(refusal) if refusal.is_retryable() => Duration::ZERO,
         _ => POLL.min(Duration::from_millis(chain.block_time_ms.saturating_mul(blocks_left))),
     };
-    // One that ran long ago is only in the state.
-    let stored = match sent.starts {
-        Some(_) => Some(client.outcome(sent).await?).filter(|it| it.status.is_final()),
-        None => None,
+    // A long-lived copy that ran long ago is only in the state.
+    let stored = match sent.starts.is_some() || blocks_left == 0 && !sent.names_start(&chain_id) {
+        true => Some(client.outcome(sent).await?).filter(|it| it.status.is_final()),
+        false => None,
     };
     let status = match stored {
         Some(status) => comparable(id, status),

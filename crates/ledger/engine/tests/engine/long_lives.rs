@@ -1,10 +1,10 @@
 //! A transaction that names its start runs once in its long life, and the state tells how it ended.
 
-use crate::block_times::schedule;
-use stepwise_engine::{Rejection, weight};
+use crate::{block_times::schedule, motions};
+use stepwise_engine::{Rejection, SEARCHED_STARTS, weight};
 use stepwise_fixtures::ledger::{Chain, accounts, member, transfer};
 use stepwise_state::Range;
-use stepwise_types::{Height, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
+use stepwise_types::{Height, Protocol, Transaction, api::Fate, limits::MAX_LIFE_BLOCKS};
 
 fn sign(chain: &mut Chain, starts: Height, expires: Height, amount: u64) -> Transaction {
     let brief = chain.sign(&transfer("a0", "a1", amount));
@@ -90,4 +90,77 @@ fn a_long_lived_call_weighs_its_outcome() {
         let [brief, long] = payments.map(|it| chain.propose(0, Vec::new(), vec![it]).block.header.weight);
         assert_eq!(long, brief + outcome, "in protocol {protocol}");
     }
+}
+
+/// The same payment with another start.
+fn copy(chain: &Chain, of: &Transaction, starts: Option<Height>) -> Transaction {
+    Transaction { starts, ..of.clone() }.signed_by(chain.state.chain_id(), &member())
+}
+
+#[test]
+fn of_a_payments_copies_only_the_first_runs() {
+    let pairs = [(Some(0), Some(1)), (Some(1), None), (None, Some(1))];
+    for ((first, second), shares_block) in pairs.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let mut chain = Chain::new(&accounts(2, 0));
+        let payment = sign(&mut chain, 0, 90, 7);
+        let [first, second] = [first, second].map(|starts| copy(&chain, &payment, starts));
+        let mut block = chain.propose(0, Vec::new(), vec![first.clone(), second.clone()]).block;
+        if !shares_block {
+            chain.finalize(block);
+            chain.restart();
+            block = chain.propose(0, Vec::new(), vec![second.clone()]).block;
+        }
+        let mut false_block = block.clone();
+        false_block.body.transactions.push(second);
+        let refusal = chain.state.draft().unwrap().apply(&false_block).err().unwrap();
+        assert!(refusal.to_string().contains("has run already"), "{refusal}");
+        chain.finalize(block);
+        assert_eq!(chain.balance("a1"), 1007);
+    }
+}
+
+#[test]
+fn every_copy_has_the_first_outcome_for_as_long_as_its_own_life_promises() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let first = sign(&mut chain, 149, 150, 7);
+    let copies = [None, Some(0)].map(|starts| copy(&chain, &first, starts));
+    chain.idle_until(149);
+    assert_eq!(offer(&mut chain, &[&first]), 1);
+    chain.idle_until(400);
+    for copy in copies {
+        let ending = chain.state.ending_of(&copy).unwrap().unwrap();
+        assert_eq!((ending.status, ending.height), (Fate::Succeeded, Some(150)));
+        assert_eq!(ending.id, copy.id(chain.state.chain_id()));
+    }
+}
+
+#[test]
+fn under_protocol_5_each_copy_ran() {
+    let mut chain = Chain::on_protocol(5, &accounts(2, 0));
+    let first = sign(&mut chain, 0, 90, 7);
+    let [second, third] = [Some(1), None].map(|starts| copy(&chain, &first, starts));
+    assert_eq!((offer(&mut chain, &[&first, &second]), offer(&mut chain, &[&third])), (2, 1));
+}
+
+/// Whether a node finds the last of so many payments of protocol 5, each with its own life, by its copy with no start.
+fn finds_a_payment_of_protocol_5_among(lives: usize) -> bool {
+    let mut chain = Chain::on_protocol(5, &accounts(2, 0));
+    let payments = Vec::from_iter((0..lives as u64).map(|life| sign(&mut chain, 1, 900 + life, 1)));
+    assert_eq!(offer(&mut chain, &Vec::from_iter(&payments)), lives);
+    let height = motions::schedule(&mut chain, Protocol::newest(), 4);
+    chain.idle_until(height);
+    assert_eq!(offer(&mut chain, &[&payments[0]]), 0);
+    let again = copy(&chain, &payments[lives - 1], None);
+    chain.state.copies().unwrap().ran(&again).unwrap().is_some()
+}
+
+#[test]
+fn a_long_lived_payment_of_an_earlier_protocol_is_found_without_its_start() {
+    assert!(finds_a_payment_of_protocol_5_among(1) && finds_a_payment_of_protocol_5_among(SEARCHED_STARTS));
+}
+
+#[test]
+#[should_panic(expected = "known issue: too many starts to try")]
+fn known_issue_a_payment_of_an_earlier_protocol_is_found_among_any_number_of_lives() {
+    assert!(finds_a_payment_of_protocol_5_among(SEARCHED_STARTS + 1), "known issue: too many starts to try");
 }

@@ -7,7 +7,7 @@ use crate::{
     priority::aside,
 };
 use std::sync::Arc;
-use stepwise_engine::{Checked, Fault, Rejected, Rejection, State};
+use stepwise_engine::{Checked, Copies, Fault, Rejected, Rejection, State};
 use stepwise_host::panics::contain;
 use stepwise_lifecycle::may_be_in_reach;
 use stepwise_pool::Answer;
@@ -67,16 +67,16 @@ impl Owner {
         .into_iter();
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());
         let mut parked = self.waits.need_repair(state, &calls)?.into_iter();
-        let void = self.chain.void_after(state.header());
+        let (void, copies) = (self.chain.void_after(state.header()), state.copies()?);
         let place = |checked: Result<Checked, Rejected>| {
             let checked = match checked {
                 Ok(checked) => checked,
-                Err(rejected) => return Decided(self.refuse(state, rejected)),
+                Err(rejected) => return Decided(self.refuse(state, &copies, rejected)),
             };
             let (id, expires) = (checked.id(), sure_expiry(&checked));
             let (is_barred, is_new) = (held.next() == Some(true), self.queue.get(&id).is_none());
             let must_sleep = parked.next() == Some(true) && self.queue.answer(&id).is_none();
-            if state.has_run(&id, &checked) {
+            if self.copy_has_run(&copies, id, &checked) || state.has_run(&id, &checked) {
                 return Decided(Ok(id));
             }
             if let Some(void) = void.filter(|void| void.covers(&checked)) {
@@ -113,8 +113,24 @@ impl Owner {
         Ok(verdicts)
     }
 
+    /// Whether this payment is known to have run, under any start. Its id then has that outcome.
+    fn copy_has_run(&self, copies: &Copies<'_>, id: Hash, transaction: &Transaction) -> bool {
+        // A block would meet any fault itself.
+        if let Ok(Some((height, outcome))) = copies.ran(transaction) {
+            self.statuses.lock().copy_ran(id, height, outcome);
+            return true;
+        }
+        transaction.starts.is_some()
+            && self.statuses.lock().is_copy(id, &transaction.identity(&self.env.chain_id))
+    }
+
     /// A repeat of what has run is accepted even after its expiry, or its signer's removal.
-    fn refuse(&self, state: &State, Rejected { rejection, transaction }: Rejected) -> Result<Hash, Refused> {
+    fn refuse(
+        &self,
+        state: &State,
+        copies: &Copies<'_>,
+        Rejected { rejection, transaction }: Rejected,
+    ) -> Result<Hash, Refused> {
         if matches!(rejection, Rejection::NotStarted { .. })
             || matches!(rejection, Rejection::TooEarly { .. })
                 && may_be_in_reach(transaction.expires, state.height(), self.env.block_time())
@@ -123,6 +139,7 @@ impl Owner {
         }
         let id = transaction.id(&self.env.chain_id);
         let has_run = self.statuses.lock().has_run(&id);
+        let has_run = has_run || self.copy_has_run(copies, id, &transaction);
         (has_run && transaction.is_signed(&self.env.chain_id))
             .then_some(id)
             .ok_or(Refused::Invalid(rejection))

@@ -144,6 +144,7 @@ impl Pool {
                 }
                 News::Final { state, receipts, volume, calls_per_block } => {
                     self.statuses.note(state.height(), Progress::Block(receipts.clone()));
+                    self.statuses.note(state.height(), Progress::Block(state.receipts_by_identity().clone()));
                     self.job(move |owner| owner.finalized(state, &receipts, &volume, calls_per_block))
                 }
             };

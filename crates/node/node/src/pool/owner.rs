@@ -81,16 +81,27 @@ impl Owner {
         self.messages.finalized(&state);
         // The next block meets any fault itself.
         let _ = self.set_aside_blocked(&state);
-        let mut gone = self.queue.finalized(state.height(), receipts, volume);
+        let copy_ran = |it: &Checked| state.may_have_copy(it) && state.has_run(&it.id(), it);
+        let mut gone = self.queue.finalized(state.height(), receipts, volume, copy_ran);
         self.store_shares();
         // The state has forgotten what ran in its last possible block.
-        let last_chance = receipts.iter().filter(|receipt| receipt.expires == state.height());
+        let named = receipts.iter().chain(state.receipts_by_identity().iter());
+        let last_chance = named.filter(|receipt| receipt.expires == state.height());
         let just_ran = BTreeSet::from_iter(last_chance.map(|receipt| receipt.id));
-        let expired = gone.iter().filter(|it| it.expires <= state.height() && !just_ran.contains(&it.id()));
+        let expired = gone.iter().filter(|it| {
+            it.expires <= state.height()
+                && !just_ran.contains(&it.identity(state.chain_id()))
+                && !just_ran.contains(&it.id())
+        });
         let expired = Vec::from_iter(expired.map(|checked| checked.id()));
 
         gone.extend(self.drop_unauthorized(&state));
-        self.statuses.lock().settled(&gone, &expired);
+        let mut statuses = self.statuses.lock();
+        for long_lived in gone.iter().filter(|it| it.starts.is_some()) {
+            statuses.is_copy(long_lived.id(), &long_lived.identity(state.chain_id()));
+        }
+        statuses.settled(&gone, &expired);
+        drop(statuses);
         self.follow(state, calls);
     }
 

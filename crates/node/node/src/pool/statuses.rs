@@ -6,7 +6,10 @@ use crate::health::TransactionStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{collections::HashMap, mem, sync::Arc};
 use stepwise_engine::Checked;
-use stepwise_types::{Hash, Height, Receipt, Transaction};
+use stepwise_types::{Hash, Height, Outcome, Receipt, Transaction};
+
+/// At least so many copies of other transactions are remembered. One that is sent again is found again.
+const REMEMBERED_COPIES: usize = 1 << 16;
 
 /// How the chain moved on.
 pub enum Progress {
@@ -35,11 +38,14 @@ pub struct Filed {
     outcomes: Outcomes,
     /// The expiry of each transaction that clients sent here, until its outcome is filed. Never iterated.
     pending: HashMap<Hash, Height>,
+    /// The outcomes of transactions in whose place a copy has run: the newer ones, and the older. Never iterated.
+    copies: [HashMap<Hash, TransactionStatus>; 2],
 }
 
 impl Statuses {
     pub fn new(outcomes: Outcomes) -> Self {
-        let filed = Filed { height: 0, jumped_to: 0, outcomes, pending: HashMap::new() };
+        let (pending, copies) = Default::default();
+        let filed = Filed { height: 0, jumped_to: 0, outcomes, pending, copies };
         Self { unfiled: Mutex::default(), filed: Mutex::new(filed) }
     }
 
@@ -55,7 +61,9 @@ impl Statuses {
             filed.height = height;
             match progress {
                 Progress::Block(receipts) => filed.add(&receipts, &[]),
-                Progress::Jump(outcomes) => (filed.outcomes, filed.jumped_to) = (outcomes, height),
+                Progress::Jump(outcomes) => {
+                    (filed.outcomes, filed.jumped_to, filed.copies) = (outcomes, height, Default::default())
+                }
             }
         }
         filed
@@ -66,7 +74,7 @@ impl Filed {
     /// What had become of a transaction by the block at `served`.
     pub fn status(&self, id: &Hash, served: Height) -> TransactionStatus {
         use TransactionStatus::{Expired, Failed, Pending, Succeeded, Unknown};
-        match (self.outcomes.get(id), self.pending.get(id)) {
+        match (self.outcome(id), self.pending.get(id)) {
             (Some(Succeeded { height } | Failed { height, .. }), held) if height > served => {
                 held.map_or(Unknown, |_| Pending)
             }
@@ -80,7 +88,40 @@ impl Filed {
 
     /// Whether a transaction is known to have run.
     pub fn has_run(&self, id: &Hash) -> bool {
-        self.outcomes.get(id).is_some_and(|status| status != TransactionStatus::Expired)
+        self.outcome(id).is_some_and(|status| status != TransactionStatus::Expired)
+    }
+
+    fn outcome(&self, id: &Hash) -> Option<TransactionStatus> {
+        let own = self.outcomes.get(id);
+        match own {
+            None | Some(TransactionStatus::Expired) => {
+                self.copies.iter().find_map(|it| it.get(id)).cloned().or(own)
+            }
+            ran => ran,
+        }
+    }
+
+    /// Gives a transaction the outcome of its copy with the id `other`, and says whether that is known to have run.
+    pub fn is_copy(&mut self, id: Hash, other: &Hash) -> bool {
+        let ran = self.outcome(other).filter(|status| *status != TransactionStatus::Expired);
+        ran.map(|status| self.remember_copy(id, status)).is_some()
+    }
+
+    /// Gives a transaction the outcome that a copy of it had in block `height`.
+    pub fn copy_ran(&mut self, id: Hash, height: Height, outcome: Outcome) {
+        let status = match outcome {
+            Outcome::Succeeded => TransactionStatus::Succeeded { height },
+            Outcome::Failed(error) => TransactionStatus::Failed { height, error },
+        };
+        self.remember_copy(id, status);
+    }
+
+    fn remember_copy(&mut self, id: Hash, status: TransactionStatus) {
+        let [newer, older] = &mut self.copies;
+        if newer.len() == REMEMBERED_COPIES {
+            *older = mem::take(newer);
+        }
+        newer.insert(id, status);
     }
 
     pub fn accepted(&mut self, ids: impl IntoIterator<Item = (Hash, Height)>) {

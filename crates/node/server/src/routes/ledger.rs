@@ -19,10 +19,11 @@ use axum::{
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use std::ops::RangeInclusive;
 use stepwise_node::Refused;
 use stepwise_types::{
     Hash, Height, Transaction,
-    api::{Accepted, Answer, Cause, Problem, Submitted, TransactionStatus, Unsigned},
+    api::{Accepted, Answer, Cause, Fate, Problem, Submitted, TransactionStatus, Unsigned},
     limits::MAX_CALL_BYTES,
 };
 
@@ -165,9 +166,9 @@ pub async fn transaction(
     }))
 }
 
-/// Ask what became of a long-lived transaction
+/// Ask what became of a payment, whichever start it was signed with
 ///
-/// Any node knows that for certain, also that it has expired, until as long after its expiry as its life lasted.
+/// Any node knows a long-lived transaction's outcome until as long after its expiry as its life lasted.
 /// Nothing is taken.
 #[utoipa::path(post, path = "/v1/outcome", params(MinHeight), request_body = Transaction,
     responses((status = 200, description = "Its status", body = TransactionStatus)))]
@@ -183,16 +184,43 @@ pub async fn outcome(
     if i64::try_from(transaction.expires.max(transaction.starts.unwrap_or(0))).is_err() {
         return Err(extract::malformed("a height may be 2^63-1 at most").into());
     }
-    let id = transaction.id(state.chain_id());
+    let (chain_id, short) = (state.chain_id(), Transaction { starts: None, ..transaction.clone() });
+    let (id, identity) = (transaction.id(chain_id), transaction.identity(chain_id));
+    let may_have_short_copy = !transaction.names_start(chain_id);
     // One of another chain, or a copy that was changed, has another id here. That would seem to have expired.
     let look =
         move || transaction.is_signed(state.chain_id()).then(|| state.ending_of(&transaction)).transpose();
     let detail =
         "these bytes were not signed for this chain, so it cannot tell what became of the transaction";
     match app.queries.read(&app.node, look).await?.ok_or_else(|| Problem::new(Cause::BadSignature, detail))? {
+        Some(ending) if ending.status == Fate::Expired && may_have_short_copy => {
+            Ok(Json(TransactionStatus { id, ..search(&app, identity, short.life()).await? }))
+        }
         Some(ending) => Ok(Json(ending)),
-        None => Ok(Json(views::transaction(id, app.node.transaction(&id)?))),
+        None => {
+            let [own, short] =
+                [id, identity].map(|name| app.node.transaction(&name).map(|it| views::transaction(id, it)));
+            Ok(Json(short.ok().filter(|it| it.height.is_some()).map_or(own, Ok)?))
+        }
     }
+}
+
+/// What the node's blocks show of a transaction whose `life` is over. It is `unknown` if one is missing.
+async fn search(app: &App, id: Hash, life: RangeInclusive<Height>) -> Result<TransactionStatus, Refusal> {
+    let history = app.node.history()?;
+    let turns = app.turns_for(&app.blocks, &history, *life.start());
+    let read = move || {
+        let mut fate = Fate::Expired;
+        for height in life {
+            match history.receipts(height)?.map(|receipts| receipts.into_iter().find(|it| it.id == id)) {
+                Some(Some(receipt)) => return Ok(TransactionStatus::ran(id, height, receipt.outcome)),
+                Some(None) => {}
+                None => fate = Fate::Unknown,
+            }
+        }
+        Ok::<_, stepwise_chain::Error>(TransactionStatus::not_run(id, fate))
+    };
+    turns.read(&app.node, read).await
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -97,7 +97,7 @@ impl Network {
         let (receipts, volume) = (receipts(&block), volume(&block));
         self.height += 1;
         for node in &mut self.nodes {
-            node.finalized(self.height, &receipts, &volume);
+            node.finalized(self.height, &receipts, &volume, |_| false);
             let size = BlockSize { time: self.block_time, ..blocks_of(4 * USUAL) };
             node.expect(BlockSize { validators, calls: expected, members: 600, ..size });
         }

@@ -118,7 +118,7 @@ fn a_node_that_comes_back_late_lets_the_oldest_in_first() {
     queue.restart_after(TRAFFIC, |number| draw(number) as u8);
     queue.expect(BlockSize { validators: 4, ..blocks_of(4 * TRAFFIC) });
     let block = Vec::from_iter((0..4 * TRAFFIC as u64).map(|it| admitted(draw(it) as u8, !it, 51)));
-    (2..20).for_each(|height| drop(queue.finalized(height, &receipts(&block), &volume(&block))));
+    (2..20).for_each(|height| drop(queue.finalized(height, &receipts(&block), &volume(&block), |_| false)));
     let (mut old, mut new) = (Vec::from_iter(numbers.by_ref().take(20 * TRAFFIC)), Vec::new());
     while !old.is_empty() {
         assert!(queue.height() <= 41, "{} were given up", old.len());

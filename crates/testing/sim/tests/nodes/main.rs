@@ -6,6 +6,7 @@ mod branches;
 mod churn;
 mod clocks;
 mod commands;
+mod copies;
 mod disasters;
 mod faults;
 mod fold;

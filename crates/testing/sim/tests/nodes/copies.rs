@@ -1,0 +1,49 @@
+//! One payment that is signed with several starts, and sent to nodes that do not know of each other's copy.
+
+use stepwise_node::TransactionStatus;
+use stepwise_sim::cluster::{BALANCE, member, simulate, transfer};
+use stepwise_types::Transaction;
+
+const ALL: [usize; 4] = [0, 1, 2, 3];
+
+#[test]
+fn it_runs_once_and_every_copy_gets_that_outcome() {
+    for (seed, starts) in
+        (1..).zip([[None, Some(0), Some(1)], [Some(0), Some(1), None], [Some(1), None, Some(0)]])
+    {
+        simulate(seed, async |cluster| {
+            cluster.reach(2, &ALL).await;
+            let (chain_id, expires) = (cluster.genesis.chain_id(), cluster.height(0).unwrap() + 40);
+            let payment = cluster.sign(expires, transfer("a0", "a1", 1));
+            let copies = starts
+                .map(|starts| Transaction { starts, ..payment.clone() }.signed_by(&chain_id, &member()));
+
+            // The second copy waits on a node that is cut off while the first runs.
+            cluster.split(&[&[0, 1, 2], &[3]]);
+            for (index, copy) in [0, 3].into_iter().zip(&copies) {
+                cluster.node(index).submit(vec![copy.clone()]).await.remove(0).unwrap();
+            }
+            let first = || cluster.node(0).transaction(&copies[0].id(&chain_id));
+            cluster.until("it runs", || matches!(first(), Ok(TransactionStatus::Succeeded { .. }))).await;
+            let outcome = first().unwrap();
+            cluster.sim.heal();
+
+            // The third goes to a node that has seen neither, since it has fetched its state.
+            cluster.kill(2).await;
+            cluster.wipe(2);
+            cluster.start(2).await;
+            cluster.reach(expires - 10, &ALL).await;
+            cluster.node(2).submit(vec![copies[2].clone()]).await.remove(0).unwrap();
+
+            cluster.reach(expires + 3, &ALL).await;
+            for (index, copy) in [0, 3, 2].into_iter().zip(&copies) {
+                assert_eq!(
+                    cluster.node(index).transaction(&copy.id(&chain_id)).unwrap(),
+                    outcome,
+                    "{starts:?}"
+                );
+                assert_eq!(cluster.balance(index, "a1").await, Some(BALANCE + 1));
+            }
+        });
+    }
+}
