@@ -4,9 +4,9 @@ use crate::{
     Exit,
     snapshot::{persevere, storage_as_last_run, unusable_data},
 };
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use std::path::Path;
-use stepwise_chain::{CheckedArchive, Data, Error, HistoryArchive, Peers};
+use stepwise_chain::{CheckedArchive, Data, Error, History, HistoryArchive, Peers};
 use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
@@ -102,23 +102,52 @@ pub fn begun_replay(archive: &HistoryArchive, checked: &CheckedArchive, home: &H
     Ok(Some(data))
 }
 
+/// The last `checked` block, if the operator `named` its hash or the locked `home` holds it. It then needs no headers up
+/// to a later change of validators.
+pub fn trusted_end(checked: &CheckedArchive, home: &Home, named: Option<Hash>) -> Result<Option<Header>> {
+    let CheckedArchive { last, last_hash, last_height, .. } = checked;
+    if named.is_some_and(|named| named != *last_hash) {
+        bail!(Exit::CheckFailed(format!(
+            "nothing was restored: the archive's last block, {last_height}, is {last_hash}"
+        )));
+    }
+    let own = History::open_read_only(home.storage()?.disks.history).and_then(|it| it.header(*last_height));
+    Ok((named.is_some() || own.is_ok_and(|own| own.as_ref() == Some(last))).then(|| last.clone()))
+}
+
 /// Runs the archive's blocks, which were `checked`, on the data of a stopped node. Then it checks and runs those that
-/// came since, as the node's own do when it is restored. Gives all that was checked.
+/// came since, as the node's own do when it is restored. Gives those that were checked and could be proven.
 pub async fn replay(
     archive: &HistoryArchive,
-    checked: Option<CheckedArchive>,
+    mut checked: Option<CheckedArchive>,
     data: &Data,
 ) -> Result<Option<CheckedArchive>> {
+    let reached = || anyhow::Ok(data.state().context("the node has no state")?.header().clone());
     if let Some(checked) = &checked {
         run_blocks(archive, checked.last_height, data).await?;
     }
-    let state = data.state().context("the node has no state")?;
-    let Some(further) = check_after(archive, data.genesis().chain_id(), state.header())? else {
-        return Ok(checked);
-    };
-    run_blocks(archive, further.last_height, data).await?;
-    let (first_height, files) = checked.map_or((further.first_height, 0), |it| (it.first_height, it.files));
-    Ok(Some(CheckedArchive { first_height, files: files + further.files, ..further }))
+    if let Some(further) = check_after(archive, data.genesis().chain_id(), &reached()?)? {
+        run_blocks(archive, further.last_height, data).await?;
+        let (first_height, files) =
+            checked.map_or((further.first_height, 0), |it| (it.first_height, it.files));
+        checked = Some(CheckedArchive { first_height, files: files + further.files, ..further });
+    }
+    let last = reached()?;
+    let Some(all) = checked.take_if(|it| it.last_height > last.height) else { return Ok(checked) };
+    eprintln!(
+        "The archive's blocks {} to {} were not run. It ends before a change of validators, so only the seals of former \
+         ones support them. The node fetches them from its peers. If none has them, give --last-hash from your own records.",
+        last.height + 1,
+        all.last_height
+    );
+    let (last_height, last_hash, last_time_ms) = (last.height, last.hash(), last.time_ms);
+    Ok((all.first_height <= last_height).then_some(CheckedArchive {
+        last_height,
+        last_hash,
+        last_time_ms,
+        last,
+        ..all
+    }))
 }
 
 async fn run_blocks(archive: &HistoryArchive, last: Height, data: &Data) -> Result<()> {

@@ -128,7 +128,6 @@ impl Remote {
 
     /// Some headers that follow `after`. The last has a seal.
     pub fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>, Unusable> {
-        // A restored node traces such blocks later, but nothing follows an audit.
         let from = after.height + 1;
         if let Some(end) = self.peers.untraceable_end(from) {
             return Err(Error::Refused(format!(

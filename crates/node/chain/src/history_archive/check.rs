@@ -4,7 +4,7 @@ use super::{
     HistoryArchive,
     file::{self, File},
 };
-use crate::{Epochs, Handover, Result};
+use crate::{Epochs, Error, Handover, Result};
 use rayon::prelude::*;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -28,6 +28,9 @@ pub struct CheckedArchive {
     pub last_time_ms: u64,
     /// The files that hold them.
     pub files: usize,
+    /// That block's header.
+    #[serde(skip)]
+    pub last: Header,
 }
 
 impl HistoryArchive {
@@ -90,6 +93,7 @@ impl HistoryArchive {
             last_hash: header.hash(),
             last_time_ms: header.time_ms,
             files: spans.len(),
+            last: header,
         })
     }
 
@@ -130,12 +134,14 @@ impl HistoryArchive {
         Err(file::refuse(self.objects(), &last.span.name(), reason))
     }
 
-    /// Checks that the last file and its chain file can be opened. Every reader begins with those.
+    /// Checks that the last file can be opened and ends in a final block. Every reader begins with that.
     pub fn check_end(&self) -> Result<()> {
-        self.chain(self.last_file()?.index.chain_file).map(drop)
+        let last = self.last_file()?;
+        last.check_last_seal(self.objects(), &self.epochs(&last, last.index.chain_id)?)
     }
 
-    /// The validators of every height up to the end of `file`, from the chain's id.
+    /// The validators of every height up to the end of `file`, from the chain's id, and the later terms that any chain
+    /// file shows. One of those may have given up its blocks.
     fn epochs(&self, file: &File, chain_id: Hash) -> Result<Epochs> {
         let (handovers, genesis) = self.chain(file.index.chain_file)?;
         let refuse = |reason| file::refuse(self.objects(), &file.span.name(), reason);
@@ -143,6 +149,14 @@ impl HistoryArchive {
             return Err(refuse(format!("is of chain {}, not {chain_id}", genesis.chain_id())));
         }
         let epochs = Epochs::new(&genesis).and_then(|first| first.extended(&handovers));
-        epochs.map_err(|error| refuse(format!("names false validators: {error}")))
+        let mut epochs = epochs.map_err(|error| refuse(format!("names false validators: {error}")))?;
+        for hash in self.chain_files()? {
+            match self.chain(hash) {
+                Ok((handovers, _)) => epochs = epochs.extended(&handovers).unwrap_or(epochs),
+                Err(Error::Damaged(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(epochs)
     }
 }

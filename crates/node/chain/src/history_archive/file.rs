@@ -80,6 +80,7 @@ impl Index {
 
 /// A file whose headers are known to be a linked run that ends in a seal. Whose seal that is, is not known yet.
 pub struct File {
+    name: String,
     pub span: Span,
     pub index: Index,
     /// Where each block starts, and where the last ends.
@@ -111,7 +112,11 @@ pub fn read(objects: &dyn Objects, name: &str, range: Range<u64>) -> Result<(Vec
 impl File {
     /// Reads the index, and checks all that needs no validators' keys and no block.
     pub fn open(objects: &dyn Objects, span: Span) -> Result<Self> {
-        let name = &span.name();
+        Self::open_named(objects, &span.name(), span)
+    }
+
+    /// The same for a file that has another name than its span's.
+    pub fn open_named(objects: &dyn Objects, name: &str, span: Span) -> Result<Self> {
         let (prefix, size) = read(objects, name, 0..PREFIX_BYTES)?;
         let Ok((MAGIC, bytes @ 1..=MAX_PART_BYTES, hash)) =
             borsh::from_slice::<([u8; 8], u32, Hash)>(&prefix)
@@ -127,6 +132,7 @@ impl File {
             Some(*end)
         });
         let file = Self {
+            name: name.to_owned(),
             span,
             offsets: [start].into_iter().chain(ends).collect(),
             index,
@@ -172,9 +178,11 @@ impl File {
                 || seal.as_ref().is_some_and(|it| !epochs.verify(header, it))
         };
         (height..=self.span.last).map(|height| self.entry(height)).find(is_false).map_or(Ok(()), |entry| {
-            let reason =
-                format!("has a block {} that this chain's validators did not seal", entry.header.height);
-            Err(refuse(objects, &self.span.name(), reason))
+            let reason = format!(
+                "has a block {} that this chain's validators did not seal, or that a recovery gave up",
+                entry.header.height
+            );
+            Err(refuse(objects, &self.name, reason))
         })
     }
 
@@ -190,12 +198,15 @@ impl File {
 
     /// The packed block at a height in its span, checked against its header.
     pub fn block(&self, objects: &dyn Objects, height: Height) -> Result<Vec<u8>> {
-        let (name, entry, place) =
-            (self.span.name(), self.entry(height), (height - self.span.first) as usize);
+        let (entry, place) = (self.entry(height), (height - self.span.first) as usize);
         let ahead = self.ahead.lock().remove(&place);
         let packed = ahead.map_or_else(|| self.read_from(objects, place), Ok)?;
         if Hash::of(&packed) != entry.hash || !pack::fits(&packed, &entry.header) {
-            return Err(refuse(objects, &name, format!("has been damaged or changed in block {height}")));
+            return Err(refuse(
+                objects,
+                &self.name,
+                format!("has been damaged or changed in block {height}"),
+            ));
         }
         Ok(packed)
     }
@@ -204,7 +215,7 @@ impl File {
     fn read_from(&self, objects: &dyn Objects, place: usize) -> Result<Vec<u8>> {
         let start = self.offsets[place];
         let end = (self.offsets.partition_point(|end| *end <= start + AHEAD_BYTES) - 1).max(place + 1);
-        let (mut bytes, _) = read(objects, &self.span.name(), start..self.offsets[end])?;
+        let (mut bytes, _) = read(objects, &self.name, start..self.offsets[end])?;
         let cut =
             |next: usize| (next, bytes.split_off(bytes.len().min((self.offsets[next] - start) as usize)));
         *self.ahead.lock() = (place + 1..end).rev().map(cut).collect();

@@ -1,4 +1,4 @@
-//! The final blocks in files that end on an abandoned branch.
+//! Files that end on an abandoned branch, and the final blocks in them.
 
 use super::{
     HistoryArchive, Run,
@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Epochs, Error, Result};
 use std::collections::BTreeMap;
-use stepwise_types::Height;
+use stepwise_types::{Genesis, Height};
 
 impl HistoryArchive {
     /// What the recoveries of `epochs` kept of the files that they cut in two, unless that is a file already.
@@ -23,6 +23,15 @@ impl HistoryArchive {
         let parts = cuts.into_iter().map(|(span, cut)| self.kept_part(span, cut, epochs));
         // One damaged file must not keep every gap open.
         parts.filter(|part| !matches!(part, Err(Error::Damaged(_)))).filter_map(Result::transpose).collect()
+    }
+
+    /// Leaves the handovers of `epochs` for readers, if they include a loss and do not support the last file.
+    pub(super) fn mark_abandoned_end(&self, epochs: &Epochs, genesis: &Genesis) -> Result<()> {
+        let is_unsupported = |last: &File| last.check_last_seal(self.objects(), epochs).is_err();
+        if !epochs.losses().is_empty() && self.last_file().is_ok_and(|last| is_unsupported(&last)) {
+            self.add_chain(&Vec::from_iter(epochs.handovers()), genesis)?;
+        }
+        Ok(())
     }
 
     fn kept_part(&self, span: Span, cut: Height, epochs: &Epochs) -> Result<Option<Run>> {

@@ -11,10 +11,12 @@ mod kept;
 mod note;
 mod objects;
 mod source;
+mod unproven;
 mod write;
 
 pub use check::CheckedArchive;
 pub use objects::Objects;
+pub(crate) use unproven::Unproven;
 pub(crate) use write::Run;
 
 use crate::{Epochs, Error, Handover, Result};
@@ -140,6 +142,14 @@ impl HistoryArchive {
         self.around(height)
     }
 
+    /// The lowest height from `height` on that no file holds.
+    pub(crate) fn first_lacked(&self, mut height: Height) -> Result<Height> {
+        while let Some(span) = self.around(height)?[0].filter(|span| span.last >= height) {
+            height = span.last + 1;
+        }
+        Ok(height)
+    }
+
     /// The lowest height above `height` in the files that it knows of. It reads nothing.
     pub(crate) fn next_known(&self, height: Height) -> Option<Height> {
         let (spans, next) = (self.0.spans.lock(), height + 1);
@@ -173,9 +183,11 @@ impl HistoryArchive {
 
     /// Whether a follower of this chain has left its chain file, as it does before it has any blocks to write.
     fn is_begun_for(&self, chain_id: Hash) -> Result<bool> {
-        let names = self.names("")?;
-        let mut hashes = names.iter().filter_map(|name| name.strip_prefix(CHAIN_FILE)?.parse().ok());
-        hashes.next().map_or(Ok(false), |hash| Ok(self.chain(hash)?.1.chain_id() == chain_id))
+        self.chain_files()?.first().map_or(Ok(false), |hash| Ok(self.chain(*hash)?.1.chain_id() == chain_id))
+    }
+
+    fn chain_files(&self) -> Result<Vec<Hash>> {
+        Ok(self.names("")?.iter().filter_map(|name| name.strip_prefix(CHAIN_FILE)?.parse().ok()).collect())
     }
 
     /// The error for a height that no file holds.

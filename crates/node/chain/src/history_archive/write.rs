@@ -67,12 +67,7 @@ impl Data {
         if self.keep_lost(archive.refresh()?) {
             return Ok(true);
         }
-        let mut missing = next;
-        while let Some(span) =
-            archive.around(missing)?[0].filter(|span| span.last >= missing && missing < end)
-        {
-            missing = end.min(span.last + 1);
-        }
+        let mut missing = archive.first_lacked(next)?.min(end);
         if missing > next {
             let file = archive.vouched(missing - 1, history.header(missing - 1)?.as_ref(), epochs)?;
             file.iter().for_each(|file| self.note_archive_began(file.index.archive_first.max(1)));
@@ -115,7 +110,7 @@ impl Data {
         Ok(())
     }
 
-    /// Archives blocks that peers gave, up to the last that has a seal, and gives its height.
+    /// Archives proven blocks that peers gave, up to the last that has a seal, and gives its height.
     pub(crate) fn archive_run(&self, run: Run) -> Result<Option<Height>> {
         let Some(archive) = self.history_archive() else { return Ok(None) };
         run.entries.last().iter().try_for_each(|last| self.check_agrees(&last.header))?;
@@ -133,6 +128,7 @@ impl Data {
         for run in archive.kept_parts(&epochs)? {
             archive.add(self, run, &epochs)?;
         }
+        archive.mark_abandoned_end(&epochs.without_proposals(self.sealed().as_ref()), self.genesis())?;
         if let Err(error) = archive.mend_chains(&epochs, self.genesis()) {
             tracing::error!("the archive of the history cannot be made whole: {error}");
         }
@@ -153,12 +149,12 @@ impl Data {
 }
 
 /// Blocks in a row.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Run {
     /// The headers before them, if they come from a file that has those.
     before: Vec<Header>,
-    entries: Vec<Entry>,
-    packed: Vec<Vec<u8>>,
+    pub(super) entries: Vec<Entry>,
+    pub(super) packed: Vec<Vec<u8>>,
     bytes: usize,
     /// Whether they fill a file.
     pub is_full: bool,
@@ -201,6 +197,18 @@ impl Run {
         })
     }
 
+    /// A file that begins at `first` ends with the first seal from this height on, unless it is large.
+    pub fn usual_end(first: Height) -> Height {
+        first.next_multiple_of(FILE_BLOCKS)
+    }
+
+    /// Drops the blocks after the last that has a seal and is not above `height`, and gives the heights that stay.
+    pub(super) fn end_by(&mut self, height: Height) -> Option<Span> {
+        while self.entries.pop_if(|entry| entry.seal.is_none() || entry.header.height > height).is_some() {}
+        self.packed.truncate(self.entries.len());
+        Some(Span { first: self.entries.first()?.header.height, last: self.entries.last()?.header.height })
+    }
+
     /// Adds the next block.
     pub fn push(
         &mut self,
@@ -216,8 +224,7 @@ impl Run {
         let packed =
             packed.ok_or_else(|| Error::Damaged(format!("the history's block {height} is damaged")))?;
         self.bytes += packed.len();
-        self.is_full =
-            seal.is_some() && (height >= first.next_multiple_of(FILE_BLOCKS) || self.bytes >= FILE_BYTES);
+        self.is_full = seal.is_some() && (height >= Self::usual_end(first) || self.bytes >= FILE_BYTES);
         self.entries.push(Entry::new(header, seal, &packed));
         self.packed.push(packed);
         Ok(())
@@ -236,13 +243,11 @@ impl HistoryArchive {
     }
 
     /// Writes a file with the blocks of `run` up to the last that has a seal, if one has.
-    fn add(&self, data: &Data, run: Run, epochs: &Epochs) -> Result<Option<Span>> {
+    fn add(&self, data: &Data, mut run: Run, epochs: &Epochs) -> Result<Option<Span>> {
         let (history, chain_id) = (data.history(), data.genesis().chain_id());
-        let Run { mut before, mut entries, packed, .. } = run;
-        while entries.pop_if(|entry| entry.seal.is_none()).is_some() {}
-        let Some(last) = entries.last() else { return Ok(None) };
-        let (first, parent) = (entries[0].header.height, entries[0].header.parent);
-        let span = Span { first, last: last.header.height };
+        let Some(span) = run.end_by(Height::MAX) else { return Ok(None) };
+        let Run { mut before, entries, packed, .. } = run;
+        let (first, parent, last) = (span.first, entries[0].header.parent, &entries[entries.len() - 1]);
 
         // Its disk may have gone while the blocks were gathered.
         if data.keep_lost(self.refresh()?) {
@@ -275,7 +280,7 @@ impl HistoryArchive {
         let (chain_file, epochs) = self.add_chain_for(last, epochs, data.genesis())?;
         let header = last.header.clone();
         let index = Index { chain_id, chain_file, archive_first, before, entries };
-        self.create(&span.name(), index.file(&packed[..index.entries.len()].concat()))?;
+        self.create(&span.name(), index.file(&packed.concat()))?;
 
         // Another writer may have been first.
         self.chain(index.chain_file)?;

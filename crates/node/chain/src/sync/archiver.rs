@@ -1,19 +1,9 @@
 //! Keeping a node's archive of the history whole: with its own blocks, and with its peers' where it has none.
 
-use super::{Part, Peers, Request, Response, peers::Miss, recall::Recalled};
-use crate::{Data, Error, Result, history_archive::Run};
-use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{join, join_all},
-    stream,
-};
-use std::{
-    convert::Infallible,
-    future::{pending, ready},
-    ops::Range,
-    time::Duration,
-};
-use stepwise_types::{Block, Hash, Height};
+use super::Peers;
+use crate::{Data, Error};
+use futures::{FutureExt, future::join};
+use std::{convert::Infallible, future::pending, time::Duration};
 
 /// How often the node looks for work.
 const PAUSE: Duration = Duration::from_secs(2);
@@ -29,9 +19,6 @@ const SURVEY_SHARE: u32 = 100;
 
 /// How often an archive without a gap is listed whole, to notice files that have gone.
 const SURVEY_PAUSE: Duration = Duration::from_secs(600);
-
-/// The blocks that are on their way at once.
-const PARALLEL_BLOCKS: usize = 4;
 
 impl Peers {
     /// Keeps copying blocks to the node's archive of the history, if it has one.
@@ -97,121 +84,7 @@ impl Peers {
         }
     }
 
-    /// Fetches what the node's archive lacks and the node cannot give it. It fills what it can of every gap, and
-    /// fails if one is left.
-    pub async fn fill_archive(&self, data: &Data) -> Result<()> {
-        let mut outcome = Ok(());
-        for gap in self.on_data(data, Data::archive_gaps).await? {
-            outcome = outcome.and(self.fill_archive_gap(data, gap).await);
-        }
-        outcome.and(match self.on_data(data, Data::archive_gaps).await?.first() {
-            Some(Range { start, end }) => {
-                Err(Error::Retry(format!("it lacks blocks {start} to {}, and no peer gives them", end - 1)))
-            }
-            None => Ok(()),
-        })
-    }
-
-    async fn fill_archive_gap(&self, data: &Data, mut gap: Range<Height>) -> Result<()> {
-        let mut outcome = Ok(());
-        while let Some(first) = self.first_held(gap.clone()).await {
-            let mut run = Run::default();
-            let fetched = self.fetch_run(first..gap.end, &mut run).await;
-            // What came before a failure may be pruned by the next try.
-            match self.on_data(data, |data| data.archive_run(run)).await? {
-                Some(last) => gap.start = last + 1,
-                // A peer's run may end in blocks that no seal covers, and others may come after it.
-                None => (gap.start, outcome) = (first + 1, outcome.and(fetched)),
-            }
-        }
-        outcome
-    }
-
-    /// The lowest of `heights` at which a peer has a block.
-    async fn first_held(&self, heights: Range<Height>) -> Option<Height> {
-        let found = self.bisect_held(heights.clone()).await;
-        let mut height = heights.start;
-        while height < found.unwrap_or(heights.end) {
-            if self.is_held(height).await {
-                return Some(height);
-            }
-            height = self.next_held(height).await.unwrap_or(heights.end);
-        }
-        found
-    }
-
-    /// The lowest height above `height` at which a peer says that it may have a block.
-    async fn next_held(&self, height: Height) -> Option<Height> {
-        let ask = |peer| self.ask(peer, Request::NextHeld(height));
-        let named = |answer| match answer {
-            Ok(Response::NextHeld(next)) if next > height => Some(next),
-            _ => None,
-        };
-        join_all(self.everyone().into_iter().map(ask)).await.into_iter().filter_map(named).min()
-    }
-
-    /// One of `heights` at which a run of the peers' blocks begins. Peers of 0.7.0 cannot name one.
-    async fn bisect_held(&self, heights: Range<Height>) -> Option<Height> {
-        let (mut lacked, mut held) = (heights.start, heights.last()?);
-        if self.is_held(lacked).await {
-            return Some(lacked);
-        }
-        if !self.is_held(held).await {
-            return None;
-        }
-        while lacked + 1 < held {
-            let middle = lacked.midpoint(held);
-            *if self.is_held(middle).await { &mut held } else { &mut lacked } = middle;
-        }
-        Some(held)
-    }
-
-    async fn is_held(&self, height: Height) -> bool {
-        // A piece beyond a block's end is empty.
-        let ask = |peer| self.ask(peer, Request::Piece { part: Part::Body, height, index: u32::MAX });
-        let answers = stream::FuturesUnordered::from_iter(self.everyone().into_iter().map(ask));
-        answers.any(|answer| ready(matches!(answer, Ok(Response::Piece(_))))).await
-    }
-
-    /// Adds blocks from the start of `heights`, until they fill a file or a seal covers their end.
-    async fn fetch_run(&self, heights: Range<Height>, run: &mut Run) -> Result<()> {
-        let chain_id = self.genesis().chain_id();
-        let mut after = (heights.start - 1, self.claimed_parent(heights.start).await?);
-        loop {
-            let headers = match self.headers_after(after.0, after.1).await {
-                // No peer may have the headers up to their epoch's end. Readers of an archive go by its seals too.
-                Err(Error::Pruned(_)) => self.headers_towards(after.0, after.1, &None).await?,
-                headers => headers?,
-            };
-            let Some((last, _)) = headers.last() else { return Ok(()) };
-            after = (last.height, last.hash());
-            let fetch = |(header, seal)| async move { self.recall_one(header).await.map(|it| (it, seal)) };
-            let mut blocks = stream::iter(headers).map(fetch).buffered(PARALLEL_BLOCKS).boxed();
-            while let Some((Recalled { header, body, receipts }, seal)) = blocks.try_next().await? {
-                let is_last = seal.is_some() && header.height + 1 >= heights.end;
-                let block = Block { header, body: body.expect("only height 0 has no body") };
-                let mut taken = std::mem::take(run);
-                let push = move |_: &Self| taken.push(chain_id, block, &receipts, seal).map(|()| taken);
-                *run = self.blocking(push).await?;
-                if run.is_full || is_last {
-                    return Ok(());
-                }
-            }
-        }
-    }
-
-    /// What some peer says is the parent of the block at `height`. The seal that follows shows whether it is.
-    async fn claimed_parent(&self, height: Height) -> Result<Hash> {
-        let attempt = |peer| async move {
-            match self.ask(peer, Request::Headers { from: height }).await? {
-                Response::Headers(headers) if !headers.is_empty() => Ok(headers[0].0.parent),
-                other => Err(Miss::of(other, height)),
-            }
-        };
-        self.require(self.everyone(), |peer| attempt(peer).boxed()).await
-    }
-
-    async fn on_data<T: Send + 'static>(
+    pub(super) async fn on_data<T: Send + 'static>(
         &self,
         data: &Data,
         work: impl FnOnce(&Data) -> T + Send + 'static,

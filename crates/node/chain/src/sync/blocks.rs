@@ -110,7 +110,8 @@ impl Peers {
     }
 
     /// The next finalized headers after `after`. The last has a seal, and every seal is checked. There are
-    /// none if more than a third of the peers have nothing later, unless a later height is known to be final.
+    /// none if more than a third of the peers have nothing later, unless a later height is known to be final,
+    /// or if nothing can [prove](Self::untraceable_end) them.
     pub async fn headers(&self, after: &Header) -> Result<Vec<(Header, Option<Seal>)>> {
         self.headers_after(after.height, after.hash()).await
     }
@@ -121,8 +122,10 @@ impl Peers {
         height: Height,
         ours: Hash,
     ) -> Result<Vec<(Header, Option<Seal>)>> {
-        let end = self.end_of_epoch(height + 1).filter(|_| self.untraceable_end(height + 1).is_none());
-        self.headers_towards(height, ours, &end).await
+        if self.untraceable_end(height + 1).is_some() {
+            return Ok(Vec::new());
+        }
+        self.headers_towards(height, ours, &self.end_of_epoch(height + 1)).await
     }
 
     /// The same for headers that must lead to `end`. With none, a seal is enough.

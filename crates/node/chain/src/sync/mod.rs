@@ -23,6 +23,7 @@ mod offers;
 mod peers;
 mod protocol;
 mod recall;
+mod refill;
 mod replay;
 mod server;
 mod showing;

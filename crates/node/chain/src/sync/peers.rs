@@ -46,7 +46,7 @@ pub trait Source: Send + Sync {
     }
 
     /// False if it is an operator's own archive that lacks one of these blocks. It then cannot lead back from an epoch's
-    /// end, so that epoch's blocks count by their seals, as a snapshot does.
+    /// end, so none of that epoch's blocks is taken from it.
     fn may_hold(&self, _heights: RangeInclusive<Height>) -> bool {
         true
     }

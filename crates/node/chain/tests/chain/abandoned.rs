@@ -3,7 +3,7 @@
 use stepwise_chain::{Data, Error, Options, Snapshot};
 use stepwise_fixtures::{
     chain::{RUNTIMES, honest, operators, simulate},
-    epochs::{GENESIS, blocks, founded, peers, recovery, seal},
+    epochs::{GENESIS, approach_a_change, blocks, founded, peers, recovery, seal},
     objects::MemObjects,
 };
 use stepwise_state::{Disk, MemDisk};
@@ -93,10 +93,22 @@ fn an_archive_fits_no_home_that_has_given_up_its_last_block() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no file names the recovery")]
-fn known_issue_a_check_fails_an_archive_that_ends_in_abandoned_blocks() {
+fn a_check_fails_an_archive_that_ends_in_abandoned_blocks() {
     let disk = MemDisk::new();
     follower(&disk, 6).archive_history(true).unwrap();
     after_a_loss(&disk).survey_archive().unwrap();
-    assert_ne!(last_archived(&disk), Ok(6), "known issue: no file names the recovery");
+    assert!(matches!(last_archived(&disk), Err(Error::Damaged(why)) if why.contains("a recovery gave up")));
+    assert!(MemObjects::archive(&disk).check_end().is_err());
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing orders the two branches")]
+fn known_issue_a_check_fails_an_archive_that_ends_after_an_abandoned_change_of_validators() {
+    let disk = MemDisk::new();
+    let abandoned = follower(&disk, 3);
+    approach_a_change(&abandoned);
+    blocks(&abandoned, 3);
+    abandoned.archive_history(true).unwrap();
+    after_a_loss(&disk).survey_archive().unwrap();
+    assert!(last_archived(&disk).is_err(), "known issue: nothing orders the two branches");
 }

@@ -22,6 +22,9 @@ pub struct Restore {
     /// Then run every later block of the archive in this folder or at s3://BUCKET/PREFIX
     #[arg(long, value_name = "LOCATION")]
     archive: Option<String>,
+    /// The hash of that archive's last block, from your own records. It proves the blocks of validators that left later
+    #[arg(long, value_name = "HASH", requires = "archive")]
+    last_hash: Option<stepwise_types::Hash>,
 }
 
 #[derive(serde::Serialize)]
@@ -49,6 +52,7 @@ impl Restore {
         if let Some(archive) = archive.as_ref().filter(|_| checked.is_some()) {
             archive::check_fits(archive, &home)?;
         }
+        let end = checked.as_ref().map_or(Ok(None), |it| archive::trusted_end(it, &home, self.last_hash))?;
         let begun = match archive.as_ref().zip(checked.as_ref()).filter(|_| !self.discard_newer) {
             Some((archive, checked)) => archive::begun_replay(archive, checked, &home)?,
             None => None,
@@ -62,11 +66,12 @@ impl Restore {
         let restore = || stepwise_admin::snapshot::restore(&home, &snapshot, self.discard_newer);
         let data = begun.map_or_else(restore, Ok)?;
         if let Some(archive) = &archive {
+            end.into_iter().for_each(|end| data.lead_to(end));
             checked = archive::replay(archive, checked, &data).await?;
             let first = kept.map_or(next, |height| height + 1);
             text += &match checked.as_ref().map(|it| it.last_height).filter(|last| first <= *last) {
                 Some(last) => format!("\nRan the archive's blocks {first} to {last}."),
-                None => "\nThe archive has no later block.".to_owned(),
+                None => "\nThe archive has no later block that can be run.".to_owned(),
             };
         }
         output.print(&Restored { summary, archive: checked }, text)
