@@ -57,11 +57,6 @@ impl Disks {
         history.max(state.map(|(_, header)| header.height))
     }
 
-    /// Frees an old state that these disks keep for a peer. They must not be open.
-    pub fn end_lease(&self) -> Result<()> {
-        Ok(Store::release_on(&*self.state)?)
-    }
-
     /// The handovers that these disks hold, unchecked. It needs no other file to be whole.
     pub fn handovers(&self) -> Result<Vec<Handover>> {
         Ok(read_record(&*self.history, crate::epochs::FILE)?.unwrap_or_default())

@@ -33,7 +33,7 @@ pub struct Config {
     pub witness_key: Option<PublicKey>,
     /// The URLs of the nodes that a follower reads from and relays to.
     pub upstream: Vec<String>,
-    /// Whether to keep the state before each migration, and its blocks, for an audit.
+    /// Whether to keep snapshots for audits in `archive/`, and every block too unless `history_archive` has those.
     pub archive: bool,
     /// Whether to index every posting, for statements.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -34,6 +34,7 @@ use stepwise_types::{Genesis, PublicKey};
 
 /// The folder of a validator's home in which consensus keeps its votes and recent blocks.
 pub const CONSENSUS_FOLDER: &str = "consensus";
+const ARCHIVE_FOLDER: &str = "archive";
 
 const CONFIG: &str = "config.toml";
 const GENESIS: &str = "genesis.json";
@@ -187,7 +188,13 @@ impl Home {
 
     /// The disks that a node in this home runs on.
     pub fn storage(&self) -> Result<Storage, HomeError> {
-        let objects = self.config.history_archive.as_ref().map(|it| stepwise_objects::open(it, &self.dir));
+        let snapshots = self.config.archive.then(|| self.dir.join(ARCHIVE_FOLDER));
+        snapshots
+            .iter()
+            .try_for_each(|folder| OsDisk::create_folder(folder).map(drop).map_err(at(folder)))?;
+        let location =
+            self.config.history_archive.as_deref().or(self.config.archive.then_some(ARCHIVE_FOLDER));
+        let objects = location.map(|it| stepwise_objects::open(it, &self.dir));
         Ok(Storage {
             home: Arc::new(OsDisk::new(&self.dir)),
             disks: Disks::at(&self.dir).map_err(at(&self.dir))?,
@@ -197,7 +204,7 @@ impl Home {
                     max_bytes: self.config.history_gib.saturating_mul(1 << 30),
                     ..Retention::default()
                 },
-                archive: self.config.archive.then(|| self.dir.join("archive")),
+                snapshots,
                 history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
                 watcher: None,
             },

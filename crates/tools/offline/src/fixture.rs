@@ -202,10 +202,12 @@ impl Chain {
     /// Served by an archive follower that keeps as little other history as it can.
     pub fn archived() -> Self {
         let ledger = ledger();
-        let archive = Some(ledger.root.path().join("archive"));
+        let snapshots = Some(ledger.root.path().join("archive"));
+        let history_archive = Some(stepwise_fixtures::objects::MemObjects::archive(&Default::default()));
+        let retention = Retention { max_bytes: 1, min_blocks: 2 };
         Self::on(
             ledger,
-            Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive, ..Options::default() },
+            Options { retention, snapshots, history_archive, ..Options::default() },
             params(BLOCK_TIME),
         )
     }
@@ -289,6 +291,7 @@ impl Chain {
         let committee = self.data.epochs().after(self.state.height()).committee.clone();
         let seal = is_sealed.then(|| committee.seal(&self.validators, &block.header).unwrap());
         self.data.commit(&block, &applied, seal.as_ref()).unwrap();
+        while self.data.archive_history(false).unwrap() {}
         self.data.prune().unwrap();
         self.state = applied.state;
     }
@@ -420,6 +423,21 @@ impl Chain {
 
     pub fn node(&self) -> Arc<dyn Source> {
         self.lying_node(|_, _| {})
+    }
+
+    /// A node that has every header, but only the last two blocks and those of migrations, as archives of 0.8.0 do.
+    pub fn node_of_migrations(&self) -> Arc<dyn Source> {
+        let (history, tip) = (self.data.whole_history(), self.state.height());
+        let is_open =
+            move |height| history.header(height).unwrap().is_some_and(|it| it.migration.phase.is_open());
+        self.lying_node(move |request, response| match *request {
+            Request::Piece { height, .. }
+                if height + 2 <= tip && !is_open(height) && !is_open(height - 1) =>
+            {
+                *response = Response::Pruned;
+            }
+            _ => {}
+        })
     }
 
     /// A node whose answers pass through `tamper`.

@@ -37,10 +37,6 @@ pub struct Unsynced {
     written: BTreeMap<u32, (Arc<dyn DiskFile>, Vec<Run>)>,
     /// The last checkpoint's manifest and that of one under way: their hashes, and the segments that they name.
     saved: Vec<(Hash, BTreeSet<u32>)>,
-    /// The segments of the [kept](Store::keep) commit.
-    kept: Option<BTreeSet<u32>>,
-    /// The files that it has written to since the last checkpoint, which later commits may no longer use.
-    kept_files: Vec<Arc<dyn DiskFile>>,
     /// The segments that only those commits use, with their sizes.
     unused: BTreeMap<u32, u32>,
     /// The segments among `written` that a spool has filled, and whether they must stay out of memory.
@@ -105,29 +101,9 @@ impl Unsynced {
         self.written.values().flat_map(|(_, runs)| runs).copied().filter(|run| is_within(run, manifest))
     }
 
-    /// Spares the segments of the latest commit.
-    pub fn keep(&mut self, latest: &Manifest) {
-        self.kept = Some(latest.segments.keys().copied().collect());
-        let written = latest.segments.keys().filter_map(|number| self.written.get(number));
-        self.kept_files = written.map(|(file, _)| file.clone()).collect();
-    }
-
-    /// The same for an earlier commit of a store that has just been opened.
-    pub fn keep_earlier(&mut self, earlier: &Manifest) {
-        self.keep(earlier);
-        let unused = earlier.segments.iter().filter(|(number, _)| !self.saved[0].1.contains(number));
-        self.unused.extend(unused.map(|(number, usage)| (*number, usage.size)));
-    }
-
-    /// Ends that, and gives the segments to remove. Nothing if none were spared.
-    pub fn release(&mut self) -> Option<Vec<u32>> {
-        self.kept_files.clear();
-        self.kept.take().map(|_| self.take_removable())
-    }
-
     /// Gives the unused segments that no durable manifest names.
     fn take_removable(&mut self) -> Vec<u32> {
-        let named = self.saved.iter().map(|(_, named)| named).chain(&self.kept);
+        let named = self.saved.iter().map(|(_, named)| named);
         let is_free = |number: &u32, _: &mut u32| named.clone().all(|named| !named.contains(number));
         self.unused.extract_if(.., is_free).map(|(number, _)| number).collect()
     }
@@ -163,17 +139,14 @@ impl Store {
 
     /// The size of the segments that the next checkpoint removes.
     pub fn reclaimable_bytes(&self) -> u64 {
-        let Unsynced { unused, kept, .. } = &*self.shared.unsynced.lock();
-        let free = unused.iter().filter(|(number, _)| kept.iter().all(|kept| !kept.contains(number)));
-        free.map(|(_, size)| u64::from(*size)).sum()
+        self.shared.unsynced.lock().unused.values().copied().map(u64::from).sum()
     }
 
     fn save_newest(&self, disk: &dyn Disk) -> Result<()> {
         let mut unsynced = self.shared.unsynced.lock();
         let Some(manifest) = unsynced.newest.take() else { return Ok(()) };
         let dirty = BTreeSet::from_iter(unsynced.runs_of(&manifest).map(|(at, _)| at.segment));
-        let mut files = mem::take(&mut unsynced.kept_files);
-        files.extend(dirty.iter().map(|number| unsynced.written[number].0.clone()));
+        let files = Vec::from_iter(dirty.iter().map(|number| unsynced.written[number].0.clone()));
         let has_new_files = !dirty.is_subset(&unsynced.saved[0].1);
         let (staged, mut buffer) = (unsynced.staged_runs_of(&manifest), Vec::new());
         unsynced.saved.push(outline(&manifest));
@@ -221,7 +194,7 @@ impl Store {
         self.remove_segments(removable)
     }
 
-    pub(super) fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
+    fn remove_segments(&self, numbers: Vec<u32>) -> Result<()> {
         numbers
             .into_iter()
             .try_for_each(|number| remove_if_present(&*self.shared.disk, &segment::file_name(number)))

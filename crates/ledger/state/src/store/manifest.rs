@@ -51,12 +51,7 @@ pub struct Manifest {
 impl Manifest {
     /// Makes this the latest commit, atomically and durably.
     pub fn save(&self, disk: &dyn Disk) -> Result<()> {
-        self.save_as(disk, NAME)
-    }
-
-    /// Writes it to the file `name`, atomically and durably.
-    pub fn save_as(&self, disk: &dyn Disk, name: &str) -> Result<()> {
-        Ok(disk.replace(name, &self.bytes()?)?)
+        Ok(disk.replace(NAME, &self.bytes()?)?)
     }
 
     /// What its file holds.
@@ -73,12 +68,7 @@ impl Manifest {
 
     /// Reads the latest commit.
     pub fn load(disk: &dyn Disk) -> Result<Self> {
-        Self::load_from(disk, NAME)
-    }
-
-    /// Reads the file `name`.
-    pub fn load_from(disk: &dyn Disk, name: &str) -> Result<Self> {
-        let bytes = disk.read(name)?;
+        let bytes = disk.read(NAME)?;
         let damaged = |problem: &str| Fault::Damaged(format!("the manifest {problem}"));
         let (version, body) = bytes
             .split_last_chunk()

@@ -7,7 +7,6 @@ mod copy;
 pub mod delta;
 pub mod files;
 pub mod index;
-mod kept;
 mod manifest;
 pub mod patch;
 pub mod recent;
@@ -119,10 +118,8 @@ impl Store {
         // A killed writer may have renamed this manifest without syncing the folder. It must be
         // durable before anyone relies on it, and before the older one's files are removed.
         disk.sync()?;
-        let kept = kept::recover(&*disk, &manifest)?;
-        let is_named = |number| kept.iter().chain([&manifest]).any(|it| it.segments.contains_key(&number));
         for name in disk.list()? {
-            if segment::file_number(&name).is_some_and(|number| !is_named(number)) {
+            if segment::file_number(&name).is_some_and(|number| !manifest.segments.contains_key(&number)) {
                 disk.remove(&name)?;
             }
         }
@@ -131,11 +128,7 @@ impl Store {
                 segment.file.truncate(segment.usage.size.into())?;
             }
         }
-        let store = Self::assemble(disk, manifest, segments, Some(lock));
-        if let Some(kept) = kept {
-            store.shared.unsynced.lock().keep_earlier(&kept);
-        }
-        Ok(store)
+        Ok(Self::assemble(disk, manifest, segments, Some(lock)))
     }
 
     fn assemble(disk: Arc<dyn Disk>, manifest: Manifest, segments: Segments, lock: Option<DiskLock>) -> Self {

@@ -4,12 +4,11 @@
 //! are durable. While it exists, the node has no state. The marker says whether the state folder holds
 //! leftovers or a download that can be resumed, and whether the history stays. Only a restore replaces that.
 
-use super::{Data, Leases, archive::Archive, reached};
+use super::{Data, Leases, reached, snapshots::Snapshots};
 use crate::{
     Disks, Epochs, Error, Handover, History, Result, Snapshot,
     disks::{commit_state, holds, read_record, resume_download, wipe},
     epochs,
-    history::SNAPSHOT_BLOCKS,
 };
 use parking_lot::Mutex;
 use std::{
@@ -84,10 +83,10 @@ impl Data {
             *self.0.discarded.lock() = reached;
         }
         self.0.disks.history.replace(MARKER, marker)?;
-        let previous = self.0.current.write().take();
+        let _previous = self.0.current.write().take();
         self.0.durable.store(Height::MAX, Relaxed);
         *self.leases() = Leases::default();
-        Ok(previous.iter().try_for_each(|it| it.store.release())?)
+        Ok(())
     }
 
     /// Starts this node's chain at height 0, on a copy of the snapshot's accounts.
@@ -180,7 +179,7 @@ impl Data {
             commit_state(&store, &state)?;
             self.0.history.append_header(state.header(), &Default::default(), None)?;
         } else {
-            self.0.history.copy_window(snapshot.history(), snapshot.state().height(), SNAPSHOT_BLOCKS)?;
+            self.0.history.copy_window(|_| snapshot.history(), snapshot.state().height())?;
         }
         self.publish(store, &mut archive)
     }
@@ -241,7 +240,7 @@ impl Data {
         Ok(self.current()?.state)
     }
 
-    fn publish(&self, store: Store, archive: &mut Option<Archive>) -> Result<State> {
+    fn publish(&self, store: Store, archive: &mut Option<Snapshots>) -> Result<State> {
         let current = self.load(store)?;
         self.review(archive)?;
         self.0.disks.history.remove(MARKER)?;

@@ -48,14 +48,6 @@ struct Room {
 pub struct Leases {
     held: BTreeMap<Height, Lease>,
     room: Room,
-    /// A height that a peer has asked for in advance.
-    pub reserved: Option<Height>,
-    /// The height that this node asks its own peers for.
-    pub awaited: Option<Height>,
-    /// The height of the state that the store keeps through restarts.
-    kept: Option<Height>,
-    /// That state, until its lease begins.
-    waiting: Option<Version>,
 }
 
 /// A step back of the clock counts as time passing, so that it cannot prolong a lease.
@@ -85,29 +77,6 @@ impl Leases {
             self.held.insert(height, Lease { version, granted: now, used: now, fetched_at: height });
         }
         self.renew(height, now)
-    }
-
-    /// Has [`Self::grant_reserved`] lease a state that the store keeps.
-    pub fn keep(&mut self, version: Version) {
-        (self.kept, self.waiting) = (Some(version.header.height), Some(version));
-    }
-
-    /// Whether the store keeps the state at `height`.
-    pub fn is_kept(&self, height: Height) -> bool {
-        self.kept == Some(height)
-    }
-
-    /// Says once that the lease of that state has ended. Call it after [`Self::grant_reserved`].
-    pub fn has_kept_one_ended(&mut self) -> bool {
-        self.kept.take_if(|height| !self.held.contains_key(height)).is_some()
-    }
-
-    /// Leases the reserved state, if it is kept or among these.
-    pub fn grant_reserved(&mut self, offered: impl IntoIterator<Item = Version>, now: SystemTime) {
-        let offered = offered.into_iter().find(|it| Some(it.header.height) == self.reserved);
-        if let Some(version) = self.waiting.take().or(offered) {
-            self.grant(version, now);
-        }
     }
 
     /// The latest height that is leased.

@@ -18,7 +18,6 @@ impl Data {
     pub fn mend(disks: &Disks) -> Result<()> {
         let _lock = disks.lock()?;
         disks.keep_reached()?;
-        Store::release_on(&*disks.state)?;
         let has_state = install::recover(disks)?;
         let may_reuse = has_state || disks.history.read(MARKER).is_ok_and(|marker| marker == DOWNLOAD);
         let lacks_handovers = install::drop_damaged_handovers(disks)?;

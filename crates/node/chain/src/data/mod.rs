@@ -3,14 +3,13 @@
 //! A block goes into the history first, durably, and into the state store second. So after a crash
 //! the history is level with the state or ahead of it, and opening replays the difference.
 
-mod archive;
 mod checkpoint;
 mod install;
 mod leases;
 mod mend;
 mod reached;
-mod reserved;
 mod shown;
+mod snapshots;
 mod terms;
 mod watcher;
 
@@ -19,11 +18,11 @@ pub use watcher::Watcher;
 
 use crate::{
     Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, Storage,
-    disks::committed_state, history::window_of, snapshot::is_finished,
+    disks::committed_state, history::window_of,
 };
-use archive::Archive;
 use leases::Leases;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use snapshots::Snapshots;
 use std::{
     collections::VecDeque,
     path::PathBuf,
@@ -45,9 +44,9 @@ const OFFERED_VERSIONS: usize = 2;
 pub struct Options {
     /// How much history to keep.
     pub retention: Retention,
-    /// Where to keep the state before each migration and the migration's blocks. The commit of block H
-    /// then waits for a copy of the whole state, so this suits a follower.
-    pub archive: Option<PathBuf>,
+    /// Where to keep the archive's snapshots. The commit of block H then waits for a copy of the whole state, so this
+    /// suits a follower. See [`Data::archive_snapshots`].
+    pub snapshots: Option<PathBuf>,
     /// Where to copy every block before it may be pruned. See [`Data::archive_history`].
     pub history_archive: Option<HistoryArchive>,
     /// Who sees every commit.
@@ -72,8 +71,8 @@ struct Shared {
     runtimes: Runtimes,
     history: History,
     /// Held for every change.
-    archive: Mutex<Option<Archive>>,
-    archive_dir: Option<PathBuf>,
+    archive: Mutex<Option<Snapshots>>,
+    snapshot_dir: Option<PathBuf>,
     history_archive: Option<HistoryArchive>,
     watcher: Option<Arc<dyn Watcher>>,
     current: RwLock<Option<Current>>,
@@ -124,7 +123,6 @@ impl Data {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
             data.0.watcher.iter().for_each(|it| it.after_commit(&current.state, &current.store));
             *data.0.current.write() = Some(current);
-            data.recall_reserved()?;
             data.replay(&mut data.0.archive.lock())?;
         }
         Ok(data)
@@ -159,7 +157,7 @@ impl Data {
         if options.history_archive.is_some() {
             history.keep_from(1);
         }
-        let archive = options.archive.as_deref().map(Archive::open).transpose()?;
+        let archive = options.snapshots.as_deref().map(Snapshots::open).transpose()?;
         let data = Self(Arc::new(Shared {
             discarded: Mutex::new(if has_state { disks.discarded() } else { disks.reached() }?),
             epochs: RwLock::new(crate::epochs::load(&*disks.history, genesis)?),
@@ -168,7 +166,7 @@ impl Data {
             runtimes,
             history,
             archive: Mutex::new(archive),
-            archive_dir: options.archive,
+            snapshot_dir: options.snapshots,
             history_archive: options.history_archive,
             watcher: options.watcher,
             current: RwLock::default(),
@@ -224,11 +222,11 @@ impl Data {
         }
     }
 
-    fn review(&self, archive: &mut Option<Archive>) -> Result<()> {
+    fn review(&self, archive: &mut Option<Snapshots>) -> Result<()> {
         archive.as_mut().map_or(Ok(()), |archive| archive.review(&self.0.history, &self.epochs()))
     }
 
-    fn replay(&self, archive: &mut Option<Archive>) -> Result<()> {
+    fn replay(&self, archive: &mut Option<Snapshots>) -> Result<()> {
         let history = &self.0.history;
         for height in self.current()?.state.height() + 1..=history.last().unwrap_or(0) {
             let block = history.block(height)?.ok_or_else(|| unplayable(height, "its body is missing"))?;
@@ -241,12 +239,7 @@ impl Data {
     /// Runs the next final block, and commits nothing.
     pub(crate) fn run(&self, block: &Block) -> Result<Applied> {
         let Current { state, store, .. } = self.current()?;
-        state.draft()?.stage_if_heavy(&block.header, &state, &store)?.apply(block).map_err(
-            |error| match error {
-                ApplyError::Fault(fault) => fault.into(),
-                error => unplayable(block.header.height, error),
-            },
-        )
+        run_on(&state, &store, block)
     }
 
     fn current(&self) -> Result<Current> {
@@ -292,15 +285,14 @@ impl Data {
     /// Moves the state on to a block that the history holds.
     fn step(
         &self,
-        archive: &mut Option<Archive>,
+        archive: &mut Option<Snapshots>,
         state: State,
         seal: Option<Seal>,
         announce: impl FnOnce(),
     ) -> Result<()> {
         let mut current = self.current()?;
         if let Some(archive) = archive {
-            archive.keep_state(&current.state, &state, &current.store, &self.0.history, &self.epochs())?;
-            archive.keep_blocks(&self.0.history)?;
+            archive.step(&current, &state, &self.0.history, &self.epochs())?;
         }
         self.0.watcher.iter().for_each(|it| it.before_commit([&current.state, &state], &current.store));
         announce();
@@ -310,35 +302,12 @@ impl Data {
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
         let _previous = self.0.current.write().replace(current);
-        self.keep_if_reserved()
-    }
-
-    /// The folder in which the present state has yet to be archived, if `next` follows it and leaves a new migration open.
-    pub(crate) fn missing_archive(&self, next: &Header) -> Option<PathBuf> {
-        let dir = self.0.archive_dir.as_ref().filter(|_| next.migration.phase.is_open())?;
-        let parent = self.0.history.header(next.height.checked_sub(1)?).ok()??;
-        let opens = !parent.migration.phase.is_open() && self.0.history.last() == Some(parent.height);
-        Some(archive::folder(dir, parent.height)).filter(|folder| opens && !is_finished(folder))
-    }
-
-    /// The last height before the pending upgrade, if that converts the state.
-    pub(crate) fn before_migration(&self) -> Option<Height> {
-        let state = self.state()?;
-        let pending = state.system().pending.as_ref()?;
-        (pending.converts_from == Some(state.system().layout)).then(|| pending.upgrade.height - 1)
-    }
-
-    /// Archives the present state, which the commit of a migration's first block would otherwise do.
-    pub(crate) fn archive_state(&self) -> Result<()> {
-        let mut archive = self.0.archive.lock();
-        let Current { state, store, .. } = self.current()?;
-        archive.as_mut().map_or(Ok(()), |it| it.copy(&state, &store, &self.0.history, &self.epochs()))
+        Ok(())
     }
 
     /// Removes old history that is over the budget. Call it after each commit.
     pub fn prune(&self) -> Result<()> {
-        let mut archive = self.0.archive.lock();
-        archive.iter_mut().try_for_each(|archive| archive.keep_blocks(&self.0.history))?;
+        let _writing = self.0.archive.lock();
         let wanted = self.0.history.last().and_then(|last| self.leases().first_wanted(last));
         self.0.history.prune_after(self.0.durable.load(Relaxed), wanted.unwrap_or(Height::MAX))
     }
@@ -383,6 +352,10 @@ impl Data {
             .map_or_else(|| self.history(), |it| self.0.history.backed_by(it.clone(), self.epochs()))
     }
 
+    pub(crate) fn has_snapshots(&self) -> bool {
+        self.0.snapshot_dir.is_some()
+    }
+
     pub(crate) fn history_archive(&self) -> Option<&HistoryArchive> {
         self.0.history_archive.as_ref()
     }
@@ -413,6 +386,14 @@ impl Data {
     pub(crate) fn offered(&self) -> VecDeque<Version> {
         self.0.current.read().as_ref().map(|current| current.offered.clone()).unwrap_or_default()
     }
+}
+
+/// Runs a final block on `state`, which is the latest commit of `store`.
+fn run_on(state: &State, store: &Store, block: &Block) -> Result<Applied> {
+    state.draft()?.stage_if_heavy(&block.header, state, store)?.apply(block).map_err(|error| match error {
+        ApplyError::Fault(fault) => fault.into(),
+        error => unplayable(block.header.height, error),
+    })
 }
 
 fn unplayable(height: Height, reason: impl std::fmt::Display) -> Error {

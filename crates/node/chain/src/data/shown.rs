@@ -86,12 +86,6 @@ impl Data {
 
     /// The node's first sealed block at `height` or above, or else its last. It shows a fork at that height to others.
     pub fn sealed_from(&self, height: Height) -> Result<Option<Sealed>> {
-        let held = self.0.history.heights();
-        for height in height.max(held.start)..held.end {
-            if let Some((header, Some(seal))) = self.0.history.header_and_seal(height)? {
-                return Ok(Some(Sealed { header, seal }));
-            }
-        }
-        Ok(self.sealed())
+        Ok(self.0.history.sealed_from(height.max(self.0.history.heights().start))?.or_else(|| self.sealed()))
     }
 }

@@ -1,7 +1,7 @@
 //! The latest blocks' receipts, which a state needs in order to run no transaction twice.
 
 use super::History;
-use crate::{Error, Result};
+use crate::{Error, Result, Sealed};
 use std::ops::RangeInclusive;
 use stepwise_engine::{Runtimes, State};
 use stepwise_state::Tree;
@@ -35,12 +35,18 @@ impl History {
         failure.map_or(Ok(state), Err)?.map_err(|fault| Error::from(fault).into_damage())
     }
 
-    /// Fills an empty history with the window of `source` at `height`, and up to so many of its last `blocks` whole.
-    pub(crate) fn copy_window(&self, source: &History, height: Height, blocks: usize) -> Result<()> {
-        let latest = window_of(height).rev().take(blocks);
-        let mut whole = Vec::from_iter(latest.map_while(|height| source.block(height).ok().flatten()));
+    /// Fills an empty history with the window at `height`, and up to [`SNAPSHOT_BLOCKS`] of its last blocks whole.
+    /// `source` gives the history that has each height.
+    pub(crate) fn copy_window<'a>(
+        &self,
+        source: impl Fn(Height) -> &'a History,
+        height: Height,
+    ) -> Result<()> {
+        let latest = window_of(height).rev().take(SNAPSHOT_BLOCKS);
+        let mut whole =
+            Vec::from_iter(latest.map_while(|height| source(height).block(height).ok().flatten()));
         window_of(height).try_for_each(|height| {
-            let (header, seal, receipts) = source.result(height)?;
+            let (header, seal, receipts) = source(height).result(height)?;
             match whole.pop_if(|block| block.header == header) {
                 Some(block) => self.append(&block, &receipts, seal.as_ref()),
                 None => self.append_header(&header, &receipts, seal.as_ref()),
@@ -56,6 +62,16 @@ impl History {
         let has_successors =
             heights.end == height + 1 || self.first().is_some_and(|first| first <= height + 1);
         heights.contains(&height) && held <= *window_of(height).start() && has_successors
+    }
+
+    /// The first block from `height` on that has a seal.
+    pub(crate) fn sealed_from(&self, height: Height) -> Result<Option<Sealed>> {
+        for height in height..self.heights().end {
+            if let Some((header, Some(seal))) = self.header_and_seal(height)? {
+                return Ok(Some(Sealed { header, seal }));
+            }
+        }
+        Ok(None)
     }
 
     /// All of a block but its body, where its absence would be damage.

@@ -5,13 +5,14 @@
 //! | `snapshot.json` | The format and the block. It is written last, so a half-written folder never opens |
 //! | `genesis.json` | The chain's genesis document, for people and other tools |
 //! | `state/` | A state store |
-//! | `history/` | The headers and receipts of the expiry window. An archive adds the blocks that follow |
+//! | `history/` | The headers and receipts of the expiry window. If its block has no seal, the blocks follow up to one that has |
 //! | `history/handovers` | The chain of trust from the genesis document to the seal, once the validators have changed |
 
 mod archived;
 mod writer;
 
 pub use archived::Archived;
+pub(crate) use archived::holds_migration;
 pub use writer::Writer;
 pub(crate) use writer::{Folder, is_finished};
 

@@ -2,13 +2,14 @@
 
 use super::{MANIFEST, Manifest};
 use crate::{
-    Disks, Epochs, Error, History, Result, Retention,
+    Disks, Epochs, Error, History, Result, Retention, Sealed,
     disks::{commit_state, holds, wipe},
 };
 use serde::Serialize;
-use std::path::Path;
+use std::{fs, path::Path};
 use stepwise_engine::State;
 use stepwise_state::{Disk, DiskLock, OsDisk, Store};
+use stepwise_types::Height;
 
 pub(super) const GENESIS: &str = "genesis.json";
 
@@ -88,6 +89,23 @@ impl Writer {
         Ok(Self { store: Store::open(folder.disks.state.clone())?, folder })
     }
 
+    /// The same, and reads all of the copy. Nothing stays of a damaged one.
+    pub(crate) fn checked_copy(dir: &Path, source: &Store) -> Result<Self> {
+        match Self::copying(dir, source).and_then(|copy| Ok(copy.store.audit().map(|()| copy)?)) {
+            Err(damage @ Error::Damaged(_)) => {
+                Err(fs::remove_dir_all(dir).map_or_else(Error::from, |()| damage))
+            }
+            copied => copied,
+        }
+    }
+
+    /// Moves the `finished` snapshot to `dir`, in place of an unfinished one that nobody is writing.
+    pub(crate) fn replace(dir: &Path, finished: &Path) -> Result<()> {
+        let _claim = Folder::claim(dir)?;
+        fs::remove_dir_all(dir)?;
+        Ok(fs::rename(finished, dir)?)
+    }
+
     /// Leaves an unfinished snapshot that holds the state of `base`, unless an earlier attempt has left a state.
     pub(super) fn leave_based(dir: &Path, base: &Store) -> Result<()> {
         let disk = &Folder::claim(dir)?.disks.state;
@@ -113,10 +131,25 @@ impl Writer {
         self.folder.finish(state)
     }
 
-    /// Finishes a copy whose committed state is `state`.
-    pub(crate) fn finish_copy(self, state: &State, history: &History, epochs: &Epochs) -> Result<()> {
+    /// Finishes a copy whose committed state is `state`, with the blocks up to the first that is `sealed` from there on.
+    /// `source` gives the history that has each height.
+    pub(crate) fn finish_copy<'a>(
+        self,
+        state: &State,
+        sealed: Option<Sealed>,
+        source: impl Fn(Height) -> &'a History,
+        epochs: &Epochs,
+    ) -> Result<()> {
+        let (height, history) = (state.height(), &self.folder.history);
+        let last = if height == 0 { Some(0) } else { sealed.map(|it| it.header.height) };
+        let last = last.ok_or_else(|| Error::Retry(format!("no seal covers block {height} yet")))?;
         crate::epochs::save(epochs, &*self.folder.disks.history)?;
-        self.folder.history.copy_window(history, state.height(), 0)?;
+        history.copy_window(&source, height)?;
+        for later in height + 1..=last {
+            let (_, seal, receipts) = source(later).result(later)?;
+            let lacked = || Error::Retry(format!("the history lacks block {later}"));
+            history.append(&source(later).block(later)?.ok_or_else(lacked)?, &receipts, seal.as_ref())?;
+        }
         self.folder.finish(state)
     }
 }

@@ -1,7 +1,7 @@
-//! Keeping a node's archive of the history whole: with its own blocks, and with its peers' where it has none.
+//! The tasks that keep a node's archive whole: with its own blocks, its peers' where it has none, and snapshots.
 
 use super::Peers;
-use crate::{Data, Error};
+use crate::{Data, Error, Result};
 use futures::{FutureExt, future::join};
 use std::{convert::Infallible, future::pending, time::Duration};
 
@@ -20,6 +20,9 @@ const SURVEY_SHARE: u32 = 100;
 /// How often an archive without a gap is listed whole, to notice files that have gone.
 const SURVEY_PAUSE: Duration = Duration::from_secs(600);
 
+/// How long the peers have to fill a gap before a snapshot is made after it, and the rest after a snapshot has failed.
+const SNAPSHOT_REST: Duration = Duration::from_secs(60);
+
 impl Peers {
     /// Keeps copying blocks to the node's archive of the history, if it has one.
     pub async fn archive_history(&self, data: &Data) -> Infallible {
@@ -30,6 +33,41 @@ impl Peers {
             return pending().await;
         }
         join(self.keep_archiving(data), self.keep_filling(data)).await.0
+    }
+
+    /// Keeps the snapshots of the node's archive, if it has those. It fails only if the node's own state is damaged.
+    pub async fn archive_snapshots(&self, data: &Data) -> Result<Infallible> {
+        if !data.has_snapshots() {
+            return pending().await;
+        }
+        let (mut gaps, mut since, mut checked_for) = (Vec::new(), self.host().elapsed(), None);
+        loop {
+            let present = self.on_data(data, Data::archive_gaps).await.unwrap_or_default();
+            if present != gaps {
+                (gaps, since) = (present, self.host().elapsed());
+            }
+            let may_copy = gaps.is_empty() || self.host().elapsed() >= since + SNAPSHOT_REST;
+            // A damaged base can be replaced only before the upgrade.
+            let upgrade = data.state().and_then(|it| Some(it.system().pending.as_ref()?.upgrade.height));
+            let checks = upgrade.is_some() && upgrade != checked_for;
+            let work = move |data: &Data| {
+                if checks {
+                    data.check_base()?;
+                }
+                if may_copy { data.archive_snapshots() } else { Ok(()) }
+            };
+            match self.on_data(data, work).await {
+                Ok(()) => checked_for = upgrade,
+                Err(error) => {
+                    tracing::error!("the archive lacks a snapshot: {error}");
+                    if let Error::Damaged(_) = error {
+                        self.on_data(data, |data| data.store().map_or(Ok(()), |store| store.audit())).await?;
+                    }
+                    self.host().sleep(SNAPSHOT_REST).await;
+                }
+            }
+            self.host().sleep(PAUSE).await;
+        }
     }
 
     async fn keep_archiving(&self, data: &Data) -> Infallible {

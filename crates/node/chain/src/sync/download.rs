@@ -47,10 +47,7 @@ impl Peers {
         // Without a state, one a little before the history's end will do: the blocks after it are run.
         let near_end = last.unwrap_or(0).saturating_sub(EXPIRY_WINDOW);
         let least = data.state().map_or(near_end, |state| state.height() + 1);
-        let mut lease = match self.lease_for_archive(data, least).await {
-            Some(lease) => lease,
-            None => self.lease(interrupted, least).await?,
-        };
+        let mut lease = self.lease(interrupted, least).await?;
         lease.is_provisional = true;
         if let Some(sealed) = &lease.offer.sealed {
             self.check_is_linked(data, &sealed.header).await?;
@@ -91,7 +88,7 @@ impl Peers {
     }
 
     /// Downloads a leased state into a snapshot's folder, and finishes that.
-    pub(super) async fn save_leased(
+    async fn save_leased(
         &self,
         lease: &Lease,
         folder: Folder,

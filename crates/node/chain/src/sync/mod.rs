@@ -7,7 +7,6 @@
 
 mod agreement;
 mod archiver;
-mod archiving;
 mod blocks;
 mod branches;
 mod differences;

@@ -89,15 +89,6 @@ impl Peers {
         Err(Error::Retry(format!("no peer offers a state at height {least} or later ({reason})")))
     }
 
-    /// Leases the state at `height` from those peers that still have it.
-    pub(super) async fn lease_exactly(&self, height: Height) -> Option<Lease> {
-        let peers = Vec::from_iter(self.ranked(self.everyone()).into_iter().take(LEASED_PEERS));
-        let offers = self.offers(&peers, Some(height), &mut String::new()).await;
-        let (offer, holders) = (offers.first()?.1.clone(), offers.iter().map(|(peer, _)| *peer).collect());
-        let sought = (self.reachable(), self.host().elapsed());
-        Some(Lease { offer, holders, is_last_resort: false, sought, is_provisional: false })
-    }
-
     /// Whether over a third of the peers asked offer a state at `height` or above. A tip does not show that: a node
     /// that was put back still gives the highest block that it ever held.
     pub async fn offer_state_from(&self, height: Height) -> bool {

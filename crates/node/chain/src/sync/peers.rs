@@ -141,8 +141,6 @@ struct Standing {
     final_height: Height,
     /// When too few peers first said that each of these blocks is pruned, by the steady clock.
     lone_words: BTreeMap<Height, Duration>,
-    /// How often a state sync has taken the state at each height for the sake of an archive.
-    archive_syncs: BTreeMap<Height, u32>,
 }
 
 impl Peers {
@@ -170,7 +168,6 @@ impl Peers {
             first_lie: None,
             final_height: 0,
             lone_words: BTreeMap::new(),
-            archive_syncs: BTreeMap::new(),
             turn: usize::from(u16::from_le_bytes(host.random())),
             sources,
         };
@@ -249,11 +246,6 @@ impl Peers {
     pub(super) fn may_hold(&self, heights: RangeInclusive<Height>) -> bool {
         let peers = self.everyone();
         peers.is_empty() || peers.into_iter().any(|peer| self.source(peer).may_hold(heights.clone()))
-    }
-
-    /// Counts one more state sync for the archive at `height`.
-    pub(super) fn count_archive_sync(&self, height: Height) -> u32 {
-        *self.0.standing.lock().archive_syncs.entry(height).and_modify(|count| *count += 1).or_insert(1)
     }
 
     pub(super) fn final_height(&self) -> Height {

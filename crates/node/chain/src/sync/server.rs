@@ -119,18 +119,11 @@ impl Server {
         Ok(if let Response::Behind | Response::Pruned = response { Response::Unavailable } else { response })
     }
 
-    /// Ends the leases that are too old, idle or costly, and begins one that was reserved. Call it once a block.
+    /// Ends the leases that are too old, idle or costly. Call it once a block.
     pub fn expire(&self, now: SystemTime) {
         // A disk that cannot say what is free is taken for full.
         let free_bytes = self.data.disks().state.free_bytes().unwrap_or(0);
-        let (offered, store, mut leases) = (self.data.offered(), self.data.store(), self.data.leases());
-        leases.expire(now, free_bytes);
-        leases.grant_reserved(offered, now);
-        if leases.has_kept_one_ended()
-            && let Some(Err(error)) = store.map(|it| it.release())
-        {
-            tracing::warn!(%error, "could not remove the state before the migration");
-        }
+        self.data.leases().expire(now, free_bytes);
     }
 
     pub(crate) fn headers(
@@ -191,9 +184,6 @@ impl Server {
 
     fn lease(&self, height: Option<Height>, now: SystemTime) -> Result<Response> {
         self.expire(now);
-        if let Some(height) = height.filter(|height| Some(*height) == self.data.before_migration()) {
-            self.data.reserve(height)?;
-        }
         let current =
             self.data.offered().into_iter().find(|it| height.is_none_or(|height| height == it.header.height));
         let mut leases = self.data.leases();
@@ -213,16 +203,6 @@ impl Server {
 
     fn chunk(&self, height: Height, id: &ChunkId, marks: &Marks, now: SystemTime) -> Result<Response> {
         let Some(version) = self.data.leases().renew(height, now) else { return Ok(Response::Unavailable) };
-        match version.tree.chunk_without(id, marks).map_err(Error::from) {
-            // A power cut may have torn a file that the node's own state no longer uses.
-            Err(Error::Damaged(reason)) if self.data.leases().is_kept(height) => {
-                tracing::error!(
-                    reason,
-                    "a peer was not given a damaged part of the state before the migration"
-                );
-                Ok(Response::Unavailable)
-            }
-            chunk => Ok(chunk?.map_or(Response::Unavailable, Response::Chunk)),
-        }
+        Ok(version.tree.chunk_without(id, marks)?.map_or(Response::Unavailable, Response::Chunk))
     }
 }

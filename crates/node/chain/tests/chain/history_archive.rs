@@ -517,21 +517,6 @@ fn seeding_a_new_home_leaves_no_file_beneath_its_archives_mount_point() {
 }
 
 #[test]
-fn a_new_archive_does_not_begin_with_an_old_migration_and_a_gap() {
-    let (dir, machine, disk) = (tempfile::TempDir::new().unwrap(), Machine::at(0), MemDisk::new());
-    let open = |history_archive| {
-        let retention = Retention { max_bytes: 0, min_blocks: 2 };
-        let options = Options { retention, archive: Some(dir.path().to_owned()), ..Options::default() };
-        machine.open_with(Options { history_archive, ..options }).unwrap()
-    };
-    let data = open(None);
-    advance(&data, LAST).and_then(|()| archive_and_prune(&data, true)).unwrap();
-    drop(data);
-    archive_and_prune(&open(Some(MemObjects::archive(&disk))), true).unwrap();
-    assert_eq!(check(&disk), Ok((LAST - 1, LAST)));
-}
-
-#[test]
 #[should_panic(expected = "known issue: those blocks may be the only copy")]
 fn known_issue_a_long_run_of_old_blocks_opens_no_gap_in_an_archive() {
     let (late, disk) = archived(&[]);

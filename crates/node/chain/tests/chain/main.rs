@@ -12,6 +12,7 @@ mod histories;
 mod history;
 mod history_archive;
 mod leases;
+mod legacy_archive;
 mod mending;
 mod room;
 mod snapshot;

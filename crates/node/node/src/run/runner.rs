@@ -149,9 +149,6 @@ impl Runner {
         tracing::error!("waiting: {reason}");
         let height = recorded_halt(&*self.env.storage.home).map_or(0, |halt| halt.height());
         self.life.tell(Event::Obstructed(Halt::Fault { height, reason, damaged: false, unlinked: false }));
-        if let Err(error) = self.env.on_disk(|storage| storage.disks.end_lease()).await {
-            tracing::warn!(%error, "could not remove the state before the migration");
-        }
         while self.env.free_bytes() < MIN_FREE_BYTES {
             if self.env.storage.options.history_archive.is_some() {
                 let genesis = self.env.genesis.clone();

@@ -117,9 +117,9 @@ impl Backlog {
         verdict
     }
 
-    /// A follower is there to run every block, and so is a node that keeps archives.
+    /// A follower is there to run every block.
     fn may_skip(&self) -> bool {
-        self.env.identity.is_some() && self.env.storage.options.archive.is_none()
+        self.env.identity.is_some()
     }
 
     async fn compare_ways(

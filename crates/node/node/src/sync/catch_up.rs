@@ -132,7 +132,6 @@ impl CatchUp {
         {
             let header = block.header.clone();
             self.life.tell(Event::HeardFinal(header.height));
-            peers.archive_before(data, &header).await?;
             // The stream fetches and checks later blocks only while it is polled.
             match self.finalizer.replay(block, seal, blocks.next()).await {
                 Some(fetched) => next = fetched,

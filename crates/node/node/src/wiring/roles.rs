@@ -7,7 +7,7 @@ use crate::{
     membership::Contacts,
     protocols::Protocols,
 };
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt, future::try_join};
 use std::{
     convert::Infallible,
     future::{pending, ready},
@@ -58,12 +58,12 @@ async fn run_follower(parts: &Parts, upstream: &[Arc<dyn Upstream>]) -> Halt {
     let [for_new, for_relay] = [(); 2].map(|()| Turns::new(&env.host, upstream));
     let work = async |data: Data, peers: Peers| {
         together!(
-            parts.catch_up.keep_up(&data, &peers, env.tick()),
+            try_join(parts.catch_up.keep_up(&data, &peers, env.tick()), peers.archive_snapshots(&data))
+                .map_ok(|(never, _)| never),
             parts.tips.watch(&peers),
             parts.seals.watch(&peers),
             parts.seals.show_upstream(&data, &peers),
             parts.tips.survey_upstream(&peers, upstream.len()),
-            peers.reserve_archives(&data),
             peers.archive_history(&data),
             parts.sweeper.sweep_ahead(),
             parts.relay.relay(&for_relay),

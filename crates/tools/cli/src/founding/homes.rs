@@ -110,7 +110,7 @@ pub struct Follow {
     /// Where the HTTP API listens
     #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
     api: SocketAddr,
-    /// Keep the state before each migration, and its blocks, for an audit
+    /// Keep every block and the state before each migration, for an audit
     #[arg(long)]
     archive: bool,
     /// Copy every block to this folder or s3://BUCKET/PREFIX before pruning it

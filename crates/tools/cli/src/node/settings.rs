@@ -33,7 +33,7 @@ pub struct Settings {
         value_name = "URL"
     )]
     upstream: Option<Vec<String>>,
-    /// Keep the state before each migration, and its blocks, on a follower
+    /// Keep every block and the state before each migration, on a follower
     #[arg(long, env = "STEPWISE_ARCHIVE", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
     archive: Option<bool>,
     /// Index every posting on a follower, for statements, past balances and the search for payments

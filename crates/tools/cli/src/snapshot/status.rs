@@ -49,9 +49,9 @@ impl Status {
         let snapshot = self.folder.open_checked()?;
         let checked = Checked { summary: Summary::of(&snapshot), archive: snapshot.check_archive()? };
         let blocks = match checked.archive {
-            None => "none: this is no archive".to_owned(),
+            None => String::new(),
             Some(Archived { first, last, is_complete: true }) => {
-                format!("{first} to {last}: the whole migration")
+                format!("later blocks {first} to {last}: the whole migration\n")
             }
             Some(Archived { last, .. }) => anyhow::bail!(Exit::CheckFailed(format!(
                 "the archive ends at height {last}, before the sealed end of its migration: it is cut short, or its \
@@ -59,7 +59,7 @@ impl Status {
             ))),
         };
         let summary = &checked.summary;
-        output.print(&checked, format_args!("{summary}\nlater blocks {blocks}\nEvery page matches its hash."))
+        output.print(&checked, format_args!("{summary}\n{blocks}Every page matches its hash."))
     }
 }
 

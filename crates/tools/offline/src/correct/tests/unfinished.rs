@@ -190,7 +190,7 @@ async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
         ];
         let options =
             VerifyOptions { until, accepted: kinds.map(str::to_owned).into(), ..Default::default() };
-        crate::verify(&archive, vec![chain.node()], &options).await
+        crate::verify(&archive, vec![chain.node_of_migrations()], &options).await
     };
     assert!(verify(&mut chain, None).await.unwrap().passed, "the sealed state shows that there was none");
 
@@ -203,7 +203,7 @@ async fn an_audit_does_not_pass_over_a_correction_in_pruned_blocks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_ones() {
+async fn an_archive_keeps_the_blocks_of_a_correction() {
     let (mut chain, code) = (Chain::archived(), module("marrow-v2-correction"));
     chain.is_quiet = true;
     let enactment_height = chain.authorize(&faulty("wrong"));
@@ -216,10 +216,8 @@ async fn a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_on
     let end = chain.state.height();
     (0..130).for_each(|_| chain.block(Vec::new()));
 
-    let archive = chain.ledger.root.path().join(format!("archive/{}", enactment_height - 1));
-    let archive = Snapshot::open(archive, crate::runtimes()).unwrap();
-    let holds = |height| archive.history().block(height).unwrap().is_some();
-    assert!((finish..=end).all(holds) && !holds(end + 20));
+    let holds = |height| chain.data.whole_history().block(height).unwrap().is_some();
+    assert!((finish..=end).all(holds) && chain.data.history().first() > Some(end));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -99,24 +99,27 @@ async fn an_archive_is_enough_once_the_migration_has_been_pruned() {
     let finish = chain.sweep();
     (0..130).for_each(|_| chain.block(Vec::new()));
     let archive = chain.ledger.root.path().join(format!("archive/{}", enactment - 1));
-    let audit = audit_of(&chain, &archive, chain.node()).await;
+    let audit = audit_of(&chain, &archive, chain.node_of_migrations()).await;
     assert!(audit.passed && audit.offline_root_matches, "{audit}");
     assert_eq!((audit.enactment_height, audit.finish_height), (Some(enactment), Some(finish)));
     assert_eq!(audit.checked_height, chain.state.height());
 
     let options = pinned(&chain);
-    let from_genesis = verify(&chain.ledger.path, vec![chain.node()], &options).await;
+    let from_genesis = verify(&chain.ledger.path, vec![chain.node_of_migrations()], &options).await;
     assert!(matches!(from_genesis, Err(Error::Pruned(_))), "the blocks before H are gone");
 
     let later = chain.authorize(&module("marrow-v2.1"));
     chain.block(Vec::new());
-    let audit = audit_of(&chain, &archive, chain.node()).await;
+    let audit = audit_of(&chain, &archive, chain.node_of_migrations()).await;
     assert!(audit.passed && audit.upgrades.len() == 1, "{audit}");
     assert!((finish..later).contains(&audit.checked_height), "{audit}");
     assert!(audit.warnings[0].contains(&format!("upgrades at height {later}")), "{audit}");
     let whole = VerifyOptions { until: Some(later), ..options };
-    let refusal = verify(&archive, vec![chain.node()], &whole).await.unwrap_err();
+    let refusal = verify(&archive, vec![chain.node_of_migrations()], &whole).await.unwrap_err();
     assert!(refusal.to_string().contains("a later upgrade cannot be checked"), "{refusal}");
+
+    let audit = audit_of(&chain, &archive, chain.node()).await;
+    assert!(audit.passed && audit.upgrades.len() == 2, "today's archive has every block: {audit}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,0 +1,137 @@
+//! Keeping a base, and making the state before a migration from it. All of this runs beside the node's commits.
+
+use super::{folder, header_of, heights, make_room_for, set_aside};
+use crate::{Data, Error, HistoryArchive, Result, Snapshot, disks::committed_state, snapshot::Writer};
+use std::{fs, path::Path};
+use stepwise_state::{Disk, OsDisk, Store};
+use stepwise_types::{Height, encode};
+
+/// The folder in which a snapshot is made, until it is whole.
+const UNFINISHED: &str = "unfinished";
+
+/// A replay frees the files that it has outdated after so many blocks.
+const CHECKPOINT_BLOCKS: Height = 64;
+
+impl Data {
+    /// Makes the snapshot before the latest migration if the archive lacks it, and then a base if there is none. It may take
+    /// hours. An [`Error::Damaged`] may be of the node's own state.
+    pub fn archive_snapshots(&self) -> Result<()> {
+        let Some((dir, archive)) = self.0.snapshot_dir.as_deref().zip(self.history_archive()) else {
+            return Ok(());
+        };
+        let Ok(present) = self.current() else { return Ok(()) };
+        // It is not known yet which of the blocks before the node's own the archive has.
+        if self.0.history.first() > Some(self.0.history.kept_from()) {
+            return Ok(());
+        }
+        let (height, migration) = (present.state.height(), present.state.system().migration.as_ref());
+        let before = migration.map(|it| it.enacted_at - 1);
+        // It would keep the files of an old state.
+        let store = { present }.store;
+        // A commit is about to finish the copy of a state that has no seal yet.
+        if let Some(before) = before.filter(|_| self.sealed().map(|it| it.header.height) >= before) {
+            while let Some(base) = self.base_for(dir, archive, before)?.filter(|base| *base < before) {
+                if let Some(base) = self.open_checked(dir, base)? {
+                    self.replay_from(dir, &base, before)?;
+                    break;
+                }
+            }
+        }
+        match self.base_for(dir, archive, height)? {
+            Some(_) => Ok(()),
+            None => self.copy_present(dir, &store),
+        }
+    }
+
+    /// Reads all of the base, and sets it aside if it is damaged.
+    pub fn check_base(&self) -> Result<()> {
+        let Some((dir, archive)) = self.0.snapshot_dir.as_deref().zip(self.history_archive()) else {
+            return Ok(());
+        };
+        let base = self.base_for(dir, archive, self.0.history.last().unwrap_or(0))?;
+        base.map_or(Ok(()), |base| self.open_checked(dir, base).map(drop))
+    }
+
+    /// The latest snapshot of this chain from which the blocks that the node has lead to `height`.
+    fn base_for(&self, dir: &Path, archive: &HistoryArchive, height: Height) -> Result<Option<Height>> {
+        let history = self.whole_history();
+        for base in heights(dir)?.into_iter().rev().filter(|base| *base <= height) {
+            let lacked = archive.first_lacked(base + 1)?;
+            if lacked <= height && history.first().is_none_or(|first| first > lacked) {
+                return Ok(None);
+            }
+            let ours = match history.header(base + 1)? {
+                Some(child) => Some(child.parent),
+                None => history.header(base)?.map(|header| header.hash()),
+            };
+            if header_of(dir, base).is_some_and(|header| Some(header.hash()) == ours) {
+                return Ok(Some(base));
+            }
+        }
+        Ok(None)
+    }
+
+    fn open_checked(&self, dir: &Path, height: Height) -> Result<Option<Snapshot>> {
+        let opened = Snapshot::open(folder(dir, height), self.runtimes());
+        match opened.and_then(|snapshot| snapshot.check(&|_| {}).map(|()| snapshot)) {
+            Err(Error::Damaged(reason)) => {
+                tracing::error!(height, "a snapshot of the archive is damaged, and is set aside: {reason}");
+                set_aside(dir, height, "damaged").map(|()| None)
+            }
+            opened => opened.map(Some),
+        }
+    }
+
+    /// Adds a snapshot of the node's own state.
+    fn copy_present(&self, dir: &Path, store: &Store) -> Result<()> {
+        add(dir, store, |copy| {
+            let ((tree, header), history) = (committed_state(copy.store())?, self.whole_history());
+            let state = history.open_state(self.runtimes(), tree, header)?;
+            let sealed = history.sealed_from(state.height())?;
+            copy.finish_copy(&state, sealed, |_| &history, &self.epochs())
+        })
+    }
+
+    /// Adds a snapshot at `height`, by running the blocks after `base`.
+    fn replay_from(&self, dir: &Path, base: &Snapshot, height: Height) -> Result<()> {
+        let (history, start) = (self.whole_history(), base.state().height());
+        tracing::warn!(height, start, "making the state before the migration from an earlier snapshot");
+        add(dir, base.store(), |copy| {
+            let (store, mut state) = (copy.store(), base.state_in(copy.store(), self.genesis())?);
+            for height in start + 1..=height {
+                let lacked = || Error::Retry(format!("the archive lacks block {height}"));
+                state =
+                    crate::data::run_on(&state, store, &history.block(height)?.ok_or_else(lacked)?)?.state;
+                store.commit_unsynced(state.tree(), &encode(state.header()))?;
+                if height.is_multiple_of(CHECKPOINT_BLOCKS) {
+                    store.checkpoint()?;
+                }
+            }
+            store.checkpoint()?;
+            let source = |height| if height <= start { base.history() } else { &history };
+            copy.finish_copy(&state, history.sealed_from(height)?, source, &self.epochs())
+        })
+    }
+}
+
+/// Adds the snapshot that `finish` makes of a checked copy of `source`. A failure leaves nothing.
+fn add(dir: &Path, source: &Store, finish: impl FnOnce(Writer) -> Result<()>) -> Result<()> {
+    let unfinished = dir.join(UNFINISHED);
+    let clear = || if unfinished.exists() { fs::remove_dir_all(&unfinished) } else { Ok(()) };
+    clear()?;
+    // A full disk would stop the node, and so would one that cannot hold the next migration's snapshot.
+    let (needed, disk) = (2 * source.disk_bytes(), OsDisk::new(dir));
+    if disk.free_bytes()? < needed {
+        return Err(Error::Retry(format!("{} needs {} MB free", dir.display(), needed.div_ceil(1_000_000))));
+    }
+    let added = Writer::checked_copy(&unfinished, source).and_then(finish).and_then(|()| {
+        let header = crate::Disks::peek(&unfinished)?.1;
+        if make_room_for(dir, &header)? {
+            Writer::replace(&folder(dir, header.height), &unfinished)?;
+        }
+        tracing::info!(height = header.height, "archived a snapshot");
+        Ok(disk.sync()?)
+    });
+    clear()?;
+    added
+}
