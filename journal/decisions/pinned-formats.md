@@ -92,7 +92,7 @@ No test pins the channels' quotas, which are in `consensus/src/network/mod.rs`.
 | Since 0.8.0 that index also has a numbered mark of each write, and the block at which each answered time fell. A replaced index ends in `.retired-N` | The same | `statements/src/soundness.rs`, `statements/src/cutoffs.rs`, released |
 | `owners/v1-CHAIN-DECISION`, since 0.8.0: the accounts that an upgrade moved, in Borsh with its SHA-256 | `v1-` in its name | `server/src/routes/feed/owner_tests.rs`, released |
 | `history/archived`, since 0.8.0: where a node archives and which blocks it has seen there, in Borsh with its SHA-256 | Not marked | `chain/tests/chain/history_archive.rs` |
-| `state/manifest.kept`, `history/reserved` and `history/awaited`, since 0.8.0: the state before a migration that a node keeps for a follower, or waits for | That of the manifest, and otherwise not marked | `the_records_of_a_reserved_state_are_pinned` |
+| `state/manifest.kept`, `history/reserved` and `history/awaited`, only in 0.8.0, and ignored since: the state before a migration that a node keeps for a follower, or waits for | That of the manifest, and otherwise not marked | None |
 | `shares`, since 0.8.0: a SHA-256, and the members' usual volumes in Borsh. A damaged one is ignored | Not marked | `pool/src/tests/outage.rs` |
 | `trusted-time` and `claimed-height`, since 0.8.0: a number in 8 little-endian bytes. `shown-seal`: recoveries and a sealed header | Not marked | `sim/tests/nodes/clocks.rs`, and the outside test `test_witness.py` |
 | Since 0.8.0: the empty files in `wards/`, `number` in `witness.json`, and `run:` with the writer's name at the start of a mark's token | Not marked | `witness/src/tests.rs` |

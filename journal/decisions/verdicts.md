@@ -68,7 +68,7 @@ Fixed: 103, Open: 33, Impossible: 22, Does not happen: 10.
 | K60 | Fixed | [The mirror waits for a standby](../bugs/clients/dead-mirror-blocks-its-twin.md) | `test_a_mirror_outlasts_a_standby_a_twins_lock_and_a_publication` |
 | K61 | Fixed | [Peers fill the gap](../bugs/storage/replaced-disk-gaps-archive.md) | `peers_fill_as_much_of_a_gap_as_they_have_and_the_rest_is_counted` |
 | K62 | Open | [Fixed for peers that restart, and for damage that shows before H. No peer keeps that state for a follower that is off](../bugs/storage/archive-copies-damage.md) | `known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive` |
-| K63 | Fixed | [The archive follows a correction](../bugs/storage/k63-archive-lacks-correction.md) | `a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_ones` |
+| K63 | Fixed | [The archive follows a correction](../bugs/storage/k63-archive-lacks-correction.md) | `an_archive_keeps_the_blocks_of_a_correction` |
 | K64 | Fixed | [A restore archives first](../bugs/storage/restore-erases-unarchived-blocks.md) | `a_restore_archives_a_history_that_was_set_aside` |
 | K65 | Fixed | [A restore links only on request](../bugs/storage/restore-links-backup.md) | `test_a_conversion_of_every_byte_and_a_second_backup_take_little_room` |
 | K66 | Fixed | [The file ends with its count](../bugs/clients/killed-balances-open-a-mirror.md) | `test_a_mirror_refuses_balances_that_have_lost_a_whole_line` |

@@ -8,4 +8,6 @@
 
 **Test.** `an_archive_fits_no_home_that_has_given_up_its_last_block`.
 
-**Open.** `archive check` passes an archive that ends in abandoned blocks: `known_issue_a_check_fails_an_archive_that_ends_in_abandoned_blocks`. It knows only the recoveries that the last file names, and the file of kept blocks names none either. A fix needs followers to leave a recovery in the archive, and readers to weigh every chain file, also those of branches that were given up. None was built.
+**`archive check` passed abandoned blocks too,** since it knew only the recoveries that the last file names. A follower of the live chain now leaves its handovers in such an archive, and readers take every chain file that continues the last file's: `a_check_fails_an_archive_that_ends_in_abandoned_blocks`.
+
+**Open.** If the abandoned blocks include a change of validators, neither chain file continues the other, and the check passes: `known_issue_a_check_fails_an_archive_that_ends_after_an_abandoned_change_of_validators`. Letting any recovery win would fail a sound archive for good, once a branch that was itself given up has left its chain file there.

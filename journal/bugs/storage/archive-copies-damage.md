@@ -59,9 +59,10 @@ A run of that fix on real processes found this. The follower met the damage a bl
 
 **Test.** `a_node_that_meets_damage_before_h_is_repaired_with_the_state_that_it_is_to_archive`.
 
-## Still lost if no peer was asked in time (open)
+## And lost if no peer was asked in time (K62)
 
-No peer has the state at H-1 if the follower was off for over two minutes around H, if the peers ran short of disk, or if that block has no seal of its own. The damaged copy is then the only one, and nothing can rebuild it from later blocks. No payment is lost, and an audit can start from an earlier snapshot.
-Only keeping that state on every node, for as long as any follower may be off, would help. That needs room for a second ledger.
+No peer had the state at H-1 if the follower was off for over two minutes around H, if the peers ran short of disk, or if that block had no seal of its own. This entry said that only a second ledger on every node would help. That was wrong: the follower can keep one itself.
 
-**Test.** `known_issue_a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive`.
+**Fix.** [A base and every block since](../../decisions/one-archive.md). It replaces all the leases above, and their tests.
+
+**Test.** `a_damaged_node_that_was_off_at_an_upgrade_gets_its_archive`.

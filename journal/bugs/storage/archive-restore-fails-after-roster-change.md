@@ -6,4 +6,6 @@
 
 **Fix.** Where an epoch ends after the archive, a restore takes its blocks by their seals, as it takes the snapshot. The node still traces the epoch's end back to them when it catches up, before it serves.
 
-**Test.** `a_replay_needs_no_block_of_a_change_of_validators_after_the_archives_end`.
+**Test.** `an_archive_that_ends_before_a_known_change_of_validators_is_run_only_up_to_a_trusted_block`.
+
+**Replaced.** That let a former quorum's forgery into a home. The restore now [runs only proven blocks](../../decisions/unproven-blocks.md), and still does not fail.

@@ -8,6 +8,6 @@
 
 **Way not taken.** Growing for as long as the module takes corrections has no bound.
 
-**Test.** `a_migrations_archive_keeps_the_blocks_of_its_correction_and_no_later_ones`.
+**Test.** `an_archive_keeps_the_blocks_of_a_correction`.
 
 **Cost and limits.** The follower pauses to copy those blocks. If it has pruned some already, it warns, and only a history archive has them.

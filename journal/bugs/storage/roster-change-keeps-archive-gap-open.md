@@ -10,4 +10,4 @@
 
 **Cost.** An upstream node with a former quorum's keys can fill such a gap with a forgery, if no other upstream node gives the headers (K33). Nothing in reach tells the two apart, and refusing lost true blocks after ordinary faults.
 
-**Open.** `known_issue_no_forgery_of_a_former_quorum_fills_a_gap` shows that the follower then serves the forgery. Demanding a link to the file after the gap was weighed and not built: the finder's upstream node had only the gap's first blocks, so they would be lost again. Blocks that a recovery gave up stay out, since each seal is checked against the term of its height: `no_abandoned_block_fills_a_gap_in_an_ended_epoch`.
+**Closed since.** Such blocks now [wait apart until they are proven](../../decisions/unproven-blocks.md): `no_forgery_of_a_former_quorum_fills_a_gap`. Blocks that a recovery gave up stay out, since each seal is checked against the term of its height: `no_abandoned_block_fills_a_gap_in_an_ended_epoch`.

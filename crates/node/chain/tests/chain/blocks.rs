@@ -171,8 +171,7 @@ fn a_final_block_near_the_tip_is_lost_once_no_peer_has_come_to_hold_it() {
 
 #[test]
 fn pruned_blocks_are_reported_as_such() {
-    let options =
-        Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None, ..Options::default() };
+    let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, ..Options::default() };
     let pruning = Machine::at(0).open_with(options).unwrap();
     advance(&pruning, 10).unwrap();
     let whole = Machine::at(10).open().unwrap();
@@ -186,8 +185,7 @@ fn pruned_blocks_are_reported_as_such() {
 
 #[test]
 fn the_one_archive_among_sixty_named_nodes_is_found() {
-    let options =
-        Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, archive: None, ..Options::default() };
+    let options = Options { retention: Retention { max_bytes: 1, min_blocks: 2 }, ..Options::default() };
     let pruning = Machine::at(0).open_with(options).unwrap();
     advance(&pruning, 10).unwrap();
     let whole = Machine::at(10).open().unwrap();
@@ -215,8 +213,7 @@ fn a_header_of_another_history_is_a_conflict() {
 fn a_block_that_is_known_to_be_final_is_found_on_its_only_holder() {
     let (behind, whole) = (Machine::at(2).open().unwrap(), Machine::at(20).open().unwrap());
     let retention = Retention { max_bytes: 1, min_blocks: 4 };
-    let pruning =
-        Machine::at(0).open_with(Options { retention, archive: None, ..Options::default() }).unwrap();
+    let pruning = Machine::at(0).open_with(Options { retention, ..Options::default() }).unwrap();
     advance(&pruning, 20).unwrap();
     for (seed, (holder, expected)) in
         (0..8).flat_map(|seed| [(&whole, Ok(20)), (&pruning, Err(Error::Pruned(3)))].map(|it| (seed, it)))

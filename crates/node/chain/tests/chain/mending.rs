@@ -139,11 +139,8 @@ fn blocks_that_were_set_aside_count_towards_the_budget_and_go_first() {
     let max_bytes = data.history().disk_bytes();
     assert!(machine.history.used_bytes() - max_bytes < 1000);
     drop(data);
-    let data = machine.open_with(Options {
-        retention: Retention { max_bytes, min_blocks: 2 },
-        archive: None,
-        ..Options::default()
-    });
+    let data = machine
+        .open_with(Options { retention: Retention { max_bytes, min_blocks: 2 }, ..Options::default() });
     let data = data.unwrap();
     advance(&data, 102).unwrap();
     assert_eq!(data.history().receipts(1).unwrap(), None);
