@@ -33,7 +33,7 @@ The README's known issues describe each open one, and name its test.
 | Seed | What happened |
 |---|---|
 | 9200038 | Open, like 9100004. A follower was emptied at a loss that undid a change of validators, and halted over that change's block |
-| 9200052, 9200064 | A record that was called intact lacked a vote. Both start homes that were left behind, which that judge has since learnt to excuse. Not traced, and not run again |
+| 9200052, 9200064 | A record that was called intact lacked a vote. Both start homes that were left behind, which that judge has since learnt to excuse. [Traced later](seeds-that-might-be-unsafe.md) |
 
 ## The testers' scripts
 
