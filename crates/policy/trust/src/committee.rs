@@ -344,6 +344,13 @@ impl Committee {
         .then_some(finalization)
     }
 
+    /// Whether this term sealed `header` with the votes of more than f members of `now`, of whom one is honest.
+    pub(crate) fn sealed_with_members_of(&self, now: &Self, Sealed { header, seal }: &Sealed) -> bool {
+        let Some(Finalization { certificate, .. }) = self.open(header, seal) else { return false };
+        let keys = certificate.signers.iter().map(|index| &self.0.keys.values()[usize::from(index)]);
+        keys.filter(|key| now.0.keys.values().contains(key)).count() > now.faults()
+    }
+
     /// Decodes a certificate, without checking it.
     pub fn read_certificate(&self, bytes: Vec<u8>) -> Option<Certificate> {
         Certificate::decode_cfg(Bytes::from(bytes), &self.0.verifier.certificate_codec_config()).ok()

@@ -1,7 +1,7 @@
 //! Sealed headers that others show to a node, and that its history lacks.
 //!
-//! Anybody may show one, so only a seal of the latest known term counts, or of a signed recovery from it. Even that may be
-//! a former quorum's, if the node is behind.
+//! Anybody may show one, so a seal counts only if enough validators of the latest known term made it, in that term, an
+//! earlier one or a signed recovery. Even those may have retired, if the node is behind.
 //! So it only keeps the node from serving, until peers have confirmed that the term has not ended.
 
 use super::{Data, terms::conflict};
@@ -42,7 +42,7 @@ impl Data {
         }
         let epochs = self.epochs();
         if recoveries.iter().any(|it| it.recovery().is_none())
-            || !epochs.extended(&recoveries).is_ok_and(|it| it.is_of_present_term(&sealed))
+            || !epochs.extended(&recoveries).is_ok_and(|it| it.is_bound_by(&sealed))
         {
             return Ok(Relation::Unknown);
         }

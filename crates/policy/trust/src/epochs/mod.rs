@@ -137,10 +137,21 @@ impl Epochs {
         false
     }
 
-    /// Whether the latest term made this seal. No other shows anything by itself: validators that have left can seal
-    /// whatever they like, and a recovery may have given up what an earlier term sealed.
-    pub fn is_of_present_term(&self, Sealed { header, seal }: &Sealed) -> bool {
-        crate::legacy::branchless_loss(self).is_none() && self.latest().committee.verify(header, seal)
+    /// Whether a seal from anybody shows that its block is final. More than f of its signers must be validators now, since
+    /// retired keys can seal whatever they like. And no later recovery may have given up its height.
+    pub fn is_bound_by(&self, sealed: &Sealed) -> bool {
+        if crate::legacy::branchless_loss(self).is_some() {
+            return false;
+        }
+        for tenure in self.tenures.iter().rev() {
+            if tenure.committee.sealed_with_members_of(&self.latest().committee, sealed) {
+                return true;
+            }
+            if tenure.recovery().is_some_and(|recovery| recovery.last.height < sealed.header.height) {
+                break;
+            }
+        }
+        false
     }
 
     /// The hash of the block that a handover names in place of `header`.

@@ -256,15 +256,15 @@ fn validators_that_voted_for_a_block_take_its_seal_from_whoever_shows_it_and_go_
     });
 }
 
-async fn ignores(cluster: &mut Cluster, seals: &[Sealed]) {
-    for &index in ALL {
+async fn ignores(cluster: &mut Cluster, nodes: &[usize], seals: &[Sealed]) {
+    for &index in nodes {
         for sealed in seals {
             assert_eq!(show(cluster, index, sealed).await, Relation::Unknown);
         }
         assert!(cluster.height(index).is_some());
     }
-    cluster.traffic(5, ALL).await;
-    cluster.settle(ALL).await;
+    cluster.traffic(5, nodes).await;
+    cluster.settle(nodes).await;
 }
 
 #[test]
@@ -280,7 +280,7 @@ fn a_seal_of_an_abandoned_branch_stops_nobody() {
         }
         for height in [0, lost.header.height + 2] {
             cluster.reach(height, ALL).await;
-            ignores(cluster, std::slice::from_ref(&lost)).await;
+            ignores(cluster, ALL, std::slice::from_ref(&lost)).await;
         }
     });
 }
@@ -298,9 +298,10 @@ fn a_former_quorums_seal_stops_nobody_not_even_a_node_that_has_yet_to_learn_that
             Sealed { seal: founders.seal(&keys(), &header).unwrap(), header }
         });
         cluster.crash(follower).await;
-        let new = cluster.newcomers(1, ALL).await;
-        cluster.change(&[ALL, &new].concat(), &new, &[]).await;
-        ignores(cluster, &forged).await;
+        let new = cluster.newcomers(3, ALL).await;
+        let next = [&[0], &new[..]].concat();
+        cluster.change(&next, &new, &ALL[1..]).await;
+        ignores(cluster, &next, &forged).await;
 
         cluster.kill(0).await;
         cluster.start(follower).await;
@@ -308,21 +309,20 @@ fn a_former_quorums_seal_stops_nobody_not_even_a_node_that_has_yet_to_learn_that
         assert_eq!(show(cluster, follower, &forged[0]).await, Relation::Forked);
         cluster.pass(10 * BLOCK_TIME).await;
         cluster.start(0).await;
-        cluster.reach(cluster.held(1) + 3, &[0, follower]).await;
+        cluster.reach(cluster.held(next[1]) + 3, &[0, follower]).await;
     });
 }
 
-/// To the fork, the seal looks like the former quorum's above.
 #[test]
-#[should_panic(expected = "known issue: the fork goes on")]
-fn known_issue_a_lost_block_stops_a_fork_that_has_changed_its_validators() {
+fn a_lost_block_stops_a_fork_that_has_changed_its_validators() {
     simulate(2, async |cluster| {
         let lost = lose(cluster, 3, &[], Cluster::return_to).await;
         cluster.start_all(ALL).await;
         cluster.reach(lost.header.height + 5, ALL).await;
         let new = cluster.newcomers(1, ALL).await;
         cluster.change(&[ALL, &new].concat(), &new, &[]).await;
-        assert_eq!(show(cluster, 0, &lost).await, Relation::Forked, "known issue: the fork goes on");
+        assert_eq!(show(cluster, 0, &lost).await, Relation::Forked, "the fork goes on");
+        all_halt(cluster).await;
     });
 }
 
