@@ -42,7 +42,7 @@ These are the 18 on forks and clocks, and four on halts through witnesses. Each 
 | Build | Scripts that held | Controls that held |
 |---|---|---|
 | 1cd20c70 | 20 of 22. Two broke, since an earlier adaptation gave a false word | 22 of 22 |
-| With the last fixes of marks and losses, and [stamped marks](../../experiments/stamped-marks) | 22 of 22 | 16 of the 16 that ran |
+| With the last fixes of marks and losses, and stamped marks | 22 of 22 | 16 of the 16 that ran |
 | 53f146f7, without stamped marks | 10 of the 10 that ran | None ran |
 
 Four later scripts held unchanged on 53f146f7: the replaced process, the given-up block, the second draft and the kept last block. Their controls did not run there.

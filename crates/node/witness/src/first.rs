@@ -5,22 +5,44 @@
 
 use crate::{
     Memory,
+    memory::Folder,
     slot::{Owner, Slot, Swap, bounds_votes, is_unused},
     unusable,
     wire::{self, Answer, Ask, Claim, Deed},
 };
-use std::path::Path;
+use std::{io, path::Path};
 use stepwise_client::Client;
 use stepwise_home::Home;
 use stepwise_signer::{Mark, WitnessError};
 use stepwise_types::{Hash, PublicKey, SecretKey, Signature, encode};
 
+/// The notary's seed, and its appointment.
+type Ticket = ([u8; 32], Signature);
+
 fn ticket(identity: PublicKey) -> String {
+    format!("ticket-{identity}")
+}
+
+/// Releases up to 0.8.0 wrote this file, which has no stamp.
+fn plain_ticket(identity: PublicKey) -> String {
     format!("new-{identity}")
 }
 
+fn read_ticket(folder: &Folder, identity: PublicKey) -> io::Result<Option<Ticket>> {
+    let Some((bytes, stamp)) = folder.read_stamped(&ticket(identity))? else {
+        return folder.read(&plain_ticket(identity))?.map(|bytes| borsh::from_slice(&bytes)).transpose();
+    };
+    let (ticket, written): (Ticket, Hash) = borsh::from_slice(&bytes)?;
+    Ok((written == stamp).then_some(ticket))
+}
+
+fn write_ticket(folder: &Folder, identity: PublicKey, new: &Ticket) -> io::Result<()> {
+    folder.write_stamped(&ticket(identity), |stamp| encode(&(new, stamp)))?;
+    folder.remove(&plain_ticket(identity))
+}
+
 fn has_ticket(memory: &Memory, identity: PublicKey) -> bool {
-    memory.with(|folder| folder.read(&ticket(identity))).is_ok_and(|it| it.is_some())
+    memory.with(|folder| read_ticket(folder, identity)).is_ok_and(|it| it.is_some())
 }
 
 fn spent(owner: Owner) -> String {
@@ -31,19 +53,24 @@ fn spent(owner: Owner) -> String {
 pub fn note_new_key(memory: &Memory, identity: &SecretKey) -> Result<(), WitnessError> {
     // The validator's key will leave this machine, so it appoints another to speak for the ticket.
     let notary = SecretKey::from_seed(rand::random());
-    let bytes = encode(&(notary.reveal_seed(), Claim::Notary(notary.public()).sign(identity)));
-    memory.with(|folder| folder.write(&ticket(identity.public()), &bytes)).map_err(unusable)
+    let ticket = (notary.reveal_seed(), Claim::Notary(notary.public()).sign(identity));
+    memory.with(|folder| write_ticket(folder, identity.public(), &ticket)).map_err(unusable)
 }
 
 /// Gives the first mark for a chain to `run`, unless another has had it. The same run may ask again.
 pub(crate) fn spend(memory: &Memory, owner: Owner, run: Hash) -> Result<Option<Deed>, WitnessError> {
-    let (ticket, spent) = (ticket(owner.identity), spent(owner));
-    let Some(bytes) = memory.with(|folder| folder.read(&ticket)).map_err(unusable)? else { return Ok(None) };
-    let (seed, appointment): ([u8; 32], Signature) = borsh::from_slice(&bytes).map_err(unusable)?;
-    let is_first = memory.locked(&ticket, |folder| match folder.read(&spent)? {
-        Some(receiver) => Ok(receiver == run.0),
-        None => folder.write(&spent, &run.0).map(|()| true),
-    });
+    let Some(held) = memory.with(|folder| read_ticket(folder, owner.identity)).map_err(unusable)? else {
+        return Ok(None);
+    };
+    let is_first =
+        memory.locked(&plain_ticket(owner.identity), |folder| match folder.read(&spent(owner))? {
+            Some(receiver) => Ok(receiver == run.0),
+            // A new file, so that a copy of the folder from before this holds no ticket.
+            None => write_ticket(folder, owner.identity, &held)
+                .and_then(|()| folder.write(&spent(owner), &run.0))
+                .map(|()| true),
+        });
+    let (seed, appointment) = held;
     let notary = SecretKey::from_seed(seed);
     let signature = Claim::Unused { owner, run }.sign(&notary);
     Ok(is_first.map_err(unusable)?.then(|| Deed { notary: notary.public(), appointment, signature }))

@@ -16,6 +16,7 @@ mod memory;
 mod parts;
 mod remote;
 mod slot;
+mod stamp;
 mod trail;
 mod wards;
 mod wire;

@@ -1,5 +1,6 @@
 //! What a machine holds until it reboots, whatever becomes of its disks.
 
+use crate::stamp;
 use rustix::fs::{self as raw, AtFlags, Mode, OFlags};
 use std::{
     env,
@@ -8,6 +9,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, MetadataExt, fchown, lchown},
     path::{Path, PathBuf},
 };
+use stepwise_types::Hash;
 
 /// Names another folder as the machine's memory.
 pub const MEMORY_VARIABLE: &str = "STEPWISE_MEMORY_DIR";
@@ -153,18 +155,31 @@ pub(crate) struct Folder {
 
 impl Folder {
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        Ok(self.read_stamped(name)?.map(|(bytes, _)| bytes))
+    }
+
+    /// A file's bytes, and its [`stamp`].
+    pub fn read_stamped(&self, name: &str) -> io::Result<Option<(Vec<u8>, Hash)>> {
+        let mut file = match self.open(name, OFlags::RDONLY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
         let mut bytes = Vec::new();
-        match self.open(name, OFlags::RDONLY) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => file?.read_to_end(&mut bytes).map(|_| Some(bytes)),
-        }
+        file.read_to_end(&mut bytes)?;
+        Ok(Some((bytes, stamp::of(&file)?)))
     }
 
     /// Replaces a file in one step.
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write_stamped(name, |_| bytes.to_vec())
+    }
+
+    /// The same with bytes that name the new file's [`stamp`].
+    pub fn write_stamped(&self, name: &str, bytes: impl FnOnce(Hash) -> Vec<u8>) -> io::Result<()> {
         let new = format!("{name}.new");
         self.remove(&new)?;
-        self.create(&new)?.write_all(bytes)?;
+        let mut file = self.create(&new)?;
+        file.write_all(&bytes(stamp::of(&file)?))?;
         Ok(raw::renameat(&self.dir, new, &self.dir, name)?)
     }
 

@@ -1,6 +1,6 @@
 //! One mark in a machine's memory.
 
-use crate::{Memory, memory::Folder, unusable};
+use crate::{Memory, memory::Folder, stamp, unusable};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use std::{
@@ -110,7 +110,8 @@ impl Slot {
             match held {
                 _ if swap.fits(&held) => {}
                 Some(_) => return Ok(Err(WitnessError::Conflict)),
-                None if self.last_writer() == swap.writer() => {}
+                // Whoever has copied an old mark back may have done that to the register too.
+                None if self.last_writer() == swap.writer() && folder.read(&self.name)?.is_none() => {}
                 None => return Ok(Err(WitnessError::Lost)),
             }
             if held.is_none_or(|held| held.writer() != swap.writer()) {
@@ -151,10 +152,11 @@ impl Slot {
     }
 
     fn put_in(&self, folder: &Folder, mark: Option<&Mark>) -> io::Result<()> {
-        mark.map_or_else(|| folder.remove(&self.name), |mark| folder.write(&self.name, &encode(mark)))
+        let Some(mark) = mark else { return folder.remove(&self.name) };
+        folder.write_stamped(&self.name, |stamp| stamp::stamped(mark, stamp))
     }
 
     fn read_in(&self, folder: &Folder) -> io::Result<Option<Mark>> {
-        folder.read(&self.name)?.map(|bytes| borsh::from_slice(&bytes)).transpose()
+        folder.read_stamped(&self.name)?.map_or(Ok(None), |(bytes, stamp)| stamp::original(&bytes, stamp))
     }
 }

@@ -598,8 +598,7 @@ async fn known_issue_vouching_on_an_exact_clone_asks_for_a_release() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restored folder brings back an old mark")]
-async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
+async fn a_memory_folder_that_is_restored_without_a_reboot_holds_no_mark() {
     let machine = Machine::new();
     let home = machine.found();
     advance(&machine.run(&home), 1).await;
@@ -607,7 +606,55 @@ async fn known_issue_a_memory_folder_that_is_restored_without_a_reboot_holds_no_
     let backup = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
     advance(&machine.run(&home), 2).await;
     backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    assert!(lacks_mark(&machine.run(&home)).await, "known issue: a restored folder brings back an old mark");
+    assert!(lacks_mark(&machine.run(&home)).await, "a restored folder brings back an old mark");
+}
+
+/// Gives a step that makes the machine's memory folder look as it does now. It leaves unchanged files alone.
+fn back_up(machine: &Machine) -> impl FnOnce() + use<> {
+    let folder = machine.memory().path().to_owned();
+    let files = move || {
+        let paths = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)))
+    };
+    let backup = files();
+    move || {
+        let now = files();
+        now.iter().filter(|it| !backup.contains(it)).for_each(|it| fs::remove_file(&it.1).unwrap());
+        backup.iter().filter(|it| !now.contains(it)).for_each(|it| fs::write(&it.1, &it.0).unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_copy_from_before_the_first_mark_does_not_give_that_again() {
+    let machine = Machine::new();
+    let home = machine.found();
+    let restore = back_up(&machine);
+    advance(&machine.run(&home), 1).await;
+    restore();
+    assert!(lacks_mark(&machine.run(&home)).await);
+}
+
+#[tokio::test]
+async fn a_remote_witness_that_restarts_keeps_its_marks_and_takes_no_copy() {
+    let (machine, far, folder) = (Machine::new(), Machine::new(), tempdir().unwrap());
+    let (client, address) = serve(far.desk(&folder)).await;
+    let home = witnessed(machine.found(), &client, &folder);
+    advance(&machine.run(&home), 1).await;
+    let restore = back_up(&far);
+    advance(&machine.run(&home), 2).await;
+    address.lock().desk = far.desk(&folder);
+    assert_eq!(machine.run(&home).read().await, Ok(Some(mark(2))));
+    restore();
+    address.lock().desk = far.desk(&folder);
+    assert!(lacks_mark(&machine.run(&home)).await);
+}
+
+#[test]
+fn a_release_that_knows_no_stamps_reads_the_same_mark_from_a_stamped_file() {
+    let read: Mark = borsh::from_slice(&stamp::stamped(&mark(7), Hash([1; 32]))).unwrap();
+    let mut signer = Signer::new(stepwise_signer::Keys::from_seed([1; 32]), Hash([2; 32]));
+    signer.found(Some(read));
+    assert_eq!(signer.next_write(|| [0; 16]).map(|it| Mark { token: [0; 16], ..it.new }), Some(mark(7)));
 }
 
 #[tokio::test]
