@@ -164,6 +164,11 @@ impl Voter {
         self.roll_call.expect_end(end);
     }
 
+    /// See [`Signer::attest`].
+    pub fn attest(&self, challenge: &stepwise_trust::Challenge) -> Option<stepwise_trust::Attestation> {
+        self.post.gate.read(|signer| signer.attest(challenge))
+    }
+
     /// See [`Signer::word_refusal`].
     pub fn word_refusal(&self) -> Option<stepwise_signer::Refusal> {
         self.post.gate.keeper.read(Signer::word_refusal)

@@ -82,8 +82,8 @@ impl Wait {
             Self::Silent(silent) => write!(
                 f,
                 "too many validators have old disks or no marks to tell how far the chain got, so it waits for \
-                 those that may hold later blocks{}. Start them. If they are gone for good, see `stepwise node vouch` and \
-                 docs/operate/disaster-recovery.md",
+                 those that may hold later blocks{}. Start them: `stepwise node vouch` needs their answers too. If they are \
+                 gone for good, see docs/operate/disaster-recovery.md",
                 names(silent)
             ),
             Self::Unmarked(unmarked) => write!(
@@ -91,7 +91,7 @@ impl Wait {
                 "the chain has stopped, because a third of the validators or more have lost their marks, as after a \
                  reboot, and cannot prove that their disks are the latest{}. For each of those whose home is its \
                  latest, and no backup or disk image, run `stepwise node vouch`. The chain goes on once a quorum has \
-                 marks. If too few homes are the latest, it needs a recovery: see docs/operate/disaster-recovery.md",
+                 marks and all validators run. If too few homes are the latest, it needs a recovery: see docs/operate/disaster-recovery.md",
                 names(unmarked)
             ),
             Self::Unfounded(unmarked) => write!(

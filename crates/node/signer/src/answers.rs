@@ -10,7 +10,8 @@ use stepwise_types::PublicKey;
 pub enum Standing {
     /// Its witness holds no mark for this term.
     Unmarked,
-    /// It has a new mark, and the chain has yet to pass the views in which an earlier one may have voted.
+    /// It has a new mark, and the chain has yet to pass the views in which an earlier one may have voted. Or its
+    /// mark rests on a word that too few answers have checked.
     Joining,
     /// Its mark shows votes for which it holds no certificates, so its disk is old.
     Behind,

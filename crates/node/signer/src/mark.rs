@@ -8,6 +8,9 @@ use stepwise_types::{Hash, Height};
 /// How a token begins whose next bytes are a [`Writer`].
 const NAMES_WRITER: [u8; 4] = *b"run:";
 
+/// The [`Place::horizon`] of a mark that [rests on a word](Place::rests_on_word).
+pub(crate) const UNCHECKED: Height = Height::MAX;
+
 /// Names the process that wrote a mark. Commands and 0.7.0 have no name.
 pub type Writer = Option<[u8; 6]>;
 
@@ -89,6 +92,11 @@ impl Place {
         Self { term: committee.id(), branch: committee.branch(), epoch, recoveries, ..Self::default() }
     }
 
+    /// Whether an operator's word made the mark, and too few validators have answered to expose a false one.
+    pub(crate) fn rests_on_word(&self) -> bool {
+        self.horizon == UNCHECKED
+    }
+
     /// The highest view in which the key may have voted.
     pub(crate) fn top(&self) -> u64 {
         self.voted.max(self.floor)
@@ -108,6 +116,11 @@ impl Past {
         let is_later = committee.descends_from(place.branch)
             && (start.branch != place.branch
                 || (start.epoch, start.recoveries) > (place.epoch, place.recoveries));
+        if place.rests_on_word() {
+            // Only a signed recovery takes the place of the answers that the word waits for.
+            let horizon = if start.recoveries == 0 { UNCHECKED } else { start.horizon };
+            return is_later.then_some(Place { horizon, ..start });
+        }
         (is_later && (start.epoch == place.epoch || committee.base() > place.horizon)).then_some(start)
     }
 }

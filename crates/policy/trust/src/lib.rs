@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `committee`, `scheme`, `envelope` | The validators of one term, and what their votes and seals sign |
 //! | `epochs` | Who may seal each height, from the genesis document and the handovers since |
+//! | `attestation` | Whether a term is still the present one |
 //! | `history` | [`compare`], which says how two histories are related |
 //! | `recovery` | Where a stopped chain goes on, and whether that may lose payments |
 //! | [`legacy`] | What holds only after a loss that an earlier release signed |
 
 #![deny(clippy::disallowed_methods, clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
+mod attestation;
 mod committee;
 mod envelope;
 mod epochs;
@@ -18,6 +20,7 @@ pub mod legacy;
 mod recovery;
 mod scheme;
 
+pub use attestation::{Attestation, Challenge};
 pub use committee::{Committee, Sealed, Term, VoteKey, possession_namespace};
 pub use epochs::{Epochs, Handover, Tenure};
 pub use history::{Cut, Outline, Relation, Side, compare};

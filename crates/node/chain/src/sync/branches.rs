@@ -45,6 +45,9 @@ impl Peers {
         let Some((peer, tip)) = self.abandoned(&self.epochs()).await else { return Ok(false) };
         let (term, Some(theirs)) = (kept.term(), self.all_terms_of(peer).await) else { return Ok(false) };
         let Some(live) = self.graft(kept, theirs, tip).await else { return Ok(false) };
+        if self.confirm_terms_of(peer, live.clone()).await.is_err() {
+            return Ok(false);
+        }
         self.blocking(move |_| data.change_branch(term, live.clone(), || before(term, &live))).await?;
         Ok(true)
     }
@@ -57,6 +60,10 @@ impl Peers {
             let reached = match peers.are_named() {
                 // Upstream nodes may all lie, and have a former epoch's keys. So a follower goes back to no earlier epoch.
                 true => peers.epochs().without_proposals(data.sealed().as_ref()),
+                // A newcomer has cast no vote in a recovery, so only a block of that term binds it.
+                false if peers.is_outsider(&peers.epochs()) => {
+                    peers.epochs().reached_at(height).without_proposals(data.sealed().as_ref())
+                }
                 false => peers.epochs().reached_at(height),
             };
             match &reached.latest().handover {
@@ -127,7 +134,11 @@ impl Peers {
 
     /// A peer's chain of trust from the genesis document on, if it holds.
     pub(super) async fn all_terms_of(&self, peer: Peer) -> Option<Epochs> {
-        let mut theirs = self.epochs().first();
+        self.terms_of(peer, self.epochs().first()).await
+    }
+
+    /// The same from the end of these terms on.
+    pub(super) async fn terms_of(&self, peer: Peer, mut theirs: Epochs) -> Option<Epochs> {
         loop {
             let (known @ Term { epoch, recoveries }, so_far) = (theirs.term(), theirs);
             let Ok(Response::Handovers(more)) =

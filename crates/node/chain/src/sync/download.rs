@@ -42,6 +42,7 @@ impl Peers {
     /// has offered one, and no block ever is. The blocks between are stored but not run. After [`Error::Retry`], call it again: it goes on from where it stopped.
     pub async fn sync(&self, data: &Data, progress: &(dyn Fn(Transfer) + Sync)) -> Result<State> {
         self.learn_terms().await?;
+        self.confirm().await?;
         let (disk, history) = (data.disks().state.clone(), data.history());
         let (interrupted, last) = self.blocking(move |_| (interrupted_height(disk), history.last())).await;
         // Without a state, one a little before the history's end will do: the blocks after it are run.

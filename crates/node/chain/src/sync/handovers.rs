@@ -123,6 +123,7 @@ impl Peers {
             };
             self.check_shares_loss(peer, Height::MAX).await?;
             self.check_is_no_older(peer).await?;
+            self.confirm_terms_of(peer, self.epochs()).await?;
             if shown.is_none()
                 && handovers.iter().any(|handover| handover.recovery().is_some())
                 && let Ok(Response::Tip(tip)) = self.ask(peer, Request::Tip).await
@@ -166,8 +167,10 @@ impl Peers {
         if check().await {
             return Ok(());
         }
-        if let Err(Miss::Final(error)) = self.learn_from(peer, blocks.last().cloned()).await {
-            return Err(error.into());
+        if let Err(miss @ (Miss::Final(_) | Miss::Behind)) =
+            self.learn_from(peer, blocks.last().cloned()).await
+        {
+            return Err(miss);
         }
         if self.epochs().term() > known && check().await { Ok(()) } else { Err(Miss::False(lie)) }
     }

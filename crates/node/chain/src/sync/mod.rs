@@ -21,6 +21,7 @@ mod lineage;
 mod offers;
 mod peers;
 mod protocol;
+mod quorum;
 mod recall;
 mod refill;
 mod replay;

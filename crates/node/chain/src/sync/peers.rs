@@ -1,6 +1,6 @@
 //! Putting a question to several peers until one gives an answer that checks out.
 
-use super::{Request, Response, lineage::Lineages, timing::Timing};
+use super::{Request, Response, lineage::Lineages, quorum::Freshness, timing::Timing};
 use crate::{Data, Epochs, Error, Handover, Result};
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::{Mutex, MutexGuard};
@@ -125,6 +125,7 @@ struct Shared {
     data: OnceLock<Data>,
     standing: Mutex<Standing>,
     lineages: Mutex<Lineages>,
+    freshness: Mutex<Freshness>,
 }
 
 struct Standing {
@@ -180,6 +181,7 @@ impl Peers {
             data: OnceLock::new(),
             standing,
             lineages: Mutex::default(),
+            freshness: Mutex::default(),
         }))
     }
 
@@ -254,6 +256,10 @@ impl Peers {
 
     pub(super) fn lineages(&self) -> MutexGuard<'_, Lineages> {
         self.0.lineages.lock()
+    }
+
+    pub(super) fn freshness(&self) -> MutexGuard<'_, Freshness> {
+        self.0.freshness.lock()
     }
 
     pub(super) fn genesis(&self) -> &Genesis {

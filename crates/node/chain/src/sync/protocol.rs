@@ -3,7 +3,7 @@
 use crate::{Error, Handover, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::{Chunk, ChunkId, DiskFile, Marks, Roots, empty_root};
-use stepwise_trust::{Relation, Sealed};
+use stepwise_trust::{Attestation, Challenge, Relation, Sealed};
 use stepwise_types::{
     Genesis, Hash, Header, Height, PublicKey, Seal, encoded_body_hash, encoded_receipts_hash,
     limits::{MAX_BLOCK_BYTES, MAX_ERROR_BYTES, MAX_POSTINGS_BYTES, MAX_TRANSACTIONS_BYTES},
@@ -139,6 +139,10 @@ pub enum Request {
     /// The height of the last block that the peer has run, final or not. A peer of 0.7.0 refuses it, and so does one
     /// that may have run a later block before it restarted.
     Ran,
+    /// The validator's own answer to a challenge. A peer of 0.8.0 refuses it.
+    Attest(Challenge),
+    /// A quorum's answers to a challenge, which the peer collects. A peer of 0.8.0 refuses it.
+    Gather(Challenge),
 }
 
 /// What a validator needs of a recovery, besides its handover, until its term has sealed a block.
@@ -185,6 +189,8 @@ pub enum Response {
     NextHeld(Height),
     /// Answers [`Request::Ran`].
     Ran(Height),
+    /// Answers [`Request::Attest`] and [`Request::Gather`].
+    Attestations(Vec<Attestation>),
 }
 
 impl Request {

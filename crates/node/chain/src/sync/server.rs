@@ -53,6 +53,8 @@ impl Server {
             // A node answers these by itself.
             Request::Proposal(..)
             | Request::Ran
+            | Request::Attest(_)
+            | Request::Gather(_)
             | Request::Stays
             | Request::StaysAmong(_)
             | Request::Leaving

@@ -36,6 +36,7 @@ impl Peers {
         progress: &(dyn Fn(Transfer) + Sync),
     ) -> Result<Supply> {
         self.learn_terms().await?;
+        self.confirm().await?;
         if self.honestly_offer_state_from(least).await {
             return Ok(Supply::Offered);
         }

@@ -56,6 +56,7 @@ fn requests() {
         Importer::new(empty, [Hash([1; 32]), Hash([1; 32]), Hash([1; 32]), stepwise_state::empty_root()])
             .wanted(1)
             .remove(0);
+    let challenge = stepwise_trust::Challenge { term: Hash([1; 32]), nonce: Hash([2; 32]) };
     let requests = [
         (Request::Genesis, "00"),
         (Request::FirstCode, "01"),
@@ -71,6 +72,8 @@ fn requests() {
         (Request::Leaving, "0d"),
         (Request::LeavesWith, "10"),
         (Request::Ran, "12"),
+        (Request::Attest(challenge), &format!("13{}{}", "01".repeat(32), "02".repeat(32))),
+        (Request::Gather(challenge), &format!("14{}{}", "01".repeat(32), "02".repeat(32))),
         (Request::NextHeld(7), "110700000000000000"),
         (Request::StaysAmong(Hash([1; 32])), &format!("0e{}", "01".repeat(32))),
         (Request::Chunk(7, id), "07070000000000000000000000000000"),
@@ -103,6 +106,7 @@ fn responses() {
         (Response::Shown(stepwise_trust::Relation::Forked), "0b04".to_owned()),
         (Response::Pruned, "02".to_owned()),
         (Response::Ran(7), "0e0700000000000000".to_owned()),
+        (Response::Attestations(Vec::new()), "0f00000000".to_owned()),
         (Response::NextHeld(7), "0d0700000000000000".to_owned()),
         (Response::Reach(vec![5]), "0c0100000005".to_owned()),
         (Response::Stays(vec![Default::default()]), format!("0a01000000{}", "00".repeat(32))),

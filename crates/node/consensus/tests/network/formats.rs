@@ -237,7 +237,8 @@ fn storage_of_the_first_format_still_opens() {
         cluster.nodes.iter().zip(&images).for_each(|(node, image)| node.machine.restore_disk(image));
         cluster.nodes.iter().for_each(|node| node.witness.set(None));
         cluster.vouch(0..3).await;
-        cluster.start(0..3);
+        // The fourth only answers, since it has neither a record nor a mark.
+        cluster.start(0..4);
         cluster.advance(4).await;
         let second = cluster.nodes[0].ledger.lock()[1].block.header.hash();
         assert_eq!(second.to_string(), "e9877693de0bc80e8d7830f2f3a41a9d04e6d7a2ad03b2b17c490cb9783cd485");

@@ -98,6 +98,8 @@ fn running_validators_notice_that_witnesses_rebooted_even_on_a_stalled_chain() {
         cluster.start(0..3);
         cluster.stays_silent(MINUTE).await;
         cluster.vouch([0, 1]).await;
+        cluster.stays_silent(MINUTE).await;
+        cluster.start([3]);
         cluster.advance(2).await;
     });
 }

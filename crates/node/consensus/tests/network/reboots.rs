@@ -34,10 +34,15 @@ fn after_a_power_cut_on_all_nothing_is_signed_or_served_until_a_quorum_is_vouche
             let running = 0..3 + seed as usize % 2;
             cluster.start(running.clone());
             cluster.stays_silent(if seed < 2 { HOUR } else { MINUTE }).await;
-            cluster.assert_waits(running.clone(), Wait::Unmarked, running);
+            cluster.assert_waits(running.clone(), Wait::Unmarked, running.clone());
             for index in 0..3 {
                 cluster.stays_silent(MINUTE).await;
                 cluster.vouch([index]).await;
+            }
+            if !running.contains(&3) {
+                cluster.stays_silent(MINUTE).await;
+                cluster.assert_waits(running, Wait::Silent, 3..4);
+                cluster.start([3]);
             }
             assert!(cluster.advance(1).await <= 3 * BLOCK_TIME);
             cluster.advance(2).await;

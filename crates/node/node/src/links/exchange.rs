@@ -33,15 +33,16 @@ enum Envelope {
 /// Who waits for each peer's answer to each request.
 type Asked = BTreeMap<(PublicKey, u64), oneshot::Sender<Vec<u8>>>;
 
-/// Peers' requests, in order. Chunks have a lane of their own, since they wait for a gap between blocks.
+/// Peers' requests, in order. Chunks have a lane of their own, since they wait for a gap between blocks. So have
+/// challenges to gather answers for, which wait for other validators.
 #[derive(Default)]
 struct Lanes {
     waiting: VecDeque<(PublicKey, u64, Request)>,
-    answering: [usize; 2],
+    answering: [usize; 3],
 }
 
 fn lane(request: &Request) -> usize {
-    request.is_bulk().into()
+    if let Request::Gather(_) = request { 2 } else { request.is_bulk().into() }
 }
 
 impl Lanes {

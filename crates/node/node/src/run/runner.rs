@@ -63,6 +63,7 @@ impl Runner {
         }
         let run = async {
             let peers = peers.clone()?;
+            peers.demand_quorum(self.env.identity);
             if let Some(Halt::Fault { height, damaged: true, .. }) = earlier {
                 tokio::select! {
                     biased;

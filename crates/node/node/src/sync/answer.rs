@@ -1,5 +1,6 @@
 //! Answers other nodes, whether or not this one serves clients.
 
+use super::Tips;
 use crate::{
     blocks::{Heads, Jobs},
     chain::Chain,
@@ -25,6 +26,7 @@ pub struct Answerer {
     files: Arc<RecoveryFiles>,
     seals: Arc<Seals>,
     leave: Arc<Leave>,
+    tips: Arc<Tips>,
     /// The blocks of damaged data, while the node waits for peers that can replace its state.
     salvaged: Mutex<Option<History>>,
 }
@@ -41,8 +43,9 @@ impl Answerer {
         files: Arc<RecoveryFiles>,
         seals: Arc<Seals>,
         leave: Arc<Leave>,
+        tips: Arc<Tips>,
     ) -> Self {
-        Self { env, chain, life, voting, heads, jobs, files, seals, leave, salvaged: Mutex::default() }
+        Self { env, chain, life, voting, heads, jobs, files, seals, leave, tips, salvaged: Mutex::default() }
     }
 
     pub async fn answer(self: &Arc<Self>, request: Request) -> Response {
@@ -52,6 +55,15 @@ impl Answerer {
         }
         if may_mislead(&self.life.status()) {
             return Response::Unavailable;
+        }
+        if let Request::Attest(challenge) | Request::Gather(challenge) = request {
+            let own = self.voting.voter().and_then(|voter| voter.attest(&challenge));
+            let answers = match (request, self.tips.peers()) {
+                (Request::Gather(_), Some(peers)) => peers.gather(challenge, own).await,
+                (Request::Gather(_), None) => None,
+                _ => own.map(|own| vec![own]),
+            };
+            return answers.map_or(Response::Unavailable, Response::Attestations);
         }
         if request.is_bulk() {
             self.jobs.between_blocks(self.env.short_patience()).await;

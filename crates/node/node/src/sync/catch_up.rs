@@ -127,9 +127,11 @@ impl CatchUp {
         let is_same_term = || data.epochs().term() == term;
         let mut blocks = peers.blocks(after);
         let mut next = blocks.next().await;
-        while let Some((block, seal)) = next.transpose()?
-            && is_same_term()
-        {
+        while let Some((block, seal)) = next.transpose()? {
+            peers.confirm().await?;
+            if !is_same_term() {
+                break;
+            }
             let header = block.header.clone();
             self.life.tell(Event::HeardFinal(header.height));
             // The stream fetches and checks later blocks only while it is polled.
@@ -198,6 +200,7 @@ impl CatchUp {
             biased;
             result = self.stay_level(data, peers, patience) => result,
             result = self.watch_terms(data, peers) => result,
+            never = peers.stay_confirmed() => Ok(never),
         }
     }
 

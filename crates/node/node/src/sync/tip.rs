@@ -54,10 +54,15 @@ impl Tips {
         *self.upstream.lock() = upstream.iter().map(Arc::downgrade).collect();
     }
 
+    /// The peers that it watches, if it does.
+    pub fn peers(&self) -> Option<Arc<Peers>> {
+        self.peers.lock().upgrade()
+    }
+
     /// One round with the peers that it watches, if it does and enough answer.
     pub async fn ask_now(self: &Arc<Self>, hops: u8) -> Option<Height> {
         if self.env.identity.is_some() {
-            let peers = self.peers.lock().upgrade()?;
+            let peers = self.peers()?;
             let tip = self.ask(&peers).await.ok()?;
             // Where too few know what they have run, only all together know what any has shown as final.
             let tip = if self.has_settled(&peers).await {
@@ -77,7 +82,7 @@ impl Tips {
     /// The same for what those peers have applied, which may lack a block that is just being decided. A follower
     /// gets none, since an upstream node that is cut off would answer too.
     pub async fn ask_applied(self: &Arc<Self>) -> Option<Height> {
-        let peers = self.peers.lock().upgrade().filter(|_| self.env.identity.is_some())?;
+        let peers = self.peers().filter(|_| self.env.identity.is_some())?;
         self.ask(&peers).await.ok()
     }
 

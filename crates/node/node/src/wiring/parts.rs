@@ -125,7 +125,7 @@ impl Parts {
             opener,
             backlog
         });
-        let answerer = part!(Answerer::new(env, chain, life, voting, heads, jobs, files, seals, leave));
+        let answerer = part!(Answerer::new(env, chain, life, voting, heads, jobs, files, seals, leave, tips));
 
         let damage = part!(Damage { env, life, tips });
         let runner =

@@ -1,7 +1,7 @@
 //! How a signer gets a mark for its term, and a quorum's word that the mark is its latest.
 
-use super::{Entry, Sight, Signer};
-use crate::{Answer, MARGIN, Past, Place, Refusal, Standing};
+use super::{Entry, Sight, Signer, Sitting};
+use crate::{Answer, MARGIN, Past, Place, Refusal, Standing, mark::UNCHECKED};
 use stepwise_types::PublicKey;
 
 impl Signer {
@@ -23,7 +23,7 @@ impl Signer {
             |voted, finalized| sight.certified + 1 >= voted && sight.notarized.max(MARGIN) >= finalized;
         match self.place() {
             None => Standing::Unmarked,
-            Some(place) if !reaches(place.floor, place.floor) => Standing::Joining,
+            Some(place) if place.rests_on_word() || !reaches(place.floor, place.floor) => Standing::Joining,
             Some(place) if !reaches(place.voted, place.finalized) => Standing::Behind,
             Some(_) => Standing::Informed,
         }
@@ -123,7 +123,9 @@ impl Signer {
                     recorded.complete_from.filter(|from| *from > MARGIN + 1).map_or(0, |from| from - 1);
                 // A word frees a joiner that has yet to pass its gap. Past it, the home may have voted on the floor's strength.
                 let floor = if voted > recorded.gap { floor.max(recorded.gap) } else { floor };
-                let place = Place { voted, finalized, floor, ..Place::start(committee) };
+                let is_checked = self.place_of(Some(mark), committee).is_some_and(|it| !it.rests_on_word());
+                let horizon = if is_checked { 0 } else { UNCHECKED };
+                let place = Place { voted, finalized, floor, horizon, ..Place::start(committee) };
                 (Past::In(place), self.joins.number(&self.identity))
             }
             Err(refusal) => {
@@ -143,6 +145,9 @@ impl Signer {
             [place.floor, missing].into_iter().filter(|view| *view > MARGIN).fold(recorded.gap, u64::max);
         place.voted = place.voted.max(recorded.voted);
         place.finalized = place.finalized.max(recorded.finalized);
+        if place.rests_on_word() && self.has_heard_a_voter() {
+            place.horizon = 0;
+        }
         let is_true = sight.shown <= place.top() && sight.shown_final <= place.finalized.max(place.floor);
         if !is_true {
             tracing::warn!(view = sight.shown, "dropped a mark that lacks a vote which a peer has shown");
@@ -151,6 +156,13 @@ impl Signer {
         self.sitting_mut().joining = None;
         self.sitting_mut().recorded.gap = gap;
         is_true
+    }
+
+    /// Whether the answers include one of the quorum that voted for any final block, unless all of those have lost that vote.
+    fn has_heard_a_voter(&self) -> bool {
+        let Sitting { committee, answers, .. } = self.sitting();
+        answers.0.len() + 1 == committee.members().len()
+            || answers.count(Standing::Informed, 0, &self.joins) > committee.faults()
     }
 
     /// Whether a quorum of informed others has acknowledged this join number.

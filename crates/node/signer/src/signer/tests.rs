@@ -297,6 +297,7 @@ fn certificates_that_a_home_only_heard_do_not_cover_a_vote_to_finalize_that_a_pe
     for (shown_final, standing) in [(6, Informed), (19, Unmarked)] {
         let mut signer =
             vouched_for(Recorded { complete_from: Some(3), voted: 21, finalized: 6, ..Recorded::default() });
+        signer.hears(1..7, Unmarked, 0);
         signer.review(&Sight { shown: 19, shown_final, ..SIGHT }, 0);
         assert_eq!(signer.standing(&SIGHT), standing);
     }
@@ -335,4 +336,46 @@ fn an_old_home_that_joins_an_abandoned_quorum_keeps_the_live_mark() {
     old.set_unreleased(None);
     (0..2).for_each(|_| old.settle());
     assert_eq!(old.standing(&SIGHT), Joining);
+}
+
+#[test]
+fn only_a_mark_in_a_term_attests_it_and_only_a_quorum_meets_a_challenge() {
+    let (first, branch) = (founders(), branch_after(&founders(), 1));
+    let challenge = stepwise_trust::Challenge { term: first.id(), nonce: Hash([1; 32]) };
+    let attest = |mark| Signer::started(mark, &first, Recorded::default()).attest(&challenge);
+    assert_eq!([attest(None), attest(mark(&branch, 9, 9))], [None, None]);
+    let own = attest(mark(&first, 9, 9)).unwrap();
+    let with = |others: [u8; 4]| {
+        Vec::from_iter(others.map(|it| challenge.attest(&keys(it).identity)).into_iter().chain([own.clone()]))
+    };
+    assert!(challenge.is_met(&first, &with([1, 2, 3, 4])));
+    assert!(!challenge.is_met(&branch, &with([1, 2, 3, 4])));
+    assert!(!challenge.is_met(&first, &with([1, 2, 3, 3])) && !challenge.is_met(&first, &with([1, 2, 3, 7])));
+    let later = stepwise_trust::Challenge { nonce: Hash([2; 32]), ..challenge };
+    assert!(!later.is_met(&first, &with([1, 2, 3, 4])));
+}
+
+#[test]
+fn a_word_waits_for_all_answers_or_over_f_informed_ones_and_outlasts_a_restart_and_an_epoch() {
+    let recorded = Recorded { complete_from: Some(3), voted: 20, finalized: 20, ..Recorded::default() };
+    let vouched = || {
+        let word = Mark { is_vouched: true, ..Mark::new(Past::Unknown, 0) };
+        let made = Signer::started(Some(word), &founders(), recorded.clone()).custody.claimed().cloned();
+        Signer::started(made, &founders(), recorded.clone())
+    };
+    for (informed, unmarked, standing) in
+        [(1..3, 3..6, Joining), (1..4, 4..4, Informed), (1..1, 1..7, Informed)]
+    {
+        let mut signer = vouched();
+        signer.hears(informed, Informed, 0);
+        signer.hears(unmarked, Unmarked, 0);
+        assert_eq!(signer.standing(&SIGHT), standing);
+    }
+    for (term, standing) in
+        [(epoch_after(&founders(), 30), Joining), (branch_after(&founders(), 1), Informed)]
+    {
+        let mut signer = vouched();
+        signer.sit(&term, Recorded::default());
+        assert_eq!(signer.standing(&SIGHT), standing);
+    }
 }

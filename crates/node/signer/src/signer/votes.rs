@@ -2,7 +2,7 @@
 
 use super::{Activity, Signer};
 use crate::{MARGIN, Past, answers::Answers};
-use stepwise_trust::{Committee, VoteKind};
+use stepwise_trust::{Attestation, Challenge, Committee, VoteKind};
 
 impl Signer {
     /// Whether such a vote may be signed now.
@@ -63,6 +63,13 @@ impl Signer {
             && sitting.sent_nullify != view
             && (sitting.asked_nullify == view || is_futile)
             && self.has_stored_votes()
+    }
+
+    /// Says that the challenge's term is the present one, if the mark is there.
+    pub fn attest(&self, challenge: &Challenge) -> Option<Attestation> {
+        let is_here = |place: &crate::Place| place.term == challenge.term && !place.rests_on_word();
+        self.place().filter(|place| is_here(place) && !self.has_stopped())?;
+        Some(challenge.attest(&self.keys.identity))
     }
 
     /// Notes that the node has applied every block that the answers showed.

@@ -52,7 +52,7 @@ impl Handover {
     }
 
     /// Whether both decide the same, whoever signed each.
-    pub(super) fn agrees_with(&self, other: &Self) -> bool {
+    pub fn agrees_with(&self, other: &Self) -> bool {
         let [ours, theirs] =
             [self, other].map(|it| (it.last(), it.recovery().map(|signed| &signed.recovery)));
         ours == theirs

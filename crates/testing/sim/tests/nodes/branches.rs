@@ -303,8 +303,7 @@ fn newcomers_whose_machines_remember_a_given_up_epoch_vote_in_the_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it took a given-up block")]
-fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_blocks() {
+fn a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_blocks() {
     each_way(async |cluster, backups, length| {
         cluster.grow(length).await;
         cluster.crash(3).await;
@@ -316,8 +315,52 @@ fn known_issue_a_new_follower_that_reaches_only_an_old_home_takes_none_of_its_bl
         cluster.start_all(&[old, new]).await;
         cluster.pass(60 * BLOCK_TIME).await;
         assert_eq!(cluster.height(new), None, "it serves an abandoned branch that stands still");
-        assert!(cluster.held(new) < length, "known issue: it took a given-up block");
+        assert!(cluster.held(new) < length, "it took a given-up block");
     });
+}
+
+#[test]
+fn a_lagging_follower_and_a_newcomer_that_reach_only_an_old_home_take_none_of_its_blocks() {
+    each_way(async |cluster, backups, _| {
+        let (new, follower) = (cluster.newcomers(1, FOUNDERS).await[0], cluster.add(Folders::default()));
+        cluster.sites[follower].settings.upstream = vec![3];
+        cluster.start(follower).await;
+        cluster.schedule_in(500, 0, &[new], &[]).await;
+        cluster
+            .until("they kept up", || [new, follower].map(|it| cluster.held(it)) == [cluster.held(0); 2])
+            .await;
+        cluster.crash_all(&[new, follower]).await;
+        let before = cluster.held(0) + 1;
+        cluster.grow(20).await;
+        cluster.crash(3).await;
+        let old = cluster.back_up(3);
+        go_back(cluster, FOUNDERS, backups).await;
+        cluster.crash(3).await;
+        cluster.return_to(3, &old);
+        cluster.split(&[&[0, 1, 2], &[3, new, follower]]);
+        cluster.start_all(&[3, new, follower]).await;
+        cluster.pass(60 * BLOCK_TIME).await;
+        assert!(cluster.held(3) > before + 10);
+        assert!(cluster.held(new) <= before && cluster.held(follower) <= before, "it took a given-up block");
+    });
+}
+
+/// Validators of 0.8.0 attest nothing, and no chain has any once it is on protocol 6.
+#[test]
+fn an_upstream_nodes_word_stands_in_for_a_quorums_only_below_protocol_6() {
+    for (protocol, follows) in [(Protocol::numbered(5).unwrap(), true), (Protocol::newest(), false)] {
+        simulate_on(protocol, 4, 1, async |cluster| {
+            cluster.sites[0].misinform = Some(std::sync::Arc::new(|bytes| match Response::decode(&bytes) {
+                Ok(Response::Attestations(_)) => stepwise_types::encode(&Response::Unavailable),
+                _ => bytes,
+            }));
+            let follower = cluster.add(Folders::default());
+            cluster.sites[follower].settings.upstream = vec![0];
+            cluster.start(follower).await;
+            cluster.pass(10 * BLOCK_TIME).await;
+            assert_eq!(cluster.held(follower) > 0, follows);
+        });
+    }
 }
 
 /// Validator 3 goes off with blocks that only its consensus data has, and the others lose them. Gives the last height.

@@ -32,6 +32,10 @@ fn move_all_and_lose_power(keeps_marks: bool) {
         cluster.start_all(&ALL[1..]).await;
         if !keeps_marks {
             cluster.stay_silent_until_vouched_for(&ALL[1..]).await;
+            let have_met = || ALL[1..].iter().all(|&index| cluster.node(index).health().connected.len() == 2);
+            cluster.until("they had met", have_met).await;
+            // Their words wait for its answer.
+            cluster.start(0).await;
         }
         cluster.all_vote(&ALL[1..]).await;
     });

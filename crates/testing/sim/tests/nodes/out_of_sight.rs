@@ -19,18 +19,17 @@ async fn lowest_served(cluster: &Cluster, nodes: &[usize]) -> Option<Height> {
 
 #[test]
 fn homes_left_behind_by_a_move_and_a_recovery_seal_no_rival_block() {
-    recover_elsewhere(true);
+    recover_elsewhere(0);
 }
 
-/// Limit B of the safety argument. A real home gets here only after `node release --last-witness-is-gone`.
+/// It takes a quorum's false words, which limit B of the safety argument assumes away.
 #[test]
-#[should_panic(expected = "homes left behind sealed another block")]
-fn known_issue_a_quorums_false_word_that_the_old_witnesses_are_gone_forks_nothing() {
-    recover_elsewhere(false);
+fn false_words_of_less_than_a_quorum_that_the_old_witnesses_are_gone_fork_nothing() {
+    recover_elsewhere(2);
 }
 
-/// Recovers the chain on new machines, and then starts the old ones.
-fn recover_elsewhere(releases_old_homes: bool) {
+/// Recovers the chain on new machines, and then starts the old ones. So many of those are not released.
+fn recover_elsewhere(false_words: usize) {
     simulate(1, async |cluster| {
         let moved = [4, 5, 6, 7];
         for (old, new) in moved.into_iter().enumerate() {
@@ -45,14 +44,13 @@ fn recover_elsewhere(releases_old_homes: bool) {
         moved.iter().for_each(|&index| cluster.sites[index].settings.peers = peers.clone());
         cluster.start_all(&moved).await;
         apply(cluster, &cluster.draft(&moved).await, &moved).await;
-        if releases_old_homes {
-            let votes = cluster.sim.votes().len();
-            assert_eq!(lowest_served(cluster, &moved).await, None);
-            assert_eq!(cluster.sim.votes().len(), votes, "a validator voted beside its earlier mark");
-        }
+        let votes = cluster.sim.votes().len();
+        assert_eq!(lowest_served(cluster, &moved).await, None);
+        assert_eq!(cluster.sim.votes().len(), votes, "a validator voted beside its earlier mark");
         for (old, new) in moved.into_iter().enumerate() {
+            let is_released = old >= false_words;
             let [old, new] = [old, new].map(|index| cluster.console(&cluster.sites[index]));
-            if releases_old_homes {
+            if is_released {
                 let receipt = old.release(LastWitness::Unknown).await.unwrap().unwrap();
                 new.release(LastWitness::Receipt(&receipt)).await.unwrap();
             } else {

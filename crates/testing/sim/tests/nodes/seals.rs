@@ -326,18 +326,27 @@ fn a_lost_block_stops_a_fork_that_has_changed_its_validators() {
     });
 }
 
+/// One operator is truthful, and its validator is off at first.
 #[test]
-#[should_panic(expected = "known issue: a final block is replaced")]
-fn known_issue_a_quorums_false_word_forks_nothing_while_no_later_block_is_in_reach() {
+fn a_quorums_false_word_forks_nothing_while_no_later_block_is_in_reach() {
     simulate(7, async |cluster| {
-        let lost = lose(cluster, 4, &[], Cluster::put_back).await.header;
-        cluster.start_all(ALL).await;
-        for &index in ALL {
-            cluster.vouch(index).await;
+        let restore_three = |cluster: &mut Cluster, index: usize, backup: &Backup| match index {
+            3 => cluster.lose_mark(index),
+            _ => cluster.put_back(index, backup),
+        };
+        let (lost, restored) = (lose(cluster, 4, &[], restore_three).await.header, &ALL[..3]);
+        for nodes in [restored, &[3]] {
+            cluster.start_all(nodes).await;
+            for &index in nodes {
+                cluster.vouch(index).await;
+            }
+            cluster.pass(60 * BLOCK_TIME).await;
+            let held = cluster.node(0).history().unwrap().header(lost.height).unwrap();
+            assert!(held.is_none_or(|held| held == lost), "a final block is replaced");
+            // A restart does not make a word count.
+            cluster.kill(0).await;
+            cluster.start(0).await;
         }
-        cluster.pass(60 * BLOCK_TIME).await;
-        let held = cluster.node(0).history().unwrap().header(lost.height).unwrap();
-        assert!(held.is_none_or(|held| held == lost), "known issue: a final block is replaced");
     });
 }
 
@@ -359,6 +368,13 @@ fn a_true_word_counts_although_the_only_holder_of_the_last_block_is_off() {
         for &index in others {
             cluster.vouch(index).await;
         }
+        cluster.pass(20 * BLOCK_TIME).await;
+        assert!(
+            others.iter().all(|&index| cluster.sites[index].has_mark() && cluster.height(index).is_none())
+        );
+        let file = cluster.draft(others).await;
+        assert!(file.loss().is_none());
+        crate::recoveries::apply(cluster, &file, others).await;
         cluster.reach(last + 2, &[1, 2, 3, follower]).await;
     });
 }

@@ -81,11 +81,10 @@ fn follows_the_live_branch(upstream: &[usize], is_early: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it halts")]
-fn known_issue_one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follower() {
+fn one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follower() {
     let follows = |upstream| [false, true].map(|is_early| follows_the_live_branch(upstream, is_early));
     assert_eq!(follows(ALL), [true; 2]);
-    assert_eq!(follows(&[0, 1, 2, 3, 4]), [true; 2], "known issue: it halts");
+    assert_eq!(follows(&[0, 1, 2, 3, 4]), [true; 2], "it halts");
 }
 
 /// It knows a loss and a later recovery, and has none of their blocks. A second loss then takes that recovery's number.
@@ -158,10 +157,9 @@ fn copes_with_two_losses(knows_the_first: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it is stuck")]
-fn known_issue_a_newcomer_leaves_a_loss_that_a_later_one_has_replaced() {
+fn a_newcomer_leaves_a_loss_that_a_later_one_has_replaced() {
     assert!(copes_with_two_losses(false));
-    assert!(copes_with_two_losses(true), "known issue: it is stuck");
+    assert!(copes_with_two_losses(true), "it is stuck");
 }
 
 /// A newcomer's witness holds a mark of a branch that a second loss gave up.
