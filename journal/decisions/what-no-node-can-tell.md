@@ -1,6 +1,7 @@
 # Forks and waits that no rule can tell from their harmless twins
 
 Each case has two histories in which the software sees the same bytes, and which need opposite answers.
+The proofs for K19 and K34 [had gaps](evidence-of-forks.md), and both are fixed. A false word now needs far more company.
 
 ## A witness comes back empty
 

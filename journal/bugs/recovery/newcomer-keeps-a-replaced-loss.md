@@ -1,4 +1,4 @@
-# A newcomer that knows a replaced loss neither keeps up nor halts (open)
+# A newcomer that knows a replaced loss neither keeps up nor halts
 
 **Found by** seed 8000194 of `disasters`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A node leaves the terms of an abandoned branch only above the one that its state has reached, and a state has reached the term that begins right after it. The live handovers do not follow from that term. The check that would halt the node needs a sealed block or an epoch's handover, and it has neither.
 
-**Why it is open.** The likely fix is to leave every recovery in which the node holds no block. The same code moves seated validators, which may have voted in that recovery, so it needs a safety argument and was not built. The remedy is a new home.
+**Fix.** A node that has never had a seat has cast no vote, so it leaves every recovery in which it holds no block. It does so only for a history whose [quorum answers its nonce](../../decisions/evidence-of-forks.md).
 
-**Tests.** `known_issue_a_newcomer_leaves_a_loss_that_a_later_one_has_replaced`. If the live handovers keep the first loss, the node does move: `a_newcomer_leaves_a_recovery_that_a_later_loss_gave_up`.
+**Tests.** `a_newcomer_leaves_a_loss_that_a_later_one_has_replaced` and `a_newcomer_leaves_a_recovery_that_a_later_loss_gave_up`.

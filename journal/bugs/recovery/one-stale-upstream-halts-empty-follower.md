@@ -1,4 +1,4 @@
-# One upstream node that missed a loss halts an empty follower (open)
+# One upstream node that missed a loss halts an empty follower
 
 **Found by** seed 7100117 of `disasters`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A node stores the first handover that verifies, and a follower goes back to no earlier epoch, since its upstream nodes may all be lying with former keys. That is the cause of K34, but K34 needs every upstream node to be stale, and here one is enough.
 
-**Why it is open.** `node follow` [compares all named nodes](newcomer-follows-first-answer.md), and a follower that starts on an empty disk does not. Doing so there was not built. It would not have helped in this seed, where the recovery had sealed no block yet and so bound nobody. The remedy is a new home.
+**Fix.** A follower stores a handover only if [a quorum of that history's last term answers its nonce](../../decisions/evidence-of-forks.md). Comparing the upstream nodes would not have helped in this seed, where the recovery had sealed no block yet.
 
-**Test.** `known_issue_one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follower`. The follower halts whether it starts before the first new block or after it, and serves if node 4 is not upstream.
+**Test.** `one_upstream_node_that_missed_a_loss_does_not_halt_an_empty_follower`.
