@@ -37,7 +37,9 @@ pub fn diagnose(post: &Post, findings: &Findings) -> Option<Wait> {
         && gate.read(Signer::complete_from).is_none();
     let unwitnessed = &attendance.unwitnessed() & &unmarked;
     let unmarked = &unmarked - &unwitnessed;
-    if unmarked.len() > committee.faults() {
+    if gate.read(Signer::rests_on_word) && !silent.is_empty() {
+        Some(Wait::Silent(silent))
+    } else if unmarked.len() > committee.faults() {
         Some(if is_new { Wait::Unfounded(unmarked) } else { Wait::Unmarked(unmarked) })
     } else if uninformed.len() > committee.faults() && !unwitnessed.is_empty() {
         Some(Wait::Unwitnessed(unwitnessed))

@@ -34,6 +34,11 @@ impl Signer {
         self.custody.claimed().is_some()
     }
 
+    /// Whether an operator's word made its mark, and waits for more answers.
+    pub fn rests_on_word(&self) -> bool {
+        self.place().is_some_and(|place| place.rests_on_word())
+    }
+
     /// Whether a quorum has shown it all that was final when it started, so that the node may serve.
     pub fn is_current(&self) -> bool {
         self.is_current
