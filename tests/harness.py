@@ -40,9 +40,16 @@ def stepwise(*arguments, **options):
     return json.loads(ended.stdout)
 
 
-def released(*version):
-    """Gives the program of the previous release, or of an earlier one."""
-    return subprocess.check_output([ROOT / "scripts/previous-release", *version], text=True).strip()
+def released():
+    """Gives the program of the previous release."""
+    return subprocess.check_output([ROOT / "scripts/previous-release"], text=True).strip()
+
+
+def as_released(home):
+    """Gives the command that runs the previous release on a devnet's home, without the setting that it does not know."""
+    config = home / "config.toml"
+    config.write_text(config.read_text().replace("keep_protocol = true\n", ""))
+    return [released(), "node", "--home", home]
 
 
 def eventually(what, look):

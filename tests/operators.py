@@ -3,11 +3,8 @@
 import json
 import os
 
-from harness import (
-    Devnet,
-    attempt,
-    released,
-)
+from harness import Devnet, attempt
+from scripted_nodes import showing_protocol
 
 
 class Operators(Devnet):
@@ -15,26 +12,25 @@ class Operators(Devnet):
         self.protocol = protocol
         super().__init__(folder, accounts=50, options=[f"--protocol={protocol}"])
 
-    def by_0_6_0(self, *arguments):
-        environment = os.environ | {"STEPWISE_NODE": self.apis[0]}
-        return attempt(*arguments, executable=released("0.6.0"), cwd=self.folder, env=environment)
+    def unguarded(self, *arguments):
+        """No command starts an upgrade or a correction under protocol 2, but one from an earlier release may be pending."""
+        with showing_protocol(self, 3) as node:
+            return attempt(*arguments, "--node", node, cwd=self.folder)
 
     def is_declined(self, arguments):
-        """This release drafts no upgrade or correction under protocol 2, but must deal with those that 0.6.0 did."""
         return self.protocol == 2 and arguments[1:2] == ("propose",)
 
     def run(self, *arguments):
         if not self.is_declined(arguments):
             return super().run(*arguments)
-        ended = self.by_0_6_0("--json", *arguments)
+        ended = self.unguarded("--json", *arguments)
         assert ended.returncode == 0, ended.stderr
         return json.loads(ended.stdout)
 
     def attempt(self, *arguments, nodes=None):
-        arguments += ("--node", nodes or self.apis[0])
-        return (
-            self.by_0_6_0(*arguments) if self.is_declined(arguments) else attempt(*arguments, cwd=self.folder)
-        )
+        if self.is_declined(arguments) and nodes in (None, self.apis[0]):
+            return self.unguarded(*arguments)
+        return attempt(*arguments, "--node", nodes or self.apis[0], cwd=self.folder)
 
     def upgrade(self, *arguments, nodes=None):
         return self.attempt("upgrade", *arguments, nodes=nodes)

@@ -3,8 +3,10 @@
 import itertools
 import json
 import threading
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import urlsplit
 
 from harness import (
     RUNTIMES,
@@ -12,14 +14,16 @@ from harness import (
 )
 
 
-@contextmanager
 def scripted(answer):
     """Gives the address of a node whose `answer` to a path is a status and a body."""
+    return serving(lambda request, _: answer(request.path.split("?")[0]))
 
+
+@contextmanager
+def serving(answer):
     class Scripted(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            status, body = answer(self.path.split("?")[0])
+            status, body = answer(self, self.rfile.read(int(self.headers.get("Content-Length", 0))))
             self.send_response(status)
             self.end_headers()
             self.wfile.write(body if isinstance(body, bytes) else json.dumps(body).encode())
@@ -33,6 +37,20 @@ def scripted(answer):
         threading.Thread(target=server.serve_forever, daemon=True).start()
         yield f"127.0.0.1:{server.server_port}"
         server.shutdown()
+
+
+def showing_protocol(net, protocol):
+    """A node that passes everything on, but says that the chain has this protocol."""
+
+    def answer(request, sent):
+        with closing(HTTPConnection(urlsplit(net.apis[0]).netloc)) as node:
+            node.request(request.command, request.path, sent, dict(request.headers))
+            reply = node.getresponse()
+            if reply.status == 200 and request.path.split("?")[0] == "/v1/upgrade":
+                return 200, json.load(reply) | {"protocol": protocol}
+            return reply.status, reply.read()
+
+    return serving(answer)
 
 
 def get(net, path):

@@ -443,18 +443,10 @@ def test_next_carries_every_field_over_every_time(tmp_path, env):
     assert tested.returncode == 0, tested
 
 
-def test_a_project_of_the_previous_release_builds_and_can_get_a_schema(tmp_path, env):
-    old, new = tmp_path / "old", tmp_path / "new"
-    subprocess.run([released("0.6.0"), "runtime", "new", old], check=True)
-    assert not stepwise("runtime", "build", old, env=env)["has_schema"]
-    stepwise("runtime", "new", new, "--name=old")
-    shutil.copytree(new / "vendor", old / "vendor", dirs_exist_ok=True)
-    for file in ["Cargo.toml", "Cargo.lock", "upgrade.toml"]:
-        shutil.copy(new / file, old)
-    layout = old / "src/layout.rs"
-    layout.write_text(
-        layout.read_text().replace("BorshDeserialize)]", "BorshDeserialize, stepwise_sdk::Stored)]")
-    )
+def test_a_project_of_the_previous_release_builds(tmp_path, env):
+    old = tmp_path / "old"
+    subprocess.run([released(), "runtime", "new", old], check=True)
+    assert stepwise("runtime", "build", old, env=env)["has_schema"]
     stepwise("runtime", "next", old)
     assert stepwise("runtime", "build", old, env=env)["has_schema"]
 

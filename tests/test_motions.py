@@ -292,31 +292,13 @@ def old_net(tmp_path):
         yield network
 
 
-def cancel_with_0_6_0(net, key):
-    assert net.by_0_6_0("upgrade", "cancel", f"--key=net/operators/{key}.key").returncode == 0
-
-
 def take_protocol_3(net):
     net.run("upgrade", "protocol", "--version=3", "--height=+40", ALL)
     net.status_when("protocol 3", lambda status: status["protocol"] == 3)
 
 
-def test_operators_on_two_releases_cancel_together(old_net):
-    for with_0_6_0 in [(0, 1), (1, 2), (0, 2)]:
-        old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
-        for key in range(3):
-            if key in with_0_6_0:
-                cancel_with_0_6_0(old_net, key)
-            else:
-                old_net.run("upgrade", "cancel", f"--key=net/operators/{key}.key")
-        assert not old_net.chain()["pending"]
-
-
-@pytest.mark.parametrize("starter", ["0.6.0", "this release"])
-def test_operators_on_both_sides_of_a_change_of_protocol_cancel_together(old_net, starter):
+def test_operators_on_both_sides_of_a_change_of_protocol_cancel_together(old_net):
     old_net.run("upgrade", "propose", V2, "--height=9000", ALL)
-    if starter == "0.6.0":
-        cancel_with_0_6_0(old_net, 0)
     old_net.run("upgrade", "cancel", "--key=net/operators/0.key")
     old_net.run("upgrade", "cancel", "--key=net/operators/1.key")
     take_protocol_3(old_net)
@@ -386,7 +368,7 @@ def authorize_unchecked_module(net, height):
     proposal = net.run("upgrade", "propose", V2, f"--height={height}", "--out", path)
     proposal["action"]["upgrade"]["code_hash"] = hashlib.sha256(module.read_bytes()).hexdigest()
     path.write_text(json.dumps(proposal))
-    assert net.by_0_6_0("upgrade", "approve", path, ALL).returncode == 0
+    assert net.unguarded("upgrade", "approve", path, ALL).returncode == 0
     net.run("upgrade", "upload", "--code", module)
 
 

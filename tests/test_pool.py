@@ -7,7 +7,7 @@ from functools import partial
 from itertools import cycle
 
 import pytest
-from harness import eventually, fetch, released, running, stop
+from harness import as_released, eventually, fetch, running, stop
 from stepwise_client import Client, Key, calls
 
 PAYDAY = 18_000
@@ -22,7 +22,7 @@ def go_back_to_the_release(devnet, index, stack):
     home = devnet.homes[index]
     stop(home)
     devnet.run("node", "release", "--home", home)
-    stack.enter_context(running([released(), "node", "--home", home], devnet.folder / f"old{index}.log"))
+    stack.enter_context(running(as_released(home), devnet.folder / f"old{index}.log"))
     eventually("its votes", lambda: has_votes(devnet.apis[index]))
 
 

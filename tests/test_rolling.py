@@ -1,9 +1,8 @@
-"""A network that 0.7.0 founded takes this binary and its protocol, under load and in mid-migration."""
+"""A network that 0.8.0 founded takes this binary, and then its protocol by itself, under load and in mid-migration."""
 
 import ipaddress
 import json
 import os
-import shutil
 import signal
 import subprocess
 import time
@@ -17,6 +16,7 @@ from harness import (
     PROGRAM,
     ROOT,
     Devnet,
+    as_released,
     attempt,
     eventually,
     fetch,
@@ -29,7 +29,7 @@ from harness import (
 
 
 def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
-    program, first = released(), 4
+    program, first = released(), 5
 
     def old(*arguments):
         return json.loads(subprocess.check_output([program, "--json", *arguments], cwd=tmp_path))
@@ -86,28 +86,33 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         for index, node in enumerate(nodes):
             if index == 3:
                 lacking = status_when("adverts", lambda it: len(it["lacking_newest_protocol"]) == 1)
+                assert lacking["protocol_change"] is None
                 last = json.loads(fetch(f"{node['api']}/v1/node"))["identity"]
                 assert lacking["lacking_newest_protocol"] == [last]
                 refused = attempt(*change, "--timeout=3s", **options)
                 assert refused.returncode == 4, refused.stderr
-                assert "have not said that they have protocol 5" in refused.stderr
+                assert "have not said that they have protocol 6" in refused.stderr
             home = tmp_path / node["home"]
             stop(home)
             node_command = [PROGRAM, "node", "--home", home]
             still_open = os.environ | {"STEPWISE_API_OPEN": "true"}
             stack.enter_context(running(node_command, tmp_path / f"new{index}.log", env=still_open))
             eventually("it to be ready", lambda node=node: fetch(f"{node['api']}/readyz"))
-            rolled = status_when("its status", lambda it: it["protocol"] == first, index)["height"]
+            rolled = status_when("its status", bool, index)["height"]
             status_when("more blocks", lambda it, rolled=rolled: it["height"] > rolled + 4, index)
             await_payments(rolled + 1, index)
 
-        height = stepwise(*change, **options)["decision"]["motion"]["action"]["protocol"]["height"]
-
         def has_changed(status):
-            assert status["protocol"] == (5 if status["height"] >= height else first)
-            return status["protocol"] > first
+            change = status["protocol_change"]
+            is_due = change and change["ending"] != "lapsed" and status["height"] >= change["height"]
+            assert status["protocol"] == (6 if is_due else first)
+            return is_due
 
-        assert status_when("the new protocol", has_changed)["migration"]["phase"] == "migrating"
+        raised = status_when("the new protocol", has_changed)
+        assert raised["migration"]["phase"] == "migrating"
+        height = raised["protocol_change"]["height"]
+        decision = stepwise("upgrade", "status", **options)["decisions"][0]
+        assert (decision["approvals"], decision["height"] + 5) == ([], height)
         await_payments(height)
         stepwise("upgrade", "pace", "--unlimited", "--key=operators", **options)
         end = status_when("the finish", lambda status: status["migration"]["phase"] == "finished")
@@ -123,22 +128,6 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
         assert "halted" not in (tmp_path / f"new{index}.log").read_text()
 
 
-@pytest.mark.parametrize("devnet", [{"options": ["--protocol=3"]}], indirect=True)
-def test_a_validator_of_0_6_0_is_kept_out_of_its_home_and_refused_by_name(devnet, tmp_path):
-    home, command = devnet.homes[3], [released("0.6.0"), "node", "--home", devnet.homes[3]]
-    stop(home)
-    # That release does not know the setting.
-    (home / "config.toml").write_text((home / "config.toml").read_text().replace("api_open = true\n", ""))
-    refused = subprocess.run(command, capture_output=True, text=True, timeout=HANG_SECONDS, check=False)
-    assert refused.returncode == 1
-    assert "Not a directory" in refused.stderr
-
-    shutil.rmtree(home / "consensus")
-    with running(command, tmp_path / "node.log"):
-        log = devnet.homes[0] / "node.log"
-        eventually("the refusal", lambda: "runs a release before 0.7.0" in log.read_text())
-
-
 @pytest.mark.parametrize("devnet", [{"accounts": 50, "options": ["--protocol=4"]}], indirect=True)
 def test_a_change_of_protocol_can_leave_a_stopped_validator_behind(devnet):
     stop(devnet.homes[3])
@@ -147,11 +136,11 @@ def test_a_change_of_protocol_can_leave_a_stopped_validator_behind(devnet):
     assert tally["decision"]["refusal"] is None
 
 
-@pytest.mark.parametrize("devnet", [{"options": ["--protocol=4"]}], indirect=True)
+@pytest.mark.parametrize("devnet", [{"options": ["--protocol=5"]}], indirect=True)
 def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
     stop(devnet.homes[3])
-    for program in [released(), PROGRAM]:
-        with running([program, "node", "--home", devnet.homes[3]], tmp_path / "node.log"):
+    for command in [as_released(devnet.homes[3]), [PROGRAM, "node", "--home", devnet.homes[3]]]:
+        with running(command, tmp_path / "node.log"):
             eventually(
                 "its votes", lambda: json.loads(fetch(f"{devnet.apis[3]}/v1/node") or "{}").get("voting")
             )
@@ -160,9 +149,9 @@ def test_a_validator_goes_back_to_the_release_before(devnet, tmp_path):
 @pytest.fixture
 def half_rolled(tmp_path: Path) -> Iterator[Devnet]:
     """Two validators run this release, one runs the release before, and one is down."""
-    with Devnet(tmp_path, accounts=50, options=["--protocol=4"]) as net:
+    with Devnet(tmp_path, accounts=50, options=["--protocol=5"]) as net:
         stop(net.homes[2])
-        with running([released(), "node", "--home", net.homes[2]], tmp_path / "node.log"):
+        with running(as_released(net.homes[2]), tmp_path / "node.log"):
             eventually("its votes", lambda: json.loads(fetch(f"{net.apis[2]}/v1/node") or "{}").get("voting"))
             eventually("a confirmed tip", lambda: fetch(f"{net.apis[0]}/v1/tip", b""))
             stop(net.homes[3])
@@ -179,10 +168,7 @@ def test_a_validator_answers_right_after_a_pause_in_a_rolling_update(half_rolled
     eventually("an answer", lambda: fetch(f"{half_rolled.apis[0]}/readyz") and read_after_a_pause())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="0.7.0 cannot say which blocks it has run"
-)
-def test_known_issue_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down(
+def test_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down(
     half_rolled: Devnet,
 ) -> None:
     height = half_rolled.status_when("a status", bool)["height"]

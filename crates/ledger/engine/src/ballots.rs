@@ -123,10 +123,16 @@ impl Ballots {
             return None;
         }
         let passed = self.open.remove(index);
+        self.settle(&passed.motion, rules);
+        Some(passed)
+    }
+
+    /// Gives a motion the next decision's number, and drops its rivals.
+    pub(crate) fn settle(&mut self, motion: &Motion, rules: &Rules) {
         if let Some(subjects) = &mut self.subjects {
             // Single actions are many. Each is remembered for as long as a motion decided on it could be replayed.
-            for subject in passed.motion.action.subjects(rules) {
-                let until = if subject.is_single() { passed.motion.expires } else { Height::MAX };
+            for subject in motion.action.subjects(rules) {
+                let until = if subject.is_single() { motion.expires } else { Height::MAX };
                 let entry = subjects.decided.entry(subject).or_default();
                 *entry = (self.sequence, entry.1.max(until));
             }
@@ -135,9 +141,11 @@ impl Ballots {
                 subjects.forgotten = self.sequence + 1;
             }
         }
+        if rules.voids_twin_calls {
+            self.open.retain(|open| !motion.action.is_same_call(&open.motion.action));
+        }
         self.sequence += 1;
         self.drop_void();
-        Some(passed)
     }
 
     /// The subjects whose decisions are remembered.

@@ -1,7 +1,7 @@
 //! Messages that an older protocol allows, but that would do harm.
 //!
 //! Pools refuse them and leaders leave them out. A block that has one is still valid, since stored history may.
-//! Below protocol 3 it gets no vote.
+//! It gets no vote below protocol 3, and neither does a second draft of a call under any protocol.
 
 use crate::{
     Fault,
@@ -81,7 +81,7 @@ fn check_roster(epoch: &Epoch, change: &RosterChange) -> Result<(), MessageError
 
 /// An old removal must not undo a newer addition, nor a correction follow calls that it does not know. Only the
 /// decisions tell of those that an older protocol made, and of another draft of the same call.
-fn check_outdated(
+pub(crate) fn check_outdated(
     system: &System,
     decision: impl Fn(u64) -> Result<Option<Decision>, Fault>,
     motion: &Motion,

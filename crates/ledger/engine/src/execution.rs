@@ -4,7 +4,7 @@
 use crate::{
     Applied, Fault, MessageError, Rejection, State, System, WriteLimit,
     calls::{BATCH, Batch, Calls, Deferred, Logic, Preparer, held},
-    caution::caution,
+    caution::{caution, check_outdated},
     due::{DueShare, Schedules},
     governance::Governance,
     ledger::{Replaced, Stored},
@@ -18,8 +18,8 @@ use rayon::prelude::*;
 use std::{collections::BTreeSet, iter};
 use stepwise_state::{Range, Seal};
 use stepwise_types::{
-    Body, Hash, Header, Outcome, Receipt, Receipts, Transaction, encode,
-    governance::Message,
+    Body, Hash, Header, Outcome, Receipt, Receipts, Rules, Transaction, encode,
+    governance::{Action, Decision, Message},
     limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES},
     receipts_hash,
 };
@@ -87,6 +87,7 @@ impl<'t> Checked<'t> {
     /// Takes a batch off the front of `rest`.
     fn take(
         parent: &State,
+        rules: &Rules,
         preparer: &mut Preparer<'_>,
         rest: &mut &'t [Transaction],
     ) -> Result<Self, Fault> {
@@ -108,7 +109,9 @@ impl<'t> Checked<'t> {
             })
             .collect::<Result<_, Fault>>()?;
         let texts = Vec::from_iter(batch.iter().map(|transaction| transaction.call.as_str()));
-        for ((_, fate), is_held) in fates.iter_mut().zip(held(parent.holds(), preparer.runtime, &texts)?) {
+        for ((_, fate), is_held) in
+            fates.iter_mut().zip(held(parent.holds(), rules, preparer.runtime, &texts)?)
+        {
             if is_held && fate.is_ok() {
                 *fate = Err(LeftOut::Deferred(Deferred::Held));
             }
@@ -193,6 +196,13 @@ impl<'a> Execution<'a> {
             Ok(checked) => checked,
             Err(error) => return Ok(Err(error)),
         };
+        if let Message::Approval(approval) = message
+            && matches!(approval.motion.action, Action::Call(_))
+            && self.system.rules().voids_twin_calls
+            && let twin @ Err(_) = check_outdated(&self.system, |it| self.decision(it), &approval.motion)?
+        {
+            return Ok(twin);
+        }
         let mut call_failure = None;
         if let Some(call) = self.governance.call(&self.system, message) {
             match self.calls.run_alone(Signer::Operators, call)? {
@@ -228,8 +238,12 @@ impl<'a> Execution<'a> {
 
     /// Whether a message would do no harm as the block's next one.
     pub fn is_harmless(&self, message: &Message) -> Result<bool, Fault> {
-        let decision = |number| self.changes.decision_over(self.parent.tree(), number);
+        let decision = |number| self.decision(number);
         Ok(caution(&self.system, decision, message)?.and(self.parent.check_hold(message)?).is_ok())
+    }
+
+    fn decision(&self, number: u64) -> Result<Option<Decision>, Fault> {
+        self.changes.decision_over(self.parent.tree(), number)
     }
 
     /// Asks for each large account for which a call was left out.
@@ -254,9 +268,10 @@ impl<'a> Execution<'a> {
         self.receipts.reserve(transactions.len());
         self.calls.reserve(transactions.len());
         preparer.reserve(transactions.len());
-        let mut rest = transactions;
-        let mut batches =
-            iter::from_fn(|| (!rest.is_empty()).then(|| Checked::take(parent, &mut preparer, &mut rest)));
+        let (mut rest, rules) = (transactions, self.system.rules());
+        let mut batches = iter::from_fn(|| {
+            (!rest.is_empty()).then(|| Checked::take(parent, rules, &mut preparer, &mut rest))
+        });
         let (mut fates, mut next) = (Vec::with_capacity(transactions.len()), batches.next());
         let untimed = self.due_weight + UNTIMED_CALLS * weight::of_typical_transaction(self.system.rules());
         while let Some(batch) = next {

@@ -9,7 +9,7 @@ use crate::{
     records::{self, Changes},
 };
 use stepwise_types::{
-    Genesis, Hash, Height, KeyChange, Params, PublicKey,
+    Genesis, Hash, Height, KeyChange, Params, Protocol, PublicKey,
     governance::{
         Action, Approval, Authorization, Ceiling, Decision, Message, Mode, Motion, ProtocolChange, Readiness,
         Upgrade,
@@ -36,6 +36,7 @@ pub(crate) enum Checked<'m> {
     Urge(&'m str),
     Correction(u64),
     Keys(&'m KeyChange),
+    Raise(Protocol),
 }
 
 impl Governance<'_> {
@@ -69,6 +70,10 @@ impl Governance<'_> {
             Message::Demand(account) => {
                 system.check_demand(stored, account, false)?.map(|()| Checked::Demand(account))
             }
+            Message::Raise(protocol) => match system.protocols.may_raise_to(*protocol) {
+                true => Ok(Checked::Raise(*protocol)),
+                false => Err(Stale(format!("the chain cannot raise itself to {protocol}"))),
+            },
             Message::Due(_) => Err(Invalid("only a block's leader runs scheduled calls".into())),
             Message::Urge(account) => {
                 system.check_demand(stored, account, true)?.map(|()| Checked::Urge(account))
@@ -113,6 +118,7 @@ impl Governance<'_> {
                     changes.decision(&Decision { number, motion, height: self.height, approvals, refusal });
                 }
             }
+            Checked::Raise(protocol) => self.raise(system, changes, protocol),
             Checked::Upload(code, manifest) => {
                 let pending = system.pending.as_mut().expect(PENDING);
                 (pending.code_stored, pending.converts_from) = (true, manifest.converts_from);
@@ -134,6 +140,19 @@ impl Governance<'_> {
                 migration.jobs.add(Job { account: account.to_owned(), is_demanded: true });
             }
         }
+    }
+
+    /// A raise is a decision that nobody approved. So reports, cancellations and audits treat it like any other.
+    fn raise(&self, system: &mut System, changes: &mut Changes, protocol: Protocol) {
+        let (params, number) = (self.params(system), system.ballots.sequence);
+        let height = system.timing.height_after(&params, self.height, params.notice_blocks);
+        let action = Action::Protocol(ProtocolChange { protocol, height, leave_behind: false });
+        let motion = Motion { chain_id: *self.chain_id, sequence: number, expires: self.height, action };
+        let rules = system.rules();
+        system.ballots.settle(&motion, rules);
+        let refusal =
+            self.carry_out(system, changes, &motion, number).err().map(|reason| rules.stored(reason));
+        changes.decision(&Decision { number, motion, height: self.height, approvals: Vec::new(), refusal });
     }
 
     fn check_readiness(&self, system: &System, report: &Readiness) -> Result<(), MessageError> {

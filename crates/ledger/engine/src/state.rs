@@ -280,6 +280,7 @@ impl State {
     pub fn decisions_of(&self, block: &Block) -> Result<Vec<Decision>, Fault> {
         let drafted = block.body.governance.iter().filter_map(|message| match message {
             Message::Approval(approval) => Some(approval.motion.sequence),
+            Message::Raise(_) => Some(0),
             _ => None,
         });
         let numbers = drafted.min().unwrap_or(u64::MAX)..self.system.ballots.sequence;
@@ -379,8 +380,8 @@ impl State {
 
     /// Whether the next block can hold this message without harm.
     pub fn check_message(&self, message: &Message) -> Result<Result<(), MessageError>, Fault> {
-        if matches!(message, Message::Urge(_)) {
-            return Ok(Err(MessageError::Invalid("only a block's leader urges an account".into())));
+        if matches!(message, Message::Urge(_) | Message::Raise(_)) {
+            return Ok(Err(MessageError::Invalid("only a block's leader makes such a message".into())));
         }
         let conversion = self.conversion()?;
         let checked =

@@ -105,6 +105,16 @@ impl Protocols {
         self.change.as_ref().filter(|change| change.is_pending())
     }
 
+    /// Whether the chain may schedule `protocol` by itself. A cancellation stands until the operators authorize a change
+    /// again, or a newer protocol exists.
+    pub fn may_raise_to(&self, protocol: Protocol) -> bool {
+        let bars = |change: &Scheduled<Protocol>| {
+            change.is_pending()
+                || change.ending == Some(Ending::Cancelled) && change.to.version >= protocol.version
+        };
+        protocol.version > self.current.version && !self.change.as_ref().is_some_and(bars)
+    }
+
     pub(crate) fn pending_mut(&mut self) -> Option<&mut Scheduled<Protocol>> {
         self.change.as_mut().filter(|change| change.is_pending())
     }

@@ -36,6 +36,10 @@ pub enum Message {
     Due(crate::due::Due),
     /// A member's own change of its keys. It is no transaction, so no hold, overload or module can delay it.
     Keys(KeyChange),
+    /// A leader's word that every validator has this protocol, which schedules it as a decision would. No node takes
+    /// one from a client or a peer, or votes for one that it cannot confirm.
+    #[serde(skip_deserializing)]
+    Raise(Protocol),
 }
 
 impl Message {
@@ -245,9 +249,13 @@ impl Action {
         match other {
             Self::RemoveMembers(_) => other.undoes(self),
             Self::Correct(_) => self.gets_past_hold(),
-            Self::Call(other) => matches!(self, Self::Call(call) if crate::same_json(call, other)),
-            _ => false,
+            _ => self.is_same_call(other),
         }
+    }
+
+    /// Whether both are calls that differ at most in how their JSON is laid out.
+    pub fn is_same_call(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Call(call), Self::Call(other)) if crate::same_json(call, other))
     }
 
     /// Whether it takes back some of what an `earlier` action did. That leaves out cancellations.
@@ -452,7 +460,7 @@ pub struct Decision {
     pub motion: Motion,
     /// The block that brought the deciding approval.
     pub height: Height,
-    /// Who approved, with their signatures.
+    /// Who approved, with their signatures. Nobody did if the chain raised its protocol by itself.
     #[schema(value_type = Vec<Vec<String>>)]
     pub approvals: Vec<(PublicKey, Signature)>,
     /// Why the action could not be carried out, if so.

@@ -52,6 +52,7 @@ impl BorshSerialize for Message {
             (Self::Readiness(report), Some(signature)) => (7u8, report, signature).serialize(writer),
             (Self::Due(due), _) => (9u8, due).serialize(writer),
             (Self::Keys(change), _) => (8u8, change).serialize(writer),
+            (Self::Raise(protocol), _) => (10u8, protocol).serialize(writer),
         }
     }
 }
@@ -75,6 +76,7 @@ impl BorshDeserialize for Message {
                 .map(|(vote, it)| Self::Readiness(Readiness { branch_signature: Some(it), ..vote })),
             8 => read(reader).map(Self::Keys),
             9 => read(reader).map(Self::Due),
+            10 => read(reader).map(Self::Raise),
             tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("no message has the tag {tag}"))),
         }
     }

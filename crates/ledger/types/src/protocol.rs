@@ -110,7 +110,7 @@ pub struct Rules {
     pub tags_after_any_loss: bool,
     /// A validator that has reported ready for a change of validators may still object, until that locks in.
     pub roster_objections: bool,
-    /// A leader schedules the newest protocol once every validator has it, and operators can cancel that.
+    /// A chain on an earlier protocol schedules this one by itself, once every validator has it.
     pub raises_itself: bool,
     /// A transaction runs once, whatever start it is signed with.
     pub has_one_payment_identity: bool,

@@ -106,6 +106,8 @@ fn hashes_of_every_encoded_form_are_pinned() {
 fn demands_and_phases_are_pinned() {
     assert_eq!(encode(&Message::Demand("a".into())), b"\x03\x01\0\0\0a");
     assert_eq!(encode(&Message::Urge("a".into())), b"\x05\x01\0\0\0a");
+    let protocol = stepwise_types::Protocol { version: 6, fingerprint: Hash([7; 32]) };
+    assert_eq!(encode(&Message::Raise(protocol)), [&b"\x0a\x06\0\0\0"[..], &[7; 32]].concat());
     let phases = [Phase::None, Phase::Migrating, Phase::Paused, Phase::NeedsRepair, Phase::Finished];
     assert_eq!(encode(&phases), [0, 1, 2, 3, 4]);
 }

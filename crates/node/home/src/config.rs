@@ -31,6 +31,10 @@ pub struct Config {
     pub witness: Option<String>,
     /// That node's key. The validator trusts no other.
     pub witness_key: Option<PublicKey>,
+    /// Whether this validator keeps the chain from raising its protocol by itself. That leaves the way back to the
+    /// release before open, and the old protocol's bugs too. See `journal/decisions/protocol-raises-itself.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keep_protocol: bool,
     /// The URLs of the nodes that a follower reads from and relays to.
     pub upstream: Vec<String>,
     /// Whether to keep snapshots for audits in `archive/`, and every block too unless `history_archive` has those.
@@ -86,6 +90,7 @@ impl Default for Config {
             address: None,
             witness: None,
             witness_key: None,
+            keep_protocol: false,
             upstream: Vec::new(),
             archive: false,
             statements: false,

@@ -112,8 +112,8 @@ pub enum Refused {
     /// A follower does not know whether a validator took the transaction, so it may run. Retryable.
     #[error("no upstream node has confirmed it")]
     Unconfirmed,
-    /// The operators hold all calls, or those of this kind. Retryable.
-    #[error("the operators hold such calls")]
+    /// The operators hold all calls or those of this kind, or the module's totals cannot be checked. Retryable.
+    #[error("such calls are held; the status says why")]
     Held,
     /// Retryable.
     #[error(transparent)]

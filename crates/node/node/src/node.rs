@@ -235,6 +235,11 @@ impl Node {
         self.0.protocols.lacking(state, protocol)
     }
 
+    /// The validators that keep the chain from raising its protocol. A follower cannot tell.
+    pub fn keeping_protocol(&self, state: &State) -> BTreeSet<PublicKey> {
+        self.0.protocols.keeping(state)
+    }
+
     /// Whether this is a validator that could not take the place of another that stopped now.
     pub fn is_rejoining(&self) -> bool {
         self.0.env.identity.is_some() && !self.0.voting.is_dependable()

@@ -1,19 +1,22 @@
 //! Which protocols the other validators' binaries have.
 //!
-//! A validator stops at a protocol that it lacks. So a motion for one is taken only once every validator's advert has it.
-//! An advert also shows a release that is too old to vote beside this one.
+//! A validator stops at a protocol that it lacks. So a motion for one is taken only once every validator's advert has it,
+//! and from then on the chain also raises itself to it. An advert also shows a release that is too old to vote beside this one.
 
 use crate::env::Env;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use stepwise_consensus::Link;
 use stepwise_engine::State;
-use stepwise_types::{Epoch, Protocol, PublicKey, encode};
+use stepwise_types::{Epoch, Hash, Height, Protocol, PublicKey, encode, governance::Message};
 
 /// Adverts share the governance link. As the length of a batch this is too large, so neither is taken for the other.
 const TAG: [u8; 4] = [0xff; 4];
@@ -21,22 +24,57 @@ const TAG: [u8; 4] = [0xff; 4];
 /// The protocols that are kept of one advert.
 const MAX_PROTOCOLS: usize = 64;
 
+/// Ends the advert of a validator that consents to no raise. Earlier releases take it for a protocol that they lack.
+const KEEPS_PROTOCOL: Protocol = Protocol { version: 0, fingerprint: Hash([0; 32]) };
+
+/// Leaders offer a raise once in so many blocks. A validator that shows its advert to only some of them then costs few views.
+const RAISE_BLOCKS: Height = 16;
+
 /// A connected peer that has been silent for this many periods may have gone back to an older release.
 const SILENT_PERIODS: u32 = 3;
 
 /// The oldest release that may vote beside this one, and the protocol that it brought.
-const OLDEST_RELEASE: &str = "0.7.0";
-const OLDEST_RELEASES_PROTOCOL: u32 = 4;
+const OLDEST_RELEASE: &str = "0.8.0";
+const OLDEST_RELEASES_PROTOCOL: u32 = 5;
 
 /// Tells peers which protocols this binary has, and remembers what they say.
 pub struct Protocols {
     env: Arc<Env>,
     adverts: Mutex<Adverts>,
+    /// Whether this validator consents to a raise.
+    consents: AtomicBool,
 }
 
 impl Protocols {
     pub fn new(env: Arc<Env>) -> Self {
-        Self { env, adverts: Mutex::default() }
+        Self { env, adverts: Mutex::default(), consents: AtomicBool::default() }
+    }
+
+    /// The raise with which this leader offers for the block after `parent`.
+    pub fn raise(&self, parent: &State) -> Option<Message> {
+        let is_due =
+            |it: &Protocol| parent.system().protocols.may_raise_to(*it) && self.all_consent(parent, *it);
+        let known = (parent.height() + 1).is_multiple_of(RAISE_BLOCKS).then(Protocol::known)?;
+        known.iter().copied().rfind(is_due).map(Message::Raise)
+    }
+
+    /// Whether this node has heard for itself that a raise to `protocol` stops no validator, and that none objects.
+    pub fn all_consent(&self, state: &State, protocol: Protocol) -> bool {
+        protocol.rules().is_ok_and(|rules| rules.raises_itself)
+            && self.lacking(state, protocol).is_some_and(|lacking| lacking.is_empty())
+            && self.keeping(state).is_empty()
+    }
+
+    /// The validators, and the newcomers of a pending change, that consent to no raise.
+    pub fn keeping(&self, state: &State) -> BTreeSet<PublicKey> {
+        let adverts = self.adverts.lock();
+        let keeps = |key: &PublicKey| match Some(*key) == self.env.identity {
+            true => !self.consents.load(Relaxed),
+            false => adverts.has(key, KEEPS_PROTOCOL),
+        };
+        let keys =
+            rosters(state).flat_map(|epoch| Vec::from_iter(epoch.validators.iter().map(|it| it.identity)));
+        keys.filter(keeps).collect()
     }
 
     /// The validators, and the newcomers of a pending change, that have not said that they have `protocol`. A follower
@@ -86,13 +124,14 @@ impl Protocols {
     }
 
     /// Tells each peer which protocols this binary has. A large network repeats that less often.
-    pub async fn advertise(&self, link: &Link) -> Infallible {
+    pub async fn advertise(&self, link: &Link, keeps_protocol: bool) -> Infallible {
+        self.consents.store(!keeps_protocol, Relaxed);
         loop {
             let connected = link.peers();
             let period = self.env.block_time() * (2 + connected.len() as u32 / 20);
             let due = self.adverts.lock().due(&connected, self.env.host.elapsed(), period);
             for peer in due {
-                link.send(peer, Adverts::own().into());
+                link.send(peer, Adverts::own(keeps_protocol).into());
             }
             self.env.rest(self.env.block_time() / 4).await;
         }
@@ -120,8 +159,8 @@ struct Adverts {
 
 impl Adverts {
     /// This binary's advert.
-    fn own() -> Vec<u8> {
-        encode(&(TAG, Protocol::known()))
+    fn own(keeps_protocol: bool) -> Vec<u8> {
+        encode(&(TAG, [Protocol::known(), keeps_protocol.then_some(KEEPS_PROTOCOL).as_slice()].concat()))
     }
 
     /// Takes a message if it is an advert.
@@ -157,10 +196,10 @@ mod tests {
 
     #[test]
     fn an_advert_is_pinned() {
-        let [second, third, fourth, fifth] = [1, 2, 3, 4].map(|row| Protocol::known()[row].fingerprint.0);
+        let [second, third, fourth, fifth, sixth] =
+            [1, 2, 3, 4, 5].map(|row| Protocol::known()[row].fingerprint.0);
         let list = [
-            &b"\x05\0\0\0"[..],
-            b"\x01\0\0\0",
+            &b"\x01\0\0\0"[..],
             &[0; 32],
             b"\x02\0\0\0",
             &second,
@@ -170,16 +209,19 @@ mod tests {
             &fourth,
             b"\x05\0\0\0",
             &fifth,
+            b"\x06\0\0\0",
+            &sixth,
         ]
         .concat();
-        assert_eq!(Adverts::own(), [&[0xff; 4], &list[..]].concat());
+        assert_eq!(Adverts::own(false), [&[0xff; 4], b"\x06\0\0\0", &list[..]].concat());
+        assert_eq!(Adverts::own(true), [&[0xff; 4], b"\x07\0\0\0", &list[..], &[0; 36]].concat());
     }
 
     #[test]
     fn a_peer_that_is_away_or_silent_does_not_count() {
         let (peer, seconds, mut adverts) = (PublicKey([1; 32]), Duration::from_secs, Adverts::default());
         assert!(!adverts.hear(peer, b"\x01\0\0\0", seconds(0)));
-        assert!(adverts.hear(peer, &Adverts::own(), seconds(0)));
+        assert!(adverts.hear(peer, &Adverts::own(false), seconds(0)));
         assert!(!adverts.has(&peer, Protocol { fingerprint: Default::default(), ..Protocol::newest() }));
         for (connected, now, is_told, is_known) in [
             (&[peer][..], 1, true, true),
@@ -194,7 +236,7 @@ mod tests {
                 "{now}"
             );
         }
-        adverts.hear(peer, &Adverts::own(), seconds(5));
+        adverts.hear(peer, &Adverts::own(false), seconds(5));
         adverts.due(&[peer], seconds(35), seconds(10));
         assert!(!adverts.has(&peer, Protocol::newest()));
     }

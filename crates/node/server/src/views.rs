@@ -128,6 +128,8 @@ pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
+        keeping_protocol: app.node.keeping_protocol(state).into_iter().take(LISTED_IN_STATUS).collect(),
+        unchecked_module: state.runtime().is_ok_and(|runtime| runtime.buckets().is_none()),
         block_time_change: (state.system().timing.change.as_ref())
             .map(|it| scheduled(app, it, &state.epoch().validators, absent)),
         protocol_change: protocols

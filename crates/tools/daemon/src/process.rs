@@ -178,6 +178,7 @@ async fn role(host: &Host, home: &Home, custody: Option<Arc<Custody>>) -> anyhow
         network,
         links,
         failed_runs: restart::failed_runs().0,
+        keeps_protocol: config.keep_protocol,
     })))
 }
 

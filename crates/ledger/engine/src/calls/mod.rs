@@ -23,7 +23,7 @@ use logic::Executor;
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Height, Outcome, Transaction, postings::CallPostings};
+use stepwise_types::{Height, Outcome, Rules, Transaction, postings::CallPostings};
 use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -273,9 +273,14 @@ impl Loaded<'_> {
 }
 
 impl State {
-    /// For each call, whether the operators hold it. A pool refuses such a call for now.
+    /// For each call, whether it is held. A pool refuses such a call for now.
     pub fn held(&self, calls: &[&str]) -> Result<Vec<bool>, Fault> {
-        held(self.holds(), &self.runtime()?, calls)
+        held(self.holds(), self.rules(), &self.runtime()?, calls)
+    }
+
+    /// Whether any call is held.
+    pub fn holds_any(&self) -> Result<bool, Fault> {
+        Ok(!self.holds().is_empty() || holds_unchecked(self.rules(), &self.runtime()?))
     }
 
     /// For each call, whether it says that it will touch one of some `places`. It loads and converts nothing for that.
@@ -327,14 +332,25 @@ impl State {
 }
 
 /// For each call, whether `holds` keep it out of a block that `runtime` runs. Any hold covers a call of no known kind.
-pub(crate) fn held(holds: &Holds, runtime: &Runtime, calls: &[&str]) -> Result<Vec<bool>, Fault> {
-    if holds.all || holds.is_empty() {
-        return Ok(vec![holds.all; calls.len()]);
+pub(crate) fn held(
+    holds: &Holds,
+    rules: &Rules,
+    runtime: &Runtime,
+    calls: &[&str],
+) -> Result<Vec<bool>, Fault> {
+    let all = holds.all || holds_unchecked(rules, runtime);
+    if all || holds.is_empty() {
+        return Ok(vec![all; calls.len()]);
     }
     for_each_call(runtime, calls, |instance, call| {
         let kinds = instance.kinds(call)?;
         Ok(kinds.is_empty() || holds.covers(&kinds))
     })
+}
+
+/// Under a module that does not describe its buckets, nothing tells a payment from one that creates money.
+fn holds_unchecked(rules: &Rules, runtime: &Runtime) -> bool {
+    rules.holds_unchecked_modules && runtime.buckets().is_none()
 }
 
 /// Why a call on `ledger` stopped without a result.

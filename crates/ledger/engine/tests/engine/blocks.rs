@@ -151,12 +151,20 @@ fn a_block_may_not_sweep_past_the_ceiling() {
 
 /// The blocks that a migration takes at 10 items each, if each also has calls that add so many items. It gives up at 40.
 fn blocks_under_ceiling(protocol: u32, steps: Option<u32>, added: u64, add: fn(u64) -> Value) -> Option<u64> {
+    blocks_to_finish(under_ceiling(protocol, steps), added, add)
+}
+
+fn under_ceiling(protocol: u32, steps: Option<u32>) -> Chain {
     let params =
         Params { protocol: Protocol::numbered(protocol).unwrap(), ..*Chain::new(&[]).state.params() };
     let accounts = Vec::from_iter((0..40).map(|index| (format!("a{index}"), 10_000, vec![5])));
     let mut chain = Chain::with_params(&accounts, params);
     chain.prepare("marrow-v2");
     assert_eq!(chain.decide(Action::Pace(Ceiling { steps, items: Some(10) })), None);
+    chain
+}
+
+fn blocks_to_finish(mut chain: Chain, added: u64, add: fn(u64) -> Value) -> Option<u64> {
     (1..=40).find(|block| {
         let swept = chain.state.header().migration.swept;
         let calls = Vec::from_iter((0..added).map(|index| add(100 * block + index)));
@@ -176,10 +184,10 @@ fn a_migration_ends_though_calls_add_more_items_than_both_ceilings_pass() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it never ends")]
-fn known_issue_below_protocol_4_new_items_do_not_outrun_a_ceiling() {
-    blocks_under_ceiling(3, Some(1), 60, |number| place_hold("a5", number, 1))
-        .expect("known issue: it never ends");
+fn new_items_do_not_outrun_a_ceiling_that_was_set_below_protocol_4() {
+    let (mut chain, add) = (under_ceiling(3, Some(1)), |number| place_hold("a5", number, 1));
+    chain.raise();
+    blocks_to_finish(chain, 60, add).expect("it never ends");
 }
 
 #[test]

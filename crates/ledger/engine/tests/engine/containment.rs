@@ -56,21 +56,30 @@ fn protocol_1_runs_a_checked_module_as_a_node_without_the_check_does() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it created money")]
-fn known_issue_a_running_module_without_buckets_creates_no_money() {
+fn a_running_module_without_buckets_creates_no_money() {
     let (mut module, section) = (code("faulty/marrow-v2-mint"), b"stepwise-buckets");
     let name = module.windows(section.len()).position(|it| it == section).unwrap();
     module[name] = b'x';
     let mut chain = Chain::on_protocol(2, &rich());
     chain.prepare_code(module, Mode::Final);
     assert!(chain.sweep() == Phase::Finished && chain.state.runtime().unwrap().manifest().buckets.is_none());
+    let mut unheld = Chain::on_protocol(2, &rich());
+    unheld.raise();
+    chain.raise();
     chain.block(0, &[transfer("a1", "a2", MINTED)]);
-    assert_eq!(chain.balance("a1") + chain.balance("a2"), 20_000, "known issue: it created money");
+    assert_eq!(chain.balance("a1") + chain.balance("a2"), 20_000, "it created money");
+
+    let payment = chain.sign(&transfer("a1", "a2", 1));
+    assert_eq!([&chain, &unheld].map(|it| it.state.held(&[&payment.call]).unwrap()), [[true], [false]]);
+    let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
+    block.body.transactions = vec![payment];
+    assert!(matches!(chain.state.draft().unwrap().result_of(&block), Err(ApplyError::Invalid(_))));
+    chain.prepare("marrow-v2");
+    assert_eq!(chain.block(0, &[transfer("a1", "a2", 1)]), [Outcome::Succeeded]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: it traps")]
-fn known_issue_a_module_of_0_6_0_refuses_a_huge_hold_for_lack_of_funds() {
+fn a_huge_hold_fails_in_a_module_of_0_6_0_too_and_changes_nothing() {
     let [today, released] = ["marrow-v2", "../released/0.6.0/marrow-v2"].map(|name| {
         let mut chain = Chain::new(&rich());
         chain.prepare(name);
@@ -82,10 +91,12 @@ fn known_issue_a_module_of_0_6_0_refuses_a_huge_hold_for_lack_of_funds() {
         };
         let issue = json!({"issue": {"currency": "USD", "to": "a1", "amount": "2"}});
         assert_eq!(chain.block(0, &[issue, hold(8, 1)]), [Outcome::Succeeded, Outcome::Succeeded]);
-        format!("{:?}", chain.block(0, &[hold(9, u128::MAX)]))
+        let before = chain.state.header().ledger_root;
+        let outcome = format!("{:?}", chain.block(0, &[hold(9, u128::MAX)]));
+        assert_eq!(chain.state.header().ledger_root, before);
+        outcome
     });
     assert!(today.contains("insufficient funds") && released.contains("Failed"), "{today} and {released}");
-    assert!(released.contains("insufficient funds"), "known issue: it traps: {released}");
 }
 
 #[test]

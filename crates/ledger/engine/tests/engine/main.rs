@@ -21,6 +21,7 @@ mod parallel;
 mod privacy;
 mod proof;
 mod races;
+mod raise;
 mod registers;
 mod repair;
 mod staging;

@@ -35,9 +35,9 @@ fn a_protocol_starts_exactly_at_its_height_in_mid_migration() {
         chain.block(1, &[transfer("a3", "a4", 5)]);
         chain.restart();
     }
-    assert_eq!((version(&chain), chain.phase()), (5, Phase::Migrating));
+    assert_eq!((version(&chain), chain.phase()), (6, Phase::Migrating));
     let protocols = &chain.state.system().protocols;
-    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 5]);
+    assert_eq!([height - 1, height].map(|at| protocols.at(at).version), [1, 6]);
     assert_eq!(chain.sweep(), Phase::Finished);
     assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
 }
@@ -62,7 +62,7 @@ fn a_binary_with_another_draft_stops_at_the_height_and_says_why() {
     let height = schedule(&mut chain, Protocol { fingerprint: Hash([7; 32]), ..Protocol::newest() }, 3);
     chain.idle_until(height - 1);
     let Err(fault @ Fault::Unsupported(_)) = chain.state.draft() else { panic!("the block started") };
-    assert!(fault.to_string().contains("lacks protocol 5 (070707070707): install"), "{fault}");
+    assert!(fault.to_string().contains("lacks protocol 6 (070707070707): install"), "{fault}");
 }
 
 #[test]
@@ -219,13 +219,13 @@ fn a_leader_passes_only_one_of_two_drafts_of_a_call() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the call ran twice")]
-fn known_issue_a_lying_leader_passes_only_one_of_two_drafts_of_a_call() {
+fn a_lying_leader_passes_only_one_of_two_drafts_of_a_call() {
     let mut chain = Chain::on_v2(&accounts(3, 0));
     let call = json!({"add_currency": {"currency": "USD", "decimals": 2, "issuer": member().public()}});
     let [first, twin] = [format!("{call}"), format!("{call:#}")].map(|call| chain.motion(Action::Call(call)));
-    assert_eq!(chain.govern(approvals(&first, 0..3)), 3);
+    assert_eq!(chain.govern([approvals(&twin, 3..4), approvals(&first, 0..3)].concat()), 4);
     assert_eq!(chain.state.decision(first.sequence).unwrap().unwrap().refusal, None);
+    assert_eq!(chain.state.system().ballots.open, []);
     let mut block = chain.propose(0, Vec::new(), Vec::new()).block;
     block.body.governance = approvals(&twin, 0..3);
     let Ok(result) = chain.state.draft().unwrap().result_of(&block) else { return };
@@ -233,5 +233,5 @@ fn known_issue_a_lying_leader_passes_only_one_of_two_drafts_of_a_call() {
     chain.finalize(block);
     // A call is decided by running it.
     let second = chain.state.decision(first.sequence + 1).unwrap();
-    assert!(second.is_none(), "known issue: the call ran twice");
+    assert!(second.is_none(), "the call ran twice");
 }

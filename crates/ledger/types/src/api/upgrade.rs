@@ -122,6 +122,10 @@ pub struct ProtocolStatus {
     pub newest_protocol: u32,
     /// The validators that have not told this node that they have that version, 100 at most. Null on a follower.
     pub lacking_newest_protocol: Option<Vec<PublicKey>>,
+    /// The validators whose setting `keep_protocol` keeps the chain from raising its protocol, 100 at most.
+    pub keeping_protocol: Vec<PublicKey>,
+    /// Whether the running module's totals cannot be checked. From protocol 6 on, members' calls are then held.
+    pub unchecked_module: bool,
     /// The latest authorized change, pending or ended.
     pub protocol_change: Option<Scheduled<Protocol>>,
     /// The latest authorized change of the block time, pending or ended.
@@ -141,6 +145,8 @@ impl Default for ProtocolStatus {
             protocol: 1,
             newest_protocol: 1,
             lacking_newest_protocol: None,
+            keeping_protocol: Vec::new(),
+            unchecked_module: false,
             protocol_change: None,
             block_time_change: None,
         }

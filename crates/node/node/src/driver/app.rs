@@ -8,6 +8,7 @@ use crate::{
     env::Env,
     life::Life,
     priority::wait_while,
+    protocols::Protocols,
     voting::Voting,
 };
 use futures::{FutureExt, future::BoxFuture};
@@ -15,7 +16,10 @@ use std::{future::pending, sync::Arc};
 use stepwise_consensus::{Ancestors, App};
 use stepwise_engine::State;
 use stepwise_producer::{Answer, Request, is_migrating};
-use stepwise_types::{Block, Hash, Header, Height, Seal, governance::Message};
+use stepwise_types::{
+    Block, Hash, Header, Height, Seal,
+    governance::{Action, Message},
+};
 
 /// The ancestors that a node fetches to reach one that it has run. Past this it waits to catch up.
 const MAX_MISSING: usize = 64;
@@ -36,6 +40,7 @@ pub struct Driver {
     pub chain: Arc<Chain>,
     pub life: Arc<Life>,
     pub voting: Arc<Voting>,
+    pub protocols: Arc<Protocols>,
     pub clock: Arc<Clock>,
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
@@ -194,25 +199,37 @@ impl App for Driver {
         async { self.clock.is_plausible(header) && self.has_staged(header).await }.boxed()
     }
 
-    /// From protocol 3 on, the rules themselves keep a leader from misusing approvals, and from protocol 5 on, from
-    /// running any void transaction.
+    /// Besides a raise, this concerns only what an earlier protocol allows and the newest forbids.
     fn is_harmless<'a>(&'a self, block: &'a Arc<Block>) -> BoxFuture<'a, bool> {
         async {
             if self.chain.has_void_transaction(block) {
                 return false;
             }
-            if !block.body.governance.iter().any(|it| matches!(it, Message::Approval(_))) {
-                return true;
+            let parent = self.jobs.producer(|it| it.state(&block.header.parent).cloned());
+            let latest = parent.clone().or_else(|| Some(self.heads.get()?.state));
+            let rules = latest.as_ref().map(State::rules).or(self.env.genesis.params.protocol.rules().ok());
+            let mut is_guarded = true;
+            for message in &block.body.governance {
+                match message {
+                    Message::Raise(to)
+                        if !latest.as_ref().is_some_and(|it| self.protocols.all_consent(it, *to)) =>
+                    {
+                        return false;
+                    }
+                    Message::Approval(approval) => {
+                        is_guarded &= rules.is_some_and(|rules| match approval.motion.action {
+                            Action::Call(_) => rules.voids_twin_calls,
+                            _ => rules.guards_corrections,
+                        })
+                    }
+                    _ => {}
+                }
             }
-            let Some(parent) = self.jobs.producer(|it| it.state(&block.header.parent).cloned()) else {
-                let rules = self.heads.get().map(|head| head.state.rules());
-                return rules
-                    .or(self.env.genesis.params.protocol.rules().ok())
-                    .is_some_and(|it| it.guards_corrections);
-            };
             let judge = |(parent, block): &(State, Arc<Block>)| parent.draft()?.is_harmless(block);
-            parent.rules().guards_corrections
-                || self.env.blocking(&(parent, block.clone()), judge).await.unwrap_or(false)
+            match parent.filter(|_| !is_guarded) {
+                Some(parent) => self.env.blocking(&(parent, block.clone()), judge).await.unwrap_or(false),
+                None => is_guarded,
+            }
         }
         .boxed()
     }

@@ -10,6 +10,7 @@ use crate::{
     env::Env,
     life::Life,
     pool::{Cursor, Messages, Pool},
+    protocols::Protocols,
 };
 use std::{
     convert::Infallible,
@@ -34,6 +35,7 @@ pub struct Leader {
     pub env: Arc<Env>,
     pub chain: Arc<Chain>,
     pub life: Arc<Life>,
+    pub protocols: Arc<Protocols>,
     pub clock: Arc<Clock>,
     pub heads: Arc<Heads>,
     pub jobs: Arc<Jobs>,
@@ -91,7 +93,10 @@ impl Leader {
         let (transactions, cursor) = self.pool.offer(cursor).await;
         self.pool.ordering.observe(waiting, self.env.host.elapsed() - asked_at);
         let branch = self.chain.bound_branch(&parent);
-        let governance = self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
+        let mut governance =
+            self.env.blocking(&self.messages, move |messages| messages.candidates(branch)).await;
+        // It comes last, so that it voids no motion that this block could pass.
+        governance.extend(self.protocols.raise(&parent));
         // Running the calls takes about half of the time, and others arrive as these have.
         let expected =
             transactions.len() as u128 * time.as_micros() / (2 * self.env.block_time().as_micros());

@@ -60,9 +60,9 @@ impl Owner {
         checked: Vec<Result<Checked, Rejected>>,
     ) -> Result<Vec<Admission>, Fault> {
         let calls = Vec::from_iter(checked.iter().flatten().map(|checked| &*checked.call));
-        let mut held = match state.holds().is_empty() {
-            true => Vec::new(),
-            false => aside(calls.len(), || state.held(&calls))?,
+        let mut held = match state.holds_any()? {
+            true => aside(calls.len(), || state.held(&calls))?,
+            false => Vec::new(),
         }
         .into_iter();
         let (waits, mut accepted) = (self.waits.judge(state, checked.iter().flatten())?, Vec::new());

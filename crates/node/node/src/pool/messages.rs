@@ -116,6 +116,7 @@ fn share(message: &Message) -> (Discriminant<Message>, Option<PublicKey>) {
         | Message::Demand(_)
         | Message::Urge(_)
         | Message::Due(_)
+        | Message::Raise(_)
         | Message::Correction(_) => None,
     };
     (discriminant(message), signer)

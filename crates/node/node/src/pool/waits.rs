@@ -31,6 +31,7 @@ pub struct Waits {
 struct Obstacles {
     code_hash: Hash,
     holds: Holds,
+    holds_any: bool,
     large: Accounts,
     asked_for: Accounts,
     is_hopeful: bool,
@@ -61,6 +62,7 @@ impl Waits {
         let now = Obstacles {
             code_hash,
             holds,
+            holds_any: state.holds_any()?,
             large: self.large.clone(),
             asked_for,
             is_hopeful: is_hopeful(state),
@@ -83,7 +85,7 @@ impl Waits {
         state: &State,
         transactions: impl Iterator<Item = &'a Checked>,
     ) -> Result<Vec<(Hash, bool)>, Fault> {
-        if state.holds().is_empty() && self.large.is_empty() {
+        if !state.holds_any()? && self.large.is_empty() {
             self.awaited.clear();
             return Ok(Vec::new());
         }

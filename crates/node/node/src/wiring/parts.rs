@@ -83,10 +83,22 @@ impl Parts {
         let pool = Arc::new(Pool::new(messages.clone(), news, env.host.random()));
         let keeper = part!(Keeper { env, chain, life, voting, clock, heads, jobs, messages, pool });
 
-        let leader = part!(Leader { env, chain, life, clock, heads, jobs, messages, pool });
+        let leader = part!(Leader { env, chain, life, protocols, clock, heads, jobs, messages, pool });
         let epoch = None;
-        let driver =
-            part!(Driver { epoch, env, chain, life, voting, clock, heads, jobs, warmth, finalizer, leader });
+        let driver = part!(Driver {
+            epoch,
+            env,
+            chain,
+            life,
+            voting,
+            protocols,
+            clock,
+            heads,
+            jobs,
+            warmth,
+            finalizer,
+            leader
+        });
         let sweeper = part!(Sweeper { env, life, clock, heads, jobs });
         let forwarder =
             part!(Forwarder { env, voting, protocols, coverages, clock, heads, jobs, messages, pool });

@@ -40,6 +40,8 @@ pub struct Validator {
     pub failed_runs: u32,
     /// Where its machine remembers its steady clock.
     pub clock_memory: Arc<dyn ClockMemory>,
+    /// Whether it keeps the chain from raising its protocol by itself.
+    pub keeps_protocol: bool,
 }
 
 /// Runs a node until it should start again.
@@ -104,7 +106,7 @@ async fn validate(
     contacts: &Contacts<'_>,
     data: Data,
 ) -> Result<Infallible> {
-    let Validator { keys, network, links, failed_runs, clock_memory } = validator;
+    let Validator { keys, network, links, failed_runs, clock_memory, keeps_protocol } = validator;
     let is_seated = watch::Sender::new(true);
     parts.life.tell(Event::Unseated);
     contacts.peers.attach(&data);
@@ -147,7 +149,7 @@ async fn validate(
         parts.sweeper.sweep_ahead(),
         parts.clock.show(&links.pace, &**clock_memory),
         parts.reports.receive(&links.pace),
-        parts.protocols.advertise(&links.governance),
+        parts.protocols.advertise(&links.governance, *keeps_protocol),
         parts.coverages.tell(&links.governance),
         parts.forwarder.receive_messages(&links.governance),
         parts.forwarder.receive_transactions(&links.transactions),

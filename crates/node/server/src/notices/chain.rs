@@ -24,7 +24,13 @@ pub struct Chain<'a> {
 
 impl Chain<'_> {
     pub fn findings(&self) -> impl Iterator<Item = Finding> + use<> {
-        let payments = [self.correction(), self.held(), self.failing(), self.overdue(), self.slowed()];
+        let payments = [
+            self.correction(),
+            self.held().or(self.unchecked()),
+            self.failing(),
+            self.overdue(),
+            self.slowed(),
+        ];
         payments
             .into_iter()
             .chain([self.migration(), self.parked(), self.late(), self.over_budget()])
@@ -87,6 +93,16 @@ impl Chain<'_> {
             Kind::CallsHeld
                 .because(detail)
                 .then("Once the cause is repaired, `stepwise upgrade lift` lets them run."),
+        )
+    }
+
+    fn unchecked(&self) -> Option<Finding> {
+        let rules = Some(&self.status.rules).filter(|rules| rules.unchecked_module)?;
+        let when = if rules.in_force().holds_unchecked_modules { "Now" } else { "From protocol 6 on," };
+        Some(
+            Kind::CallsHeld
+                .because(format!("The module's totals cannot be checked. {when} members' calls are held."))
+                .then("Upgrade to a module that a current SDK has built (docs/upgrade/governance.md)."),
         )
     }
 

@@ -41,7 +41,7 @@ pub struct Plan {
     /// Each validator's cores, which set its threads and the limit on a block's weight [default: an equal share]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub cores: Option<u16>,
-    /// The protocol version to found the chain with, to practise a change of protocol [default: the newest]
+    /// The protocol version to found the chain with, which its validators then keep until a motion changes it [default: the newest]
     #[arg(long, value_name = "N", value_parser = known_protocol)]
     pub protocol: Option<Protocol>,
     /// Give each validator a remote witness, which is a small process of its own
@@ -165,7 +165,12 @@ fn found(
         params,
         operators,
         &sites,
-        &Config { threads, api_open: true, ..Config::default() },
+        &Config {
+            threads,
+            api_open: true,
+            keep_protocol: params.protocol != Protocol::newest(),
+            ..Config::default()
+        },
     )?;
     let mut witnesses = Vec::new();
     for (index, (home, port)) in homes.iter_mut().zip(witness_ports).enumerate() {

@@ -111,6 +111,17 @@ impl Cluster {
         self.start_all(nodes).await;
     }
 
+    /// Restarts these validators one by one, as ones that have the newest protocol and let the chain raise itself.
+    pub async fn update(&mut self, nodes: &[usize]) {
+        for &index in nodes {
+            self.crash(index).await;
+            let settings = &mut self.sites[index].settings;
+            (settings.seems_older, settings.raises_protocol) = (false, true);
+            self.start(index).await;
+            self.all_vote(&[index]).await;
+        }
+    }
+
     /// Passes a motion for the newest protocol.
     pub async fn schedule_protocol(&self, height: Height, leave_behind: bool) {
         let terms = ProtocolChange { protocol: Protocol::newest(), height, leave_behind };

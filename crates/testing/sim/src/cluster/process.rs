@@ -127,6 +127,8 @@ impl Cluster {
             network,
             links,
             failed_runs: site.failed_runs,
+            keeps_protocol: self.genesis.params.protocol != Protocol::newest()
+                && !site.settings.raises_protocol,
             clock_memory: site.machine.clock_memory(),
         }))
     }

@@ -85,6 +85,8 @@ pub struct Settings {
     pub options: Options,
     /// Whether it advertises the protocols of the release before this one.
     pub seems_older: bool,
+    /// Whether it lets a chain that was founded on an earlier protocol raise itself.
+    pub raises_protocol: bool,
     /// Whether the inquiries that it makes as a newcomer are lost.
     pub hears_no_assurance: bool,
     /// Whether nobody answers by themselves when it asks for `node release`.

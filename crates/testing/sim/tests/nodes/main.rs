@@ -24,6 +24,7 @@ mod overload;
 mod power_cuts;
 mod proposals;
 mod races;
+mod raise;
 mod recoveries;
 mod registers;
 mod rejoining;

@@ -1,6 +1,6 @@
 //! What validators make of changes of code, protocol and roster.
 
-mod misused;
+pub mod misused;
 mod trials;
 
 use std::sync::Arc;

@@ -363,6 +363,7 @@ fn a_validator_without_a_seat_announces_that_with_no_lock_held() {
             network,
             links,
             failed_runs: 0,
+            keeps_protocol: false,
             clock_memory: site.machine.clock_memory(),
         }));
 

@@ -75,7 +75,7 @@ async fn lose_blocks(cluster: &mut Cluster, count: Height) -> [Transaction; 2] {
     [untagged(cluster, height + EXPIRY_WINDOW, "a3"), untagged(cluster, height, "a3")]
 }
 
-async fn accept_the_loss(cluster: &Cluster) {
+pub async fn accept_the_loss(cluster: &Cluster) {
     accept_amended(cluster, |_| ()).await;
 }
 
@@ -268,20 +268,25 @@ fn an_approval_counts_only_on_the_branch_that_it_signs() {
 #[test]
 fn a_byzantine_leader_cannot_count_approvals_from_the_lost_blocks() {
     for protocol in [Protocol::numbered(2).unwrap(), Protocol::newest()] {
-        replay_approvals(protocol, accept_the_loss);
+        replay_approvals(protocol, accept_the_loss, false);
     }
 }
 
 #[test]
-#[should_panic(expected = "lost approvals have counted")]
-fn known_issue_no_lost_approval_counts_below_protocol_4_after_a_loss_that_0_6_0_signed() {
-    replay_approvals(Protocol::numbered(2).unwrap(), accept_the_loss_as_0_6_0);
+fn no_lost_approval_counts_on_the_raised_chain_after_a_loss_that_0_6_0_signed_below_protocol_4() {
+    replay_approvals(Protocol::numbered(2).unwrap(), accept_the_loss_as_0_6_0, true);
 }
 
-fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
+fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync, is_raised: bool) {
     simulate_on(protocol, 4, 3, async |cluster| {
         lose_blocks(cluster, 3).await;
         let old = old_approvals(cluster);
+        if is_raised {
+            accept(cluster).await;
+            cluster.update(ALL).await;
+            crate::raise::raised(cluster, ALL).await;
+            cluster.crash(3).await;
+        }
         cluster.sites[3].wrap = Some(Arc::new(move |node, app| {
             Arc::new(Replayer {
                 node,
@@ -292,10 +297,14 @@ fn replay_approvals(protocol: Protocol, accept: impl AsyncFn(&Cluster) + Sync) {
                 heights: 0..Height::MAX,
             })
         }));
-        accept(cluster).await;
+        if is_raised {
+            cluster.start(3).await
+        } else {
+            accept(cluster).await
+        }
         cluster.reach(cluster.held(0) + 30, ALL).await;
         let decided = cluster.node(0).serving().unwrap().system().ballots.sequence;
-        assert_eq!(decided, 0, "lost approvals have counted");
+        assert_eq!(decided, u64::from(is_raised), "lost approvals have counted");
     });
 }
 
@@ -402,11 +411,13 @@ fn a_loss_that_0_6_0_signed_with_slow_clocks_brings_nothing_back() {
 }
 
 #[test]
-#[should_panic(expected = "an old transaction was taken")]
-fn known_issue_a_loss_that_0_5_0_signed_brings_nothing_back_below_protocol_5() {
+fn a_loss_that_0_5_0_signed_below_protocol_5_brings_nothing_back_on_the_raised_chain() {
     simulate_on(Protocol::numbered(2).unwrap(), 4, 1, async |cluster| {
         let old = lose_blocks(cluster, 60).await;
         accept_the_loss_as_0_5_0(cluster).await;
+        cluster.update(ALL).await;
+        crate::raise::raised(cluster, ALL).await;
+        assert!(cluster.held(0) < old[1].expires);
         replay(cluster, &old).await;
     });
 }

@@ -24,6 +24,9 @@ pub struct Settings {
     /// The new address of a validator that has moved, which it tells its peers
     #[arg(long, env = "STEPWISE_ADDRESS", value_name = "HOST:PORT")]
     address: Option<String>,
+    /// Keep the chain from raising its protocol by itself, on a validator
+    #[arg(long, env = "STEPWISE_KEEP_PROTOCOL", num_args = 0..=1, default_missing_value = "true", value_name = "BOOL")]
+    keep_protocol: Option<bool>,
     /// The nodes that a follower reads from and relays to
     #[arg(
         long,
@@ -70,6 +73,7 @@ impl Settings {
             api_hosts: self.api_hosts.unwrap_or(file.api_hosts),
             listen: self.listen.unwrap_or(file.listen),
             address: self.address.or(file.address),
+            keep_protocol: self.keep_protocol.unwrap_or(file.keep_protocol),
             upstream: self.upstream.unwrap_or(file.upstream),
             archive: self.archive.unwrap_or(file.archive),
             statements: self.statements.unwrap_or(file.statements),

@@ -115,6 +115,13 @@ pub fn protocol(rules: &ProtocolStatus) -> Vec<String> {
         rows.extend(
             lacking.map(|key| format!("  {key} has not said that it has protocol {}", rules.newest_protocol)),
         );
+        rows.extend(rules.keeping_protocol.iter().map(|key| format!("  {key} has set keep_protocol")));
+    }
+    if rules.unchecked_module {
+        let when = if rules.in_force().holds_unchecked_modules { "" } else { "from protocol 6 on, " };
+        rows.push(format!(
+            "  THE MODULE'S TOTALS CANNOT BE CHECKED: {when}members' calls are held until an upgrade"
+        ));
     }
     rows.extend(rules.protocol_change.iter().flat_map(|change| scheduled(change, &change.to)));
     if let Some(change) = &rules.block_time_change {
@@ -195,7 +202,10 @@ pub fn governance(chain: &Governance) -> String {
         let mut line = format!("at height {}: {}", decision.height, action(&decision.motion.action));
         line.extend(decision.refusal.as_ref().map(|refusal| format!("; NOT CARRIED OUT: {refusal}")));
         rows.push(row(&format!("decision {}", decision.number), line));
-        rows.push(operators("  signed by", decision.approvals.iter().map(|(key, _)| key), &chain.names));
+        rows.push(match decision.approvals.is_empty() {
+            true => row("  signed by", "nobody: every validator has that protocol"),
+            false => operators("  signed by", decision.approvals.iter().map(|(key, _)| key), &chain.names),
+        });
     }
     rows.join("\n")
 }

@@ -81,7 +81,8 @@ fn shared(view: &Governance) -> Governance {
     }
     let mut view = view.clone();
     (view.height, view.names, view.trial_notice_blocks) = Default::default();
-    (view.rules.newest_protocol, view.rules.lacking_newest_protocol) = Default::default();
+    (view.rules.newest_protocol, view.rules.lacking_newest_protocol, view.rules.keeping_protocol) =
+        Default::default();
     if view.rules.block_time_change.as_ref().is_some_and(|change| change.ending.is_none()) {
         // The notices then differ from one height to the next.
         (view.notice_blocks, view.change_notice_blocks) = Default::default();
