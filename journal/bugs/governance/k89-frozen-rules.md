@@ -12,12 +12,11 @@ Models found these. [K89 was listed here, and has been fixed](k89-leader-misuses
 
 K102's wait of 20 s on a node of 0.6.0 is gone, with the code that served such nodes.
 
-Each fault also has a test that is expected to fail:
+[The raise to protocol 6](../../decisions/protocol-raises-itself.md) ends K96, and K90 by holding the calls. K95 moves no money, as `a_huge_hold_fails_in_a_module_of_0_6_0_too_and_changes_nothing` shows, and only an upgrade may change an authorized module's error.
+
+Each other fault has a test that is expected to fail:
 
 | Id | `known_issue_` followed by |
 |---|---|
-| K90 | `a_running_module_without_buckets_creates_no_money` |
 | K91 | `a_correction_without_a_hold_leaves_a_rewritten_record_alone` |
-| K95 | `a_module_of_0_6_0_refuses_a_huge_hold_for_lack_of_funds` |
-| K96 | `below_protocol_4_new_items_do_not_outrun_a_ceiling` |
 | K102 | `a_cancellation_that_is_signed_before_the_lock_height_stops_its_upgrade` |

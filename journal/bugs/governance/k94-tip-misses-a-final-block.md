@@ -32,4 +32,4 @@ That limit also made an updated node refuse reads after any pause of over 300 ms
 
 **Cost.** A validator that wakes and hears nobody can take 6 s to refuse a read, where it took 3 s.
 
-**Still open.** `POST /v1/tip` promises more, so governance commands and `verify` get no tip from such a node: `test_known_issue_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down`. The silent validator may have applied a block that peers of 0.7.0 have only voted for, and counting their tips was the bug above. Waiting for the node's own next block would be sound, but takes a whole round of leaders, and was not built. It ends once a quorum is updated or the validator returns.
+**Open in 0.8.0, and gone since no validator votes beside 0.7.0.** `POST /v1/tip` promises more, so governance commands and `verify` get no tip from such a node: `test_a_tip_is_confirmed_in_a_rolling_update_with_one_validator_down`. The silent validator may have applied a block that peers of 0.7.0 have only voted for, and counting their tips was the bug above. Waiting for the node's own next block would be sound, but takes a whole round of leaders, and was not built. It ends once a quorum is updated or the validator returns.

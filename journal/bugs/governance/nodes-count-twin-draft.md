@@ -10,6 +10,6 @@
 
 **Cost.** Checking an approval of a call reads each decision since its draft.
 
-**Still open.** A leader that lies or runs 0.7.0 can count a twin, if a quorum of operators has signed both. Its block is valid, and from protocol 3 on updated validators vote for it. A model raced two drafts beside two validators of 0.7.0, and both ran in 4 of 6 races. `known_issue_a_lying_leader_passes_only_one_of_two_drafts_of_a_call` shows the valid block.
+**A lying leader** could still count a twin in 0.8.0, if a quorum of operators had signed both. Its block was valid, and from protocol 3 on updated validators voted for it. A model raced two drafts beside two validators of 0.7.0, and both ran in 4 of 6 races.
 
-No fix for that was tried, for lack of time. A later protocol could void open calls by their parsed JSON. Under the present ones, validators could withhold their votes, as they do below protocol 3.
+[Protocol 6](../../decisions/protocol-raises-itself.md#twin-drafts) makes that block invalid, and until the raise it gets no vote. The tests are `a_lying_leader_passes_only_one_of_two_drafts_of_a_call` and `before_the_raise_a_valid_block_that_passes_two_drafts_of_a_call_gets_no_votes`.

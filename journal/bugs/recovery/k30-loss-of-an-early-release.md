@@ -16,5 +16,7 @@ Below protocol 5 its block with a lost payment is valid, so the payment ran agai
 
 ## What remains
 
+These last until [the chain has raised its protocol](../../decisions/protocol-raises-itself.md), which it now does by itself.
+
 - **After 0.5.0's loss** no node gives clients a tag below protocol 5, so new payments look like lost ones. To withhold votes from them would stop all payments. Only a change of protocol can start a tag on all nodes at one height. Otherwise one node would call a payment void that a leader of 0.7.0 still runs, and its member would pay twice.
 - **Approvals (K31)** cannot carry the branch's signature in a block below protocol 4, so a voter [cannot tell a lost one](../../decisions/what-no-node-can-tell.md). Two options were not built. Withholding votes from all but a change of protocol would take away pause, hold and cancel. Voting only for approvals that the voter has seen with that signature would let one operator stop the chain, by giving each validator a different one.

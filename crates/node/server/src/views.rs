@@ -124,11 +124,12 @@ pub fn rules(app: &App, state: &State, absent: &Absent) -> api::ProtocolStatus {
     let (protocols, newest) = (&state.system().protocols, Protocol::newest());
     let lacking =
         app.node.lacking(state, newest).map(|keys| keys.into_iter().take(LISTED_IN_STATUS).collect());
+    let keeping = (protocols.current != newest).then(|| app.node.keeping_protocol(state));
     api::ProtocolStatus {
         protocol: protocols.current.version,
         newest_protocol: newest.version,
         lacking_newest_protocol: lacking,
-        keeping_protocol: app.node.keeping_protocol(state).into_iter().take(LISTED_IN_STATUS).collect(),
+        keeping_protocol: keeping.into_iter().flatten().take(LISTED_IN_STATUS).collect(),
         unchecked_module: state.runtime().is_ok_and(|runtime| runtime.buckets().is_none()),
         block_time_change: (state.system().timing.change.as_ref())
             .map(|it| scheduled(app, it, &state.epoch().validators, absent)),

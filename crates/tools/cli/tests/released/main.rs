@@ -69,6 +69,29 @@ fn chains_of_the_first_two_protocols_take_the_newest_and_then_an_upgrade() {
     }
 }
 
+#[test]
+fn stored_networks_take_the_newest_protocol_by_themselves_and_hold_calls_only_under_an_unchecked_module() {
+    for (version, is_unchecked) in [("0.4.0", true), ("0.5.0", false), ("0.8.0", false)] {
+        let network = resume_with(version, "");
+        let raised =
+            network.status_when(0, "the raise", |status| status.rules.protocol == Protocol::newest().version);
+        assert_eq!(raised.rules.unchecked_module, is_unchecked);
+        finish_migration(&network);
+        if is_unchecked {
+            network.code("marrow-v3");
+            network.run("devnet upgrade --dir net --code code.wasm");
+            network.status_when(0, "the upgrade", |status| !status.rules.unchecked_module);
+        }
+        let load = network.load();
+        let height = network.status_when(0, "a status", |_| true).height;
+        network.status_when(0, "more blocks", |status| status.height > height + 10);
+        assert!(count(&load.finish()["writes"]["final"]) > 0);
+        let audit =
+            format!("verify --snapshot genesis --node {} --chain-id {}", network.api(0), raised.chain_id);
+        assert_eq!(network.run(&audit)["offline_root_matches"], true);
+    }
+}
+
 fn take_protocol(network: &Network, protocol: u32) {
     // On a slow machine a change may lapse, which changes nothing.
     while network.status_when(0, "a status", |_| true).rules.protocol < protocol {
@@ -101,8 +124,8 @@ fn unpack(version: &str, dir: &Path) {
     assert!(Command::new("tar").arg("xf").arg(archive).current_dir(dir).status().unwrap().success());
 }
 
-/// The devnet's old ports may be taken.
-fn move_to_free_ports(dir: &Path) {
+/// The devnet's old ports may be taken. Each home also gets the `settings`.
+fn move_to_free_ports(dir: &Path, settings: &str) {
     let mut files = vec![dir.join("net/devnet.json")];
     let folders = fs::read_dir(dir.join("net")).unwrap().map(|entry| entry.unwrap().path());
     files.extend(folders.map(|folder| folder.join("config.toml")).filter(|file| file.exists()));
@@ -113,13 +136,19 @@ fn move_to_free_ports(dir: &Path) {
         let new = own_address().to_string();
         texts.iter_mut().for_each(|text| *text = text.replace(&format!("127.0.0.1:{port}"), &new));
     }
+    texts[1..].iter_mut().for_each(|config| config.insert_str(0, settings));
     files.iter().zip(texts).for_each(|(file, text)| fs::write(file, text).unwrap());
 }
 
+/// The network stays on its protocol until a motion changes that.
 fn resume(version: &str) -> Network {
+    resume_with(version, "keep_protocol = true\n")
+}
+
+fn resume_with(version: &str, settings: &str) -> Network {
     Network::with_genesis(|dir| {
         unpack(version, dir);
-        move_to_free_ports(dir);
+        move_to_free_ports(dir, settings);
         give_own_memory(dir);
         // Earlier releases left no marks.
         run(dir, "devnet up --dir net --vouch");
