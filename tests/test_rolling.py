@@ -39,7 +39,13 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
     # Its `devnet up` could take another test's ports. These addresses hold this process's id, so no other test has them.
     hosts = [str(ipaddress.ip_address(127 << 24 | os.getpid() << 2 | index)) for index in range(4)]
     (tmp_path / "hosts.txt").write_text("\n".join(hosts))
-    terms = ["--block-time=500ms", "--notice-blocks=5", "--api=127.0.0.1:6100", "--peer-port=6200"]
+    terms = [
+        "--block-time=500ms",
+        "--notice-blocks=5",
+        "--api=127.0.0.1:6100",
+        "--api-open",
+        "--peer-port=6200",
+    ]
     founders = ["--hosts=hosts.txt", "--genesis=genesis", "--operators=operators/public.txt"]
     urls = old("deploy", "init", *founders, *terms, "--out=net")["urls"]
     nodes = [{"api": url, "home": f"net/{hosts[index]}/node{index}"} for index, url in enumerate(urls)]
@@ -95,8 +101,7 @@ def test_a_released_network_is_rolled_and_takes_the_new_protocol(tmp_path):
             home = tmp_path / node["home"]
             stop(home)
             node_command = [PROGRAM, "node", "--home", home]
-            still_open = os.environ | {"STEPWISE_API_OPEN": "true"}
-            stack.enter_context(running(node_command, tmp_path / f"new{index}.log", env=still_open))
+            stack.enter_context(running(node_command, tmp_path / f"new{index}.log"))
             eventually("it to be ready", lambda node=node: fetch(f"{node['api']}/readyz"))
             rolled = status_when("its status", bool, index)["height"]
             status_when("more blocks", lambda it, rolled=rolled: it["height"] > rolled + 4, index)

@@ -30,7 +30,7 @@ fn every_earlier_protocol_is_raised_in_mid_migration_with_the_full_notice() {
         assert!(!offer(&mut chain, Protocol::newest()));
         assert_eq!(chain.govern(chain.ready_for(change.sequence, 0..3)), 3);
         while chain.state.height() < change.height {
-            assert_eq!(chain.state.rules().version, version);
+            assert_eq!(chain.state.system().rules().version, version);
             chain.block(1, &[transfer("a3", "a4", 5)]);
             chain.restart();
         }
