@@ -3,7 +3,8 @@
 use crate::motions::misused::lie_with;
 use std::sync::atomic::Ordering::Relaxed;
 use stepwise_engine::Ending;
-use stepwise_sim::cluster::{BLOCK_TIME, Cluster, seeds, simulate_on};
+use stepwise_node::Refused;
+use stepwise_sim::cluster::{BLOCK_TIME, Cluster, seeds, simulate_on, transfer};
 use stepwise_types::{
     Phase, Protocol,
     governance::{Action, Ceiling, Message},
@@ -22,7 +23,19 @@ pub async fn raised(cluster: &Cluster, nodes: &[usize]) {
 }
 
 async fn assert_nothing_is_scheduled(cluster: &mut Cluster, nodes: &[usize]) {
-    cluster.traffic(40, nodes).await;
+    let end = cluster.held(nodes[0]) + 40;
+    for &index in nodes.iter().cycle().take(600) {
+        if cluster.held(index) >= end {
+            break;
+        }
+        let payment = cluster.sign(end + 50, transfer("a0", "a1", 1));
+        cluster.accepted.push(payment.clone());
+        // After views that were lost in a row, a node keeps a payment without a promise.
+        let verdict = cluster.node(index).submit(vec![payment]).await.remove(0);
+        assert!(matches!(verdict, Ok(_) | Err(Refused::Queued)), "{verdict:?}");
+        cluster.pass(BLOCK_TIME / 5).await;
+    }
+    assert!(nodes.iter().any(|&index| cluster.held(index) >= end), "the chain does not move");
     cluster.settle(nodes).await;
     assert_eq!(protocols(cluster, nodes[0]).unwrap().change, None);
 }
