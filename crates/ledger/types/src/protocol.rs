@@ -126,6 +126,8 @@ pub struct Rules {
     pub links_headers: bool,
     /// While a correction is prepared or runs, the state lists the records that calls write.
     pub lists_writes_in_correction: bool,
+    /// Validators sign a nonce under their marks, so a node that catches up takes no upstream node's word for that.
+    pub attests_terms: bool,
 }
 
 impl Rules {
@@ -198,6 +200,7 @@ const PROTOCOL_1: Rules = Rules {
     checks_owners: false,
     links_headers: false,
     lists_writes_in_correction: false,
+    attests_terms: false,
 };
 
 /// Released with 0.5.0.
@@ -280,7 +283,7 @@ const PROTOCOL_5: Rules = Rules {
 /// Not released yet, so its rules and its fingerprint may still change.
 const PROTOCOL_6: Rules = Rules {
     version: 6,
-    fingerprint: "2a102e05d4b6c047492e66ade664ead5e850ab3e12b90255e7178d0ea3280992",
+    fingerprint: "5921bff27675ebbd8cad4c54d3009699cc0737d74ed53acbfd897e1fe23803ec",
     raises_itself: true,
     has_one_payment_identity: true,
     voids_twin_calls: true,
@@ -289,6 +292,7 @@ const PROTOCOL_6: Rules = Rules {
     checks_owners: true,
     links_headers: true,
     lists_writes_in_correction: true,
+    attests_terms: true,
     ..PROTOCOL_5
 };
 
