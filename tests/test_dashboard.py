@@ -8,6 +8,7 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager
+from hashlib import sha256
 
 import pytest
 from dashboard import ACCOUNT, MARKUP, OPERATORS, alter, fact, look, notice, row, search, step
@@ -152,12 +153,21 @@ def test_the_page_the_commands_and_the_metrics_give_one_answer(devnet, page):
     assert code == 3 and "(node3) DOWN" in text and metric(devnet, "upgrade_ready_validators") <= 3
 
 
+def pass_unchecked(devnet, code):
+    """`propose` refuses a module that fails its check, so the operators sign a motion with its hash blindly."""
+    sound = RUNTIMES / "marrow-v2.wasm"
+    motion = devnet.run("upgrade", "propose", "--code", sound, "--height=100000", "--out=sound")
+    motion["action"]["upgrade"]["code_hash"] = sha256(code.read_bytes()).hexdigest()
+    (devnet.folder / "unchecked").write_text(json.dumps(motion))
+    devnet.run("upgrade", "approve", "unchecked", OPERATORS)
+
+
 def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
     code = RUNTIMES / "faulty/marrow-v2-fail-all.wasm"
     devnet.run("devnet", "upgrade", "--dir=net", "--code", code)
     look(page, "Upgrade lapsed", "0 validators were ready")
     expect(step(page, "Lock-in", "failed")).to_contain_text("Lapsed")
-    devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
+    pass_unchecked(devnet, code)
     devnet.run("upgrade", "upload", "--code", code)
     look(page, "Upgrade failing", "Not ready: node0, node1, node2, node3. node0 reports: ")
     devnet.run("upgrade", "cancel", OPERATORS)
@@ -182,7 +192,7 @@ def test_a_broken_conversion_shows_before_and_after_its_height(devnet, page):
 
 def test_it_shows_what_each_trial_has_covered_and_found(devnet, page):
     code = RUNTIMES / "faulty/marrow-v2-trap-transfer.wasm"
-    devnet.run("upgrade", "propose", "--code", code, "--height=100000", OPERATORS)
+    pass_unchecked(devnet, code)
     devnet.run("upgrade", "upload", "--code", code)
     expect(step(page, "Full trial", "done")).to_contain_text("100% of the items")
     expect(page.locator("#validators tr", has_text=re.compile(r"\dreadyall items, 0 calls"))).to_have_count(4)

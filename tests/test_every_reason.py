@@ -33,7 +33,7 @@ WHILE_PROVISIONAL = """
 OF_MOTIONS = """
     NoMigration NothingPending LightBlock UnusableMember ManyKeys Pending OlderLayout ShortNotice ChangePending
     OlderProtocol BadBlockTime SameBlockTime CutsNotice NotOnRoster SmallRoster NoCorrection LayoutPending
-    NotProvisional SameLayout NotHeld AllHeld TooManyHolds NoCode
+    NotProvisional SameLayout NotHeld AllHeld TooManyHolds NoCode OtherReplaced
 """
 OF_CORRECTIONS = "OtherCode CorrectionOpen CorrectionHeld"
 # These park an item or mark a report, and fail no call or motion.
@@ -140,6 +140,7 @@ def test_motions_that_cannot_be_carried_out(tmp_path):
         genesis = json.loads(fetch(f"{net.apis[0]}/v1/genesis"))
         protocol = {"height": FAR, "leave_behind": True, "protocol": {"version": 1, "fingerprint": HASH}}
         net.refused(
+            upgrade(replaces=HASH),
             *["pause", "cancel", "stop_correction", {"confirm": 1}, {"lift": None}, {"hold": "x" * 999}],
             *[{"block_weight": 1}, {"add_members": genesis["operators"][:1]}, {"protocol": protocol}],
             {

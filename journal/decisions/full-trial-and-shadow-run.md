@@ -1,7 +1,7 @@
 # The full trial and the shadow run
 
 Up to 0.6.0, a validator tried new code on 4,096 items and on no call. Of 20 million items, that finds one bad item about once in 5,000 upgrades. The shipped `marrow-v2-wrong`, which gives half of
-all accounts another owner, passed it, since the sample compared only money. [The manual](../../docs/upgrade/trial.md) describes what replaced it. The other options below were argued, and none was built.
+all accounts another owner, passed it, since the sample compared only money. [The manual](../../docs/upgrade/trial.md) describes what replaced it, and [a later decision](nothing-unchecked-goes-live.md) reversed when a validator reports. The other options below were argued, and none was built.
 
 | Question | Chosen | Other options, and why not |
 |---|---|---|

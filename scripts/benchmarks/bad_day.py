@@ -212,9 +212,11 @@ class Day:
         return self.spawn(self.sender.resolve(), *line.split(), *more, stdout=subprocess.PIPE)
 
     def move(self, motion: str, *more: object) -> None:
-        """Has the operators pass a motion for the earliest height that leaves them three blocks' time."""
+        """Has the operators pass a motion for the earliest height that leaves them three blocks beside its trial."""
         founding_ms = wait(f"{self.urls[0]}/v1/genesis")["params"]["block_time_ms"]
         blocks = (NOTICE_BLOCKS + 3) * founding_ms // wait(f"{self.urls[0]}/v1/status")["block_time_ms"]
+        if motion == "propose":
+            blocks = max(blocks, wait(f"{self.urls[0]}/v1/upgrade")["trial_notice_blocks"] + 3)
         self.call(f"upgrade {motion} --yes --key operators --height +{blocks} --node", self.urls[0], *more)
 
     def upgrade(self, code: Path, *more: object) -> None:

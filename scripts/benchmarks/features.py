@@ -96,7 +96,8 @@ class Features(Network):
         code = MODULES / "marrow-v4.wasm"
         once("rehearse", self.command(f"rehearse --snapshot genesis --rate {rate} --code", code))
         load = self.load(rate, 1, "--duration", f"{seconds}s", "--node", ",".join(self.apis))
-        once("upgrade propose", self.command("upgrade propose --height +30 --out motion --code", code))
+        ahead = 25 + wait(f"{self.apis[0]}/v1/upgrade")["trial_notice_blocks"]
+        once("upgrade propose", self.command(f"upgrade propose --height +{ahead} --out motion --code", code))
         once("upgrade approve", self.command("upgrade approve motion --yes --key net/operators --code", code))
         once("upgrade upload", self.command("upgrade upload --code", code))
         row("upgrade status", self.command("upgrade status"), self.get("upgrade"))

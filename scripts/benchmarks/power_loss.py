@@ -25,7 +25,7 @@ from pathlib import Path
 
 from bad_day import Day
 from migration import BUILT, ROOT
-from network import Process, failed_checks, get
+from network import Process, failed_checks, get, wait
 
 # As crates/node/chain/src/history/segment.rs writes them.
 MAGIC_BYTES, PREFIX = 8, struct.Struct("<QIII")
@@ -80,8 +80,9 @@ class Cuts(Day):
             self.load(1, self.options.seconds),
             ["--code", self.options.code.resolve(), "--node", self.urls[0]],
         )
+        ahead = 25 + wait(f"{self.urls[0]}/v1/upgrade")["trial_notice_blocks"]
         self.call(
-            f"upgrade propose --yes --key operators --height +30 --steps-per-block {self.options.steps}",
+            f"upgrade propose --yes --key operators --height +{ahead} --steps-per-block {self.options.steps}",
             *terms,
         )
         self.call("upgrade upload", *terms)

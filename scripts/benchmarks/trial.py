@@ -25,6 +25,7 @@ ACCOUNT = "DE50100000000000000001"
 
 
 def propose(network: Network, module: str, notice: int, *more: str) -> None:
+    notice += wait(f"{network.apis[0]}/v1/upgrade")["trial_notice_blocks"]
     code = f"--node {network.apis[0]} --code {ROOT}/runtimes/dist/{module}.wasm"
     network.finish(
         network.start(f"upgrade propose {code} --height +{notice} --key net/operators --yes", *more)
@@ -99,7 +100,7 @@ def main() -> int:
     parser.add_argument("--cores", type=int, default=2, help="each of four validators' cores (%(default)s)")
     parser.add_argument("--accounts", type=int, default=10_000_000, help="accounts (%(default)s)")
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second (%(default)s)")
-    parser.add_argument("--notice", type=int, default=30, help="blocks until the upgrade (%(default)s)")
+    parser.add_argument("--notice", type=int, default=20, help="blocks after the trial (%(default)s)")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
         folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="stepwise-bench-")))

@@ -25,4 +25,8 @@ Under a provisional `marrow-v2-recoded`, a hold with the memo `rent` that was pl
 
 **Way not taken.** Comparing only while a return is pending would miss what a short trial does not reach. It would also surprise operators with failing payments in an emergency, where now the rehearsal shows them before the upgrade.
 
-**Still open.** Protocol 4 is frozen, which `known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height` shows. No command starts a provisional upgrade there. And only the declarations can say what a field should become that is renamed, changes its type or is in no row, so those are left to the trial.
+## Fields that no row shows
+
+Validators now object to a provisional upgrade unless that check is complete for it, and to any under protocol 4, which has no such check. [The decision](../../decisions/nothing-unchecked-goes-live.md#the-way-back) has the rule and what it leaves.
+
+**Tests.** `validators_object_to_a_way_back_on_which_a_field_could_change_unseen` and `validators_object_to_a_way_back_under_a_protocol_that_compares_no_rows`.

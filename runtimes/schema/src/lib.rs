@@ -22,6 +22,7 @@ mod probes;
 mod replay;
 mod review;
 mod shape;
+mod unseen;
 mod upgrade;
 mod value;
 mod vary;

@@ -285,7 +285,8 @@ impl Governance<'_> {
             self.deadline(system, upgrade.height, is_return || system.open_migration().is_some())?;
         moving(&upgrade.ceiling)?;
         Ok(Pending {
-            upgrade: *upgrade,
+            // The name has served, and members' older programs could not read a status that showed it.
+            upgrade: Upgrade { replaces: None, ..*upgrade },
             sequence,
             deadline,
             code_stored: is_return,
@@ -357,6 +358,7 @@ fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
         Action::MemberKeys(_) => system.rules().has_signing_keys,
         Action::BlockTime(_) => system.rules().changes_block_time,
         Action::Withdraw(_) => system.rules().names_cancelled_change,
+        Action::Upgrade(Upgrade { replaces: Some(_), .. }) => system.rules().names_replaced_module,
         Action::Upgrade(Upgrade { mode: Mode::Provisional | Mode::Return, .. }) | Action::Confirm(_) => {
             system.rules().returns
         }

@@ -178,6 +178,27 @@ impl Reverter {
         Ok(checked)
     }
 
+    /// Whether [`Self::check_writes`] would notice if the `written` record returned as one with the `other` body does.
+    /// It gives nothing unless both can return.
+    pub fn tells_apart(
+        &mut self,
+        account: &str,
+        written: Record<'_>,
+        other: &[u8],
+    ) -> Result<Option<bool>, Fault> {
+        let (mut own, mut mistaken, mut compared) = (Vec::new(), Vec::new(), Reverted::default());
+        if self.revert(written, &mut own)?.failure.is_some() {
+            return Ok(None);
+        }
+        let money = self.old_holdings.clone();
+        if self.revert(Record { body: other, ..written }, &mut mistaken)?.failure.is_some() || own == mistaken
+        {
+            return Ok(None);
+        }
+        compared.keeps_row([&mut self.old, &mut self.modules[0]], account, written, &mistaken)?;
+        Ok(Some(compared.failure.is_some() || self.old_holdings != money))
+    }
+
     /// Fails unless the conversion of one of the modules makes exactly the `written` record from its `old` body.
     fn restore(&mut self, written: Record<'_>, old: &[u8], reverted: &mut Reverted) -> Result<(), Fault> {
         for module in &mut self.modules {

@@ -61,8 +61,10 @@ impl System {
 
     /// Whether these terms may be authorized now. At most two layouts ever exist.
     pub(crate) fn allows(&self, upgrade: &Upgrade) -> Result<(), String> {
-        let Upgrade { code_hash, layout, mode, .. } = *upgrade;
-        if mode == Mode::Return {
+        let Upgrade { code_hash, layout, mode, replaces, .. } = *upgrade;
+        if let Some(other) = replaces.filter(|it| *it != self.code_hash) {
+            Err(Reason::OtherReplaced.with(&[&other, &self.code_hash]))
+        } else if mode == Mode::Return {
             let WayBack { old_code, old_layout, .. } = self.provisional().ok_or(Reason::NotProvisional)?;
             let is_old = (code_hash, layout) == (*old_code, *old_layout);
             is_old.then_some(()).ok_or_else(|| Reason::OtherReturn.with(&[old_code, old_layout]))

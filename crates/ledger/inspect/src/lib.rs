@@ -5,12 +5,14 @@
 
 mod section;
 mod wasm;
+mod way_back;
 
 pub use section::{describe, embed};
 pub use stepwise_schema::{
     Description, Entries, Expectations, InParts, Item, Items, Problem, Review, Schema, Shape, UNCHECKED,
     Upgrade, Value, accepts, accepts_in_call, changed_outcome, is_same_error, is_trap,
 };
+pub use way_back::{UNCHECKED_RETURN, unchecked_return};
 
 use stepwise_schema::Subject;
 use wasm::Wasm;
@@ -18,11 +20,16 @@ use wasm::Wasm;
 /// Runs the examples of `new`, and compares it with the module that it replaces. Whatever needs a schema that a
 /// module lacks is left out, so the caller must not count that as a pass.
 pub fn review(old: Option<&[u8]>, new: &[u8]) -> Result<Review, String> {
+    on_large_stack(|| review_here(old, new))
+}
+
+fn on_large_stack<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().stack_size(stepwise_vm::limits::THREAD_STACK_BYTES);
-        let reviewing =
-            thread.spawn_scoped(scope, || review_here(old, new)).map_err(|error| error.to_string())?;
-        reviewing.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        // A node goes by a thread's name to contain its panic.
+        let thread = thread.name(std::thread::current().name().unwrap_or_default().to_owned());
+        let working = thread.spawn_scoped(scope, work).expect("threads can be started");
+        working.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 

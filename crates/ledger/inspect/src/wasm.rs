@@ -20,7 +20,11 @@ pub(crate) struct Wasm(Runtime, RefCell<BTreeSet<Written>>);
 
 impl Wasm {
     pub fn compile(code: &[u8]) -> Result<Self, String> {
-        Runtime::compile(code).map(|it| Self(it, RefCell::default())).map_err(|error| error.to_string())
+        Runtime::compile(code).map(Self::of).map_err(|error| error.to_string())
+    }
+
+    pub fn of(runtime: Runtime) -> Self {
+        Self(runtime, RefCell::default())
     }
 
     /// Says so if this module keeps the layout of `old`, but counts a record that either has written in another way.
@@ -139,7 +143,7 @@ impl Module for Wasm {
     }
 }
 
-fn record<'a>(account: &'a str, key: &'a [u8], body: &'a [u8]) -> Record<'a> {
+pub(crate) fn record<'a>(account: &'a str, key: &'a [u8], body: &'a [u8]) -> Record<'a> {
     let (entry, id) = if key.is_empty() { (None, account.as_bytes()) } else { (Some(key), &[][..]) };
     Record { entry, settings: account == SETTINGS_ACCOUNT, id, body }
 }

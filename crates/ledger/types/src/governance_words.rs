@@ -20,7 +20,7 @@ impl Action {
         let list = |keys: &[PublicKey]| keys.iter().map(named).collect::<Vec<_>>().join(", ");
         match self {
             Self::Upgrade(terms) => format!(
-                "{} code {} from height {}, with layout {} and {}{}",
+                "{} code {} from height {}, with layout {} and {}{}{}",
                 match terms.mode {
                     Mode::Final => "run",
                     Mode::Provisional => "provisionally run",
@@ -30,6 +30,7 @@ impl Action {
                 terms.height,
                 terms.layout,
                 terms.ceiling,
+                terms.replaces.map(|old| format!(", in place of code {old}")).unwrap_or_default(),
                 if terms.skip_trial { ", EVEN IF IT FAILS THE VALIDATORS' TRIAL" } else { "" }
             ),
             Self::Confirm(height) => {

@@ -31,6 +31,7 @@ reasons! {
     UnusableMember = "{} is not a usable key, or is an operator's or a validator's",
     ManyKeys = "a member may have at most {} keys",
     Pending = "an upgrade at height {} is pending",
+    OtherReplaced = "the upgrade replaces module {}, but the chain runs {}",
     OlderLayout = "layout {} is older than the current {}",
     MigrationOpen = "the layout cannot change while a migration is open",
     ShortNotice = "the notice is {} blocks, so the earliest height was {}",

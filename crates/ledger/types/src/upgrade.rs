@@ -23,6 +23,10 @@ pub struct Upgrade {
     /// Whether it can be undone, or undoes another. It is left out if it is final.
     #[serde(default, skip_serializing_if = "Mode::is_final")]
     pub mode: Mode,
+    /// The SHA-256 of the module that its approvers compared it with. The chain refuses it if another one runs.
+    /// A return leaves it out, and so does any motion before protocol 6.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Hash>,
 }
 
 /// Whether an upgrade can be undone, or undoes another.
@@ -69,7 +73,8 @@ impl Upgrade {
 
     /// A final upgrade that the validators try first, with no ceiling.
     pub fn new(code_hash: Hash, height: Height, layout: Layout) -> Self {
-        Self { code_hash, height, layout, ceiling: Ceiling::default(), skip_trial: false, mode: Mode::Final }
+        let (ceiling, skip_trial, mode, replaces) = Default::default();
+        Self { code_hash, height, layout, ceiling, skip_trial, mode, replaces }
     }
 }
 
@@ -85,18 +90,22 @@ impl Mode {
     }
 }
 
-/// The last byte is twice the mode's number plus `skip_trial`, so a final upgrade keeps the bytes that it was released with.
+/// The flag for a hash that follows the flags.
+const REPLACES: u8 = 8;
+
+/// The flags are twice the mode's number plus `skip_trial`, so an upgrade keeps the bytes that it was released with.
 impl BorshSerialize for Upgrade {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = 2 * self.mode as u8 + u8::from(self.skip_trial);
-        BorshSerialize::serialize(&(self.code_hash, self.height, self.layout, self.ceiling, flags), writer)
+        let flags = self.replaces.map_or(0, |_| REPLACES) + 2 * self.mode as u8 + u8::from(self.skip_trial);
+        BorshSerialize::serialize(&(self.code_hash, self.height, self.layout, self.ceiling, flags), writer)?;
+        self.replaces.iter().try_for_each(|hash| BorshSerialize::serialize(hash, writer))
     }
 }
 
 impl BorshDeserialize for Upgrade {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (code_hash, height, layout, ceiling, flags) = <(_, _, _, _, u8)>::deserialize_reader(reader)?;
-        let mode = [Mode::Final, Mode::Provisional, Mode::Return].get(usize::from(flags / 2)).copied();
+        let modes = [Mode::Final, Mode::Provisional, Mode::Return];
         let unknown =
             || io::Error::new(io::ErrorKind::InvalidData, format!("no upgrade has the flags {flags}"));
         Ok(Self {
@@ -105,7 +114,8 @@ impl BorshDeserialize for Upgrade {
             layout,
             ceiling,
             skip_trial: flags % 2 == 1,
-            mode: mode.ok_or_else(unknown)?,
+            mode: *modes.get(usize::from((flags & !REPLACES) / 2)).ok_or_else(unknown)?,
+            replaces: (flags & REPLACES != 0).then(|| Hash::deserialize_reader(reader)).transpose()?,
         })
     }
 }
@@ -127,5 +137,13 @@ mod tests {
             }
         }
         assert!(borsh::from_slice::<Upgrade>(&[bytes, vec![6]].concat()).is_err());
+    }
+
+    #[test]
+    fn the_replaced_module_follows_the_flags() {
+        let unnamed = Upgrade { mode: Mode::Provisional, ..Upgrade::new(Hash([1; 32]), 9, 2) };
+        let named = Upgrade { replaces: Some(Hash([7; 32])), ..unnamed };
+        let bytes = [&encode(&unnamed)[..44], &[10], &[7; 32]].concat();
+        assert_eq!((encode(&named), borsh::from_slice(&bytes).ok()), (bytes, Some(named)));
     }
 }

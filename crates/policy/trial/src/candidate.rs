@@ -3,9 +3,9 @@
 use crate::undone::Undone;
 use bytes::Bytes;
 use stepwise_engine::{Conversion, Converter, Fault, Inverse, State, Unfolded, item::Item};
-use stepwise_inspect::{Problem, UNCHECKED, Upgrade, accepts, describe};
+use stepwise_inspect::{Problem, UNCHECKED, UNCHECKED_RETURN, Upgrade, accepts, describe, unchecked_return};
 use stepwise_state::Range;
-use stepwise_types::{Hash, account_in_words, api::TrialFinding, reason::in_words};
+use stepwise_types::{Hash, account_in_words, api::TrialFinding, governance::Mode, reason::in_words};
 use stepwise_vm::Runtime;
 
 /// The kind of an item that a chain would park or misread. No declaration accepts it.
@@ -71,6 +71,28 @@ impl Candidate {
     /// Whether the modules have schemas, by which their records are compared.
     pub fn compares(&self) -> bool {
         self.upgrade.is_some() || self.undone.as_ref().is_some_and(Undone::compares)
+    }
+
+    /// What speaks against opening a way back. No trial sees a record that is written just before a return, so the
+    /// host's check of each write must be complete.
+    pub fn unchecked_return(&self, state: &State) -> Result<Option<TrialFinding>, Fault> {
+        let system = state.system();
+        let terms = system.pending.as_ref().map(|it| it.upgrade);
+        let Some(terms) = terms.filter(|it| it.mode == Mode::Provisional && it.layout != system.layout)
+        else {
+            return Ok(None);
+        };
+        let reason = match system.rules().returns_to_owner {
+            true => {
+                let code = state.code(&terms.code_hash)?.unwrap_or_default();
+                unchecked_return(&self.old.runtime, &self.new.runtime, &code)?
+            }
+            false => {
+                Some(format!("{} does not compare the rows of written records", system.protocols.current))
+            }
+        };
+        let (kind, place) = (UNCHECKED_RETURN.to_owned(), "the way back".to_owned());
+        Ok(reason.map(|reason| TrialFinding { kind, place, reason, blocks: true }))
     }
 
     pub fn folds(&self) -> bool {

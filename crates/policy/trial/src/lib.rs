@@ -8,17 +8,20 @@ mod candidate;
 mod fork;
 mod log;
 pub mod notice;
+mod repair;
 mod scan;
 mod shadow;
 mod undone;
 
 pub use log::Log;
+pub use repair::objection_to_repair;
 
 use candidate::Candidate;
 use rayon::prelude::*;
 use scan::Lane;
 use shadow::Shadow;
 use stepwise_engine::{Fault, State};
+use stepwise_inspect::UNCHECKED_RETURN;
 use stepwise_types::{Block, api::TrialCoverage, postings::Postings};
 
 /// One node's trial of one pending upgrade.
@@ -34,6 +37,9 @@ impl Trial {
     pub fn resume(state: &State, mut log: Log) -> Result<Self, Fault> {
         let candidate = Candidate::of(state)?;
         log.coverage.compares = candidate.compares();
+        if log.findings.iter().all(|it| it.kind != UNCHECKED_RETURN) {
+            candidate.unchecked_return(state)?.into_iter().for_each(|finding| log.add(finding));
+        }
         let lanes = (0..scan::LANES).map(|_| Lane::default()).collect();
         let mut trial = Self { candidate, log, lanes, shadow: None };
         trial.count_items(state);

@@ -4,14 +4,10 @@ use stepwise_engine::{Pending, State};
 use stepwise_state::{Range, Totals};
 use stepwise_types::{api::TrialCoverage, governance::Mode};
 
-/// This many blocks before the lock height, a validator reports whatever its trial has covered. So a short notice
-/// works, and no load that starves the trial can make an upgrade lapse.
-pub const REPORTING_BLOCKS: u64 = 20;
-
-/// Where a report cannot be withdrawn, it waits for this many shadowed blocks.
+/// Where a report cannot be withdrawn, it also waits for this many shadowed blocks, while as many are left.
 const SHADOWED_BLOCKS: u64 = 20;
 
-/// The blocks for the upload, for compiling, and for an objection to reach the chain.
+/// The blocks for the upload, for compiling, and for a report to reach the chain.
 const SPARE_BLOCKS: u64 = 3;
 
 /// The time that passes for an item on one thread, and for a byte on the disk, if half of all time is idle.
@@ -25,7 +21,8 @@ pub fn has_trial(state: &State) -> bool {
     awaits_trial(state) || state.system().pending.as_ref().is_some_and(is_tried_return)
 }
 
-/// Whether reports wait for that trial. A return is urgent, so validators report ready at once, and may object later.
+/// Whether reports wait for that trial. A return is urgent, and the host has checked each record's way back, so
+/// validators report ready at once, and may object later.
 fn awaits_trial(state: &State) -> bool {
     let system = state.system();
     system.pending.as_ref().is_some_and(|pending| {
@@ -33,12 +30,17 @@ fn awaits_trial(state: &State) -> bool {
     })
 }
 
-/// Whether a validator that has found nothing should report ready now.
+/// Whether a validator that has found nothing may report ready. If that comes after the lock height, the upgrade lapses.
 pub fn is_time_to_report(state: &State, covered: TrialCoverage) -> bool {
-    let is_late =
-        state.system().pending.as_ref().is_some_and(|it| state.height() + REPORTING_BLOCKS >= it.deadline);
-    let has_shadowed = state.system().rules().objections_count || covered.blocks >= SHADOWED_BLOCKS;
-    !awaits_trial(state) || is_late || covered.complete && has_shadowed
+    !awaits_trial(state) || covered.complete && !awaits_shadow(state, covered)
+}
+
+fn awaits_shadow(state: &State, covered: TrialCoverage) -> bool {
+    let has_time = |it: &Pending| state.height() + SHADOWED_BLOCKS < it.deadline;
+    let system = state.system();
+    !system.rules().objections_count
+        && covered.blocks < SHADOWED_BLOCKS
+        && system.pending.iter().all(has_time)
 }
 
 /// About how many blocks of notice a trial of every item needs on so many threads, so that its result still counts.
@@ -46,8 +48,7 @@ pub fn blocks_for_trial(state: &State, threads: usize) -> u64 {
     let (Totals { items, bytes }, params) = (size(state), state.params());
     let threads = threads.clamp(1, crate::scan::LANES) as u64;
     let milliseconds = (items * ITEM_NANOSECONDS / threads + bytes * BYTE_NANOSECONDS) / 1_000_000;
-    let reporting = if state.system().rules().objections_count { 0 } else { REPORTING_BLOCKS };
-    milliseconds / params.block_time_ms.max(1) + SPARE_BLOCKS + reporting + params.lead_blocks
+    milliseconds / params.block_time_ms.max(1) + SPARE_BLOCKS + params.lead_blocks
 }
 
 pub(crate) fn size(state: &State) -> Totals {

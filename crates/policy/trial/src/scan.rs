@@ -3,7 +3,7 @@
 //! Each step reads the latest state, so a long trial keeps no old files on the disk. What calls write behind a lane's
 //! cursor is converted by the shadow run.
 
-use crate::candidate::{Candidate, Room, Stored, Worker, failure, item, record_in_words, records};
+use crate::candidate::{Candidate, FAILS, Room, Stored, Worker, failure, item, record_in_words, records};
 use bytes::Bytes;
 use stepwise_engine::{Fault, PartialFold, misreading, registers::Recount};
 use stepwise_inspect::{InParts, Problem, accepts};
@@ -198,6 +198,30 @@ impl Large {
         }
         problems.retain(|problem| !accepts(upgrade.accepted(), &problem.kind));
         Ok(())
+    }
+}
+
+/// Tries one account, however large it is.
+pub fn try_account(
+    worker: &mut Worker,
+    tree: &Tree,
+    id: &str,
+    header: Stored,
+) -> Result<Vec<Problem>, Fault> {
+    if let (old, true) = Pass::new(tree, header.clone())?.next_part()? {
+        return try_items(worker, id, &old);
+    }
+    let (mut large, mut problems) = (Large::new(tree, header)?, Vec::new());
+    loop {
+        let mut found = Vec::new();
+        let is_done = large.step(worker, id, &mut found)?;
+        // One is enough, and a failure, which comes last, voids those before it.
+        if problems.is_empty() || found.iter().any(|it| it.kind == FAILS) {
+            problems = found;
+        }
+        if is_done {
+            return Ok(problems);
+        }
     }
 }
 

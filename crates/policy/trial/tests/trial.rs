@@ -7,7 +7,7 @@ use stepwise_fixtures::tally::{self, BY_OWNER, POSITION, Tally};
 use stepwise_trial::{Log, Trial, notice};
 use stepwise_types::{
     api::TrialCoverage,
-    governance::{Action, Message, Mode, Upgrade},
+    governance::{Action, Message, Mode, ProtocolChange, Upgrade},
 };
 
 /// The amount on which the faulty modules fail.
@@ -244,7 +244,7 @@ fn a_trial_goes_on_from_its_stored_log_while_the_ledger_changes() {
 }
 
 #[test]
-fn a_report_waits_for_the_trial_only_while_the_notice_allows() {
+fn a_report_waits_for_the_full_trial_however_near_the_lock_height_is() {
     let complete = TrialCoverage { complete: true, ..Default::default() };
     let coverages = [TrialCoverage::default(), complete, TrialCoverage { blocks: 20, ..complete }];
     for (protocol, skip_trial, early) in
@@ -252,8 +252,8 @@ fn a_report_waits_for_the_trial_only_while_the_notice_allows() {
     {
         let mut chain = Chain::on_protocol(protocol, &accounts(1, 0));
         authorize(&mut chain, "marrow-v2", |terms| Upgrade { skip_trial, ..terms });
-        let last = chain.state.system().pending.as_ref().unwrap().deadline - notice::REPORTING_BLOCKS;
-        for (height, expected) in [(last - 1, early), (last, [true; 3])] {
+        let last = chain.state.system().pending.as_ref().unwrap().deadline - 1;
+        for (height, expected) in [(last - 20, early), (last, [skip_trial, true, true])] {
             chain.idle_until(height);
             assert_eq!(coverages.map(|it| notice::is_time_to_report(&chain.state, it)), expected);
         }
@@ -459,11 +459,76 @@ fn validators_object_to_a_return_that_garbles_a_record_written_after_their_full_
 }
 
 #[test]
-#[should_panic(expected = "known issue: a return garbles a late record")]
-fn known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height() {
+fn a_repair_is_tried_on_the_parked_items() {
+    for (broken, repair, objects) in [
+        ("v2-trap-one", "faulty/marrow-v2-repair", false),
+        ("v2-trap-one", "faulty/marrow-v2-loop-one", false),
+        ("v2-trap-one", "faulty/marrow-v2-lossy", true),
+        ("v3-trap-one", "faulty/marrow-v3-repair", false),
+        ("v3-trap-one", "faulty/marrow-v3-half", true),
+    ] {
+        let mut accounts = accounts(3, 3000);
+        accounts[0].2.push(MARK);
+        let mut chain = chain_before(broken, &accounts);
+        chain.prepare(&format!("faulty/marrow-{broken}"));
+        chain.sweep();
+        assert_eq!(chain.state.parked().count(), 1, "{broken}");
+        authorize(&mut chain, repair, |terms| terms);
+        let objection = stepwise_trial::objection_to_repair(&chain.state).unwrap();
+        assert_eq!(
+            objection.as_ref().is_some_and(|it| it.contains(r#"account "a0""#)),
+            objects,
+            "{repair}: {objection:?}"
+        );
+    }
+}
+
+#[test]
+fn validators_object_to_a_way_back_on_which_a_field_could_change_unseen() {
+    // No row shows the counts of holds. In the shipped module an invariant says that they repeat the entries.
+    let (shipped, mut section) = (code("marrow-v4"), Vec::new());
+    let description = stepwise_inspect::describe(&shipped).unwrap().unwrap();
+    stepwise_inspect::embed(&mut section, &description);
+    let bare = shipped.strip_suffix(&section[..]).unwrap().to_vec();
+    let (mut json, mut free) = (serde_json::to_value(description).unwrap(), bare.clone());
+    json["expectations"]["invariants"].as_object_mut().unwrap().remove("header.hold_counts").unwrap();
+    let description = stepwise_inspect::Description::from_json(json.to_string().as_bytes()).unwrap();
+    stepwise_inspect::embed(&mut free, &description);
+
+    for (code, mode, objection) in [
+        (&shipped, Mode::Provisional, None),
+        (&free, Mode::Final, None),
+        (&free, Mode::Provisional, Some("`header.hold_counts")),
+        (&bare, Mode::Provisional, Some("no schema")),
+    ] {
+        let mut chain = on_v3();
+        let terms = Upgrade::new(stepwise_types::Hash::of(code), chain.state.height() + 60, 4);
+        assert_eq!(chain.decide(Action::Upgrade(Upgrade { mode, ..terms })), None);
+        assert_eq!(chain.govern(vec![Message::Upload(code.clone())]), 1);
+        let found = new_trial(&chain).log().objection();
+        assert_eq!(found.is_some(), objection.is_some(), "{found:?}");
+        assert!(found.iter().zip(objection).all(|(found, words)| found.contains(words)), "{found:?}");
+    }
+}
+
+#[test]
+fn validators_object_to_a_way_back_under_a_protocol_that_compares_no_rows() {
+    let mut chain = Chain::on_protocol(4, &accounts(3, 0));
+    authorize(&mut chain, "faulty/marrow-v2-mirrored", |terms| Upgrade { mode: Mode::Provisional, ..terms });
+    assert_eq!(kinds(&new_trial(&chain)), ["return-unchecked"]);
+}
+
+#[test]
+fn a_return_garbles_no_record_that_is_written_after_its_lock_height() {
     let mut chain = Chain::on_protocol(4, &accounts(3, 0));
     chain.prepare_as("faulty/marrow-v2-mirrored", Mode::Provisional);
     chain.block(0, &[]);
+    // Validators of this release move a chain to the newest protocol.
+    let (sequence, height) = (chain.state.system().ballots.sequence, chain.state.height() + 10);
+    let raise = ProtocolChange { protocol: stepwise_types::Protocol::newest(), height, leave_behind: false };
+    assert_eq!(chain.decide(Action::Protocol(raise)), None);
+    chain.govern(chain.ready_for(sequence, 0..4));
+    chain.idle_until(height);
     let terms = chain.state.system().provisional().unwrap().terms(chain.state.height() + 60);
     assert_eq!(chain.decide(Action::Upgrade(terms)), None);
     let pending = chain.state.system().pending.clone().unwrap();
@@ -476,5 +541,5 @@ fn known_issue_a_return_garbles_no_record_that_is_written_after_its_lock_height(
     };
     let before = owner(&chain);
     chain.idle_until(terms.height);
-    assert_eq!(owner(&chain), before, "known issue: a return garbles a late record");
+    assert_eq!(owner(&chain), before, "a return garbles a late record");
 }

@@ -101,8 +101,7 @@ pub fn proposal_of(chain: &Governance, hash: Hash) -> Result<Proposal> {
     let motion = motions.find(|it| it.hash() == hash).cloned().with_context(|| {
         format!("no motion with the hash {hash} is open: it may have expired, or another may have voided it")
     })?;
-    let closes_way_back_from = chain.way_back_closed_by(&motion.action, false);
-    Ok(Proposal { motion, branch: chain.branch, closes_way_back_from })
+    Ok(Proposal::new(chain, motion))
 }
 
 /// The terms of a return from the provisional upgrade, given their height.
@@ -183,6 +182,24 @@ pub fn check_is_proposed(motion: &Motion, hash: Hash, Manifest { layout, .. }: &
         terms.layout
     );
     Ok(())
+}
+
+/// Fails unless an upgrade can replace this module: the one that runs, or the one that is about to.
+pub fn check_is_replaceable(chain: &Governance, module: Hash) -> Result<()> {
+    let is_next = chain.pending.as_ref().is_some_and(|it| it.terms.code_hash == module);
+    ensure!(
+        module == chain.code_hash || is_next,
+        "it was compared with module {module}, but the chain runs {}, so nothing was signed",
+        chain.code_hash
+    );
+    Ok(())
+}
+
+/// Whether a recent decision shows that the running module replaced this one.
+pub fn is_rollback(chain: &Governance, module: Hash) -> bool {
+    let replaced = |terms: Upgrade| (terms.code_hash, terms.replaces) == (chain.code_hash, Some(module));
+    let mut carried_out = chain.decisions.iter().filter(|it| it.refusal.is_none());
+    carried_out.any(|it| matches!(it.motion.action, Action::Upgrade(terms) if replaced(terms)))
 }
 
 /// The protocol with this version, by default the newest that this binary has.

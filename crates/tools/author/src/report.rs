@@ -96,8 +96,14 @@ impl Report {
             let Self { name, code_hash, has_schema, layout, manifest, .. } =
                 Self::of(old.to_vec(), Path::new(""))?;
             let misfit = misfit((layout, &manifest.registers), &self.manifest, Mode::Provisional);
-            self.reverts = self.manifest.reverts && misfit.is_none();
-            self.one_way = misfit.filter(|_| self.manifest.reverts);
+            self.one_way = match misfit {
+                None if self.manifest.reverts && self.converts_from == Some(layout) => {
+                    stepwise_offline::unchecked_return(old, &self.code)
+                        .map_err(|why| Refused(why.to_string()))?
+                }
+                misfit => misfit.filter(|_| self.manifest.reverts),
+            };
+            self.reverts = self.manifest.reverts && self.one_way.is_none();
             self.replaces = Some(Replaced { name, code_hash, has_schema });
         }
         self.review = Some(review(old, &self.code).map_err(Refused)?);
@@ -149,6 +155,11 @@ impl Report {
     /// Fails if one of the module's own examples does.
     pub fn examples_hold(&self) -> Result<(), Refused> {
         refuse("the module fails its own examples", self.review.iter().flat_map(|review| &review.failed))
+    }
+
+    /// Fails if its inverse does not fit the module that it replaces, or could not be checked.
+    pub fn way_back_holds(&self) -> Result<(), Refused> {
+        self.one_way.as_ref().map_or(Ok(()), |why| Err(Refused(format!("it cannot be provisional: {why}"))))
     }
 
     fn follow(&mut self, chain: Chain, old: &[u8]) -> Result<(), Refused> {

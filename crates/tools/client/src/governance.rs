@@ -148,17 +148,23 @@ pub async fn await_ready(nodes: &Nodes, code_hash: Hash) -> Result<Option<Pendin
 }
 
 /// Waits while the pending upgrade `is_awaited` and lacks a ready quorum. Gives the view in which that has ended.
+/// A trial may take hours, so the nodes' patience starts again with each block.
 pub async fn await_verdict(
     nodes: &Nodes,
     is_awaited: impl Fn(&PendingUpgrade) -> bool,
 ) -> Result<Governance, Failure> {
+    let is_open = |it: &PendingUpgrade| it.stage < Stage::Ready && is_awaited(it);
+    let mut chain = view(&nodes.renewed()).await?;
+    while chain.pending.as_ref().is_some_and(is_open) {
+        chain = views::view_from(&nodes.renewed(), chain.height.saturating_add(1)).await?;
+    }
     let judge = |chain: &Governance| match &chain.pending {
-        Some(it) if it.stage < Stage::Ready && is_awaited(it) => {
+        Some(it) if is_open(it) => {
             Finding::Open(format!("{} validators are ready, and {} must be", it.ready, it.needed))
         }
         _ => Finding::ForNow(Ok(chain.clone())),
     };
-    pursue(nodes, u64::MAX, judge, async |_, _| Ok(())).await
+    pursue(&nodes.renewed(), u64::MAX, judge, async |_, _| Ok(())).await
 }
 
 /// Says that no upgrade is pending, and what became of the last one.

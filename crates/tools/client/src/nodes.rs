@@ -75,7 +75,7 @@ impl Nodes {
     }
 
     /// The same nodes as if they were made now, with all that is known of them.
-    pub(crate) fn renewed(&self) -> Self {
+    pub fn renewed(&self) -> Self {
         Self { deadline: Instant::now() + self.patience, ..self.clone() }
     }
 

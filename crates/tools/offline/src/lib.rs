@@ -50,7 +50,7 @@ pub use migrate::{
 };
 pub use rehearse::{
     BlockCost, CalibrateOptions, Calibration, DEFAULT_BLOCK_TIME, Outcomes, Reads, Rehearsal,
-    RehearseOptions, Returned, Speed, Wait, Writes, calibrate, rehearse,
+    RehearseOptions, Returned, Speed, Wait, Writes, calibrate, rehearse, unchecked_return,
 };
 pub use verify::{
     Audit, CorrectionAudit, Enactment, EnactmentKind, Meaning, MigrationAudit, VerifyOptions, verify,

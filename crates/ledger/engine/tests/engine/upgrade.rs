@@ -103,6 +103,21 @@ fn authorization_needs_notice_and_one_upgrade_at_a_time() {
 }
 
 #[test]
+fn a_motion_that_names_the_replaced_module_holds_only_while_that_runs() {
+    let mut chain = Chain::new(&accounts(2, 0));
+    let first = Some(chain.state.system().code_hash);
+    chain.prepare("marrow-v2");
+    chain.sweep();
+    let after = |chain: &Chain, replaces| Action::Upgrade(Upgrade { replaces, ..chain.terms("marrow-v2.1") });
+    assert!(chain.decide(after(&chain, first)).unwrap().contains("but the chain runs"));
+    assert_eq!(chain.decide(after(&chain, Some(chain.state.system().code_hash))), None);
+
+    let mut old = Chain::on_protocol(5, &accounts(2, 0));
+    let motion = old.motion(Action::Upgrade(Upgrade { replaces: first, ..old.terms("marrow-v2") }));
+    assert_eq!(old.govern(approvals(&motion, 0..3)), 0, "0.8.0 could not read such a block");
+}
+
+#[test]
 fn only_distinct_operators_on_this_chain_count_and_no_approval_counts_twice() {
     let mut chain = Chain::new(&accounts(2, 0));
     let motion = chain.motion(Action::BlockWeight(20_000_000));

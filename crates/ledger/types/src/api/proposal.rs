@@ -20,9 +20,24 @@ pub struct Proposal {
     /// for operators who sign offline, and no approval covers it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub closes_way_back_from: Option<Height>,
+    /// The module that an upgrade replaces, under a protocol whose motions cannot name that. No approval covers it either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<Hash>,
 }
 
 impl Proposal {
+    /// The proposal of a motion on this chain.
+    pub fn new(chain: &Governance, motion: Motion) -> Self {
+        let closes_way_back_from = chain.way_back_closed_by(&motion.action, false);
+        Self { motion, branch: chain.branch, closes_way_back_from, replaces: None }
+    }
+
+    /// The module that it replaces, if it says so.
+    pub fn replaced(&self) -> Option<Hash> {
+        let Action::Upgrade(terms) = self.motion.action else { return None };
+        terms.replaces.or(self.replaces)
+    }
+
     /// One operator's approval of it.
     pub fn approve<K: Signing>(&self, key: &K) -> Result<Approval, K::Error> {
         self.motion.approve_with(self.branch, key)
@@ -78,11 +93,16 @@ impl Governance {
         let Action::Upgrade(terms) = action else { return None };
         let (left, needed) = (terms.height.saturating_sub(self.height), self.trial_notice_blocks);
         (terms.gets_full_trial(self.is_migrating()) && left < needed).then(|| {
-        format!(
-                "the notice is too short for a full trial: that takes about {needed} blocks from the upload, and height {} is \
-                 {left} away. Validators will report on what they have covered by then",
-            terms.height
-        )
-    })
+            format!(
+                "the notice is too short for a full trial, without which the upgrade lapses: that takes about {needed} \
+                 blocks from the upload, and height {} is {left} away",
+                terms.height
+            )
+        })
+    }
+
+    /// What a motion can say of the module that it replaces.
+    pub fn naming(&self, replaced: Hash) -> Option<Hash> {
+        self.rules.in_force().names_replaced_module.then_some(replaced)
     }
 }

@@ -155,7 +155,7 @@ impl PendingUpgrade {
                 // No trial begins after the short check has failed.
                 return Vec::new();
             }
-            let detail = "No full trial has begun. A repair during a migration gets none.";
+            let detail = "No full trial has begun. A repair is tried only on the parked items.";
             return vec![self.caution(detail, "For a repair, rely on `stepwise rehearse`. Otherwise wait.")];
         };
         let complete = told.iter().filter(|it| it.complete).count();

@@ -1,15 +1,18 @@
 //! Prepares for an authorized upgrade, protocol or block time, and tells the chain whether this validator is ready.
 
-use super::{leave::Leave, trials::Trials};
+use super::{
+    leave::Leave,
+    trials::{Trials, try_repair},
+};
 use crate::{
     env::{Env, MIN_FREE_BYTES},
     life::Life,
     pool::Messages,
-    priority::{in_background, wait_while},
+    priority::in_background,
     protocols::{Protocols, rosters},
 };
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
-use stepwise_engine::{Pending, Scheduled, State, room_to_migrate};
+use stepwise_engine::{Fault, Pending, Scheduled, State, room_to_migrate};
 use stepwise_state::Range;
 use stepwise_trial::{Log, notice};
 use stepwise_types::{Epoch, Protocol, PublicKey, SecretKey, governance::Action, quorum};
@@ -33,7 +36,7 @@ impl Preparation {
 
     async fn report(&self, identity: Option<&SecretKey>) -> Infallible {
         let mut heights = self.life.heights();
-        let mut tried: Option<(u64, Option<String>)> = None;
+        let mut tried: Option<((u64, u64), Option<String>)> = None;
         let mut growth = 0;
         loop {
             // The node holds the sender, so this never fails.
@@ -60,29 +63,24 @@ impl Preparation {
             let Some(pending) = state.system().pending.clone().filter(|pending| pending.code_stored) else {
                 continue;
             };
-            let is_new = tried.as_ref().is_none_or(|(sequence, _)| *sequence != pending.sequence);
-            if is_new {
+            // A repair is tried again whenever more items are parked.
+            let subject = (pending.sequence, state.header().migration.parked);
+            if tried.as_ref().is_none_or(|(earlier, _)| *earlier != subject) {
                 let state = state.clone();
                 let trial = self.env.blocking(&self.life, move |life| {
-                    let trial = || {
-                        state.trial().and_then(|obstacle| {
-                            Ok((if obstacle.is_none() { state.growth()? } else { 0 }, obstacle))
-                        })
+                    let trial = || match state.trial()? {
+                        None => Ok((state.growth()?, try_repair(&state)?)),
+                        obstacle => Ok::<_, Fault>((0, obstacle)),
                     };
                     in_background(trial).map_err(|fault| life.refuse(fault))
                 });
                 let Ok((bytes, obstacle)) = trial.await else { continue };
                 growth = bytes;
                 tracing::info!(code = %pending.upgrade.code_hash, ?obstacle, "tried the authorized code");
-                tried = Some((pending.sequence, obstacle));
+                tried = Some((subject, obstacle));
             }
             let goes_on = matches!(tried, Some((_, None))) && self.life.serving().is_ok();
             self.trials.follow(goes_on.then_some(&state));
-            if is_new && goes_on && notice::has_trial(&state) {
-                // A small ledger is tried whole before the first report, however short the notice is.
-                let is_busy = || self.trials.log(&pending).is_none_or(|log| !log.coverage.complete);
-                wait_while(&self.env.host, self.env.block_time() / 4, is_busy).await;
-            }
             if let (Some(identity), Some((_, obstacle)), Ok(_)) = (identity, &tried, self.life.serving()) {
                 // The trial has compiled the code.
                 let Ok(held) = state.obstacle_of_holds().map_err(|fault| self.life.refuse(fault)) else {

@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 use stepwise_engine::{Fault, Pending, State};
-use stepwise_trial::{Log, Trial, notice};
+use stepwise_trial::{Log, Trial, notice, objection_to_repair};
 use stepwise_types::{Block, Height, api, postings::Postings};
 use tokio::sync::Notify;
 
@@ -36,6 +36,12 @@ const PAUSE: Duration = Duration::from_millis(1);
 /// About how many blocks of notice this machine needs for a full trial.
 pub fn trial_notice_blocks(state: &State) -> u64 {
     notice::blocks_for_trial(state, trial_threads())
+}
+
+/// This validator's objection to a pending repair. A panic is one, as in any trial.
+pub fn try_repair(state: &State) -> Result<Option<String>, Fault> {
+    let tried = catch_unwind(AssertUnwindSafe(|| on_trial_threads(|| objection_to_repair(state))));
+    tried.unwrap_or_else(|_| Ok(Some("the trial itself failed; see the node's log".to_owned())))
 }
 
 pub struct Trials {

@@ -161,8 +161,7 @@ fn motion(
     schema: impl Fn(Hash) -> Option<SchemaDifference>,
 ) -> BriefedMotion {
     let (action, code_hash) = (&motion.action, motion.action.new_code());
-    let closes_way_back_from = chain.way_back_closed_by(action, false);
-    let proposal = Proposal { motion: motion.clone(), branch: chain.branch, closes_way_back_from };
+    let proposal @ Proposal { closes_way_back_from, .. } = Proposal::new(chain, motion.clone());
     let (signed, others) = chain.operators.iter().partition(|key| approved_by.contains(key));
     let names = |keys: Vec<&PublicKey>| keys.into_iter().map(|key| chain.names.of(key)).collect();
     let code = if code_hash.is_some() { " --code MODULE.wasm" } else { "" };

@@ -144,6 +144,7 @@ async fn upgrade(
     line.say(format_args!("Enacted at height {}: v2 runs, and the migration has begun", terms.height));
 
     let operators = devnet.operator_keys()?;
+    let nodes = nodes.renewed();
     let adding = governance::decide(&nodes, currency.creation(), &operators);
     let decision = load.during(adding).await?.context("cannot add a currency")?;
     line.say(format_args!(

@@ -23,6 +23,11 @@ const COMPILE_TIME: Duration = Duration::from_secs(8);
 /// The notices that validators get in turn, as multiples of the first.
 const NOTICES: [u64; 4] = [1, 2, 4, 8];
 
+/// The blocks that a trial of every item adds to the notice.
+fn trial_blocks(chain: &Governance) -> Height {
+    chain.trial_notice_blocks.saturating_sub(chain.notice_blocks)
+}
+
 impl Devnet {
     /// Approves a motion with every operator's key, and waits until it has been carried out.
     pub async fn decide(&self, action: Action) -> Result<Decision> {
@@ -40,7 +45,7 @@ impl Devnet {
             + chain.change_notice_blocks.saturating_sub(self.params.notice_blocks)
     }
 
-    /// Authorizes `terms` for a height a little ahead, and waits until a quorum is ready or a validator objects.
+    /// Authorizes `terms` for the nearest height that leaves time for their trial, and waits until a quorum is ready or a validator objects.
     /// No command can know how long they need, so if the notice ends first, they get a longer one.
     async fn give_notice(
         &self,
@@ -51,8 +56,11 @@ impl Devnet {
         let is_opposed = |it: &PendingUpgrade| it.validators.iter().any(|it| it.obstacle.is_some());
         let mut chain = governance::view(nodes).await?;
         for multiple in NOTICES {
-            let terms = terms(chain.height + multiple * self.notice_blocks(&chain));
-            let decision = governance::decide(nodes, Action::Upgrade(terms), &self.operator_keys()?)
+            let (nodes, is_tried) = (&nodes.renewed(), terms(0).gets_full_trial(chain.is_migrating()));
+            let notice = self.notice_blocks(&chain) + if is_tried { trial_blocks(&chain) } else { 0 };
+            let terms = terms(chain.height + multiple * notice);
+            let named = Upgrade { replaces: code.and(chain.naming(chain.code_hash)), ..terms };
+            let decision = governance::decide(nodes, Action::Upgrade(named), &self.operator_keys()?)
                 .await
                 .context("the upgrade was not authorized")?;
             let uploaded = match code {

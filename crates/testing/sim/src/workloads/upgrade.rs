@@ -97,8 +97,10 @@ pub(super) async fn enact(
     let code_hash = Hash::of(code);
     while world.latest().header().code_hash != code_hash {
         let later = world.below(3) as u64;
-        let upgrade =
-            |earliest| Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, earliest + later, layout) };
+        let upgrade = |earliest| {
+            let terms = Upgrade { ceiling, skip_trial, ..Upgrade::new(code_hash, earliest + later, layout) };
+            with_time_for_trial(&world.latest(), terms)
+        };
         if world.latest().system().pending.is_none() {
             decide(world, |earliest| Action::Upgrade(upgrade(earliest))).await;
         }
@@ -106,6 +108,18 @@ pub(super) async fn enact(
         if world.latest().header().code_hash != code_hash {
             world.count("upgrades that lapsed");
         }
+    }
+}
+
+/// The terms as the commands draft them: they name the running module, and leave time for a complete trial.
+pub(super) fn with_time_for_trial(state: &stepwise_engine::State, terms: Upgrade) -> Upgrade {
+    let system = state.system();
+    let more = stepwise_node::trial_notice_blocks(state).saturating_sub(state.notice_blocks(false));
+    Upgrade {
+        height: terms.height
+            + if terms.gets_full_trial(system.open_migration().is_some()) { more } else { 0 },
+        replaces: system.rules().names_replaced_module.then_some(system.code_hash),
+        ..terms
     }
 }
 

@@ -11,8 +11,10 @@ use std::{
     io::{self, BufRead, BufReader, IsTerminal},
     path::{Path, PathBuf},
 };
-use stepwise_admin::upgrade::{check_is_proposed, proposal_of, running_module, way_back_closed_by};
-use stepwise_author::Report;
+use stepwise_admin::upgrade::{
+    check_is_proposed, check_is_replaceable, is_rollback, proposal_of, running_module, way_back_closed_by,
+};
+use stepwise_author::{Refused, Report};
 use stepwise_client::{
     Signer,
     governance::{self, Plan, Proposal, Tally, Wish},
@@ -20,7 +22,7 @@ use stepwise_client::{
 use stepwise_types::{
     Hash, Signing,
     api::Governance,
-    governance::{Action, Approval},
+    governance::{Action, Approval, Mode, Upgrade},
 };
 use stepwise_vm::Manifest;
 
@@ -32,7 +34,9 @@ pub fn read_proposal(path: &Path) -> anyhow::Result<Proposal> {
 pub fn proposal_text(proposal: &Proposal, chain: Option<&Governance>) -> String {
     let branch = proposal.branch.map(|branch| format!("\n{}", text::row("after loss", branch)));
     let warning = proposal.closes_way_back_from.map(|height| format!("\n{}", text::closes_way_back(height)));
-    text::motion(&proposal.motion, chain) + &branch.unwrap_or_default() + &warning.unwrap_or_default()
+    let replaced = proposal.replaces.map(|code| format!("\n{}", text::row("replaces", code)));
+    text::motion(&proposal.motion, chain)
+        + &[replaced, branch, warning].into_iter().flatten().collect::<String>()
 }
 
 /// What to do with a new motion.
@@ -55,6 +59,9 @@ pub struct Draft {
     /// The module that the motion names.
     #[arg(skip)]
     pub module: Option<Manifest>,
+    /// The module that it was compared with.
+    #[arg(skip)]
+    pub replaced: Option<Hash>,
 }
 
 impl Draft {
@@ -85,9 +92,9 @@ impl Draft {
                 return Ok(());
             }
         };
-        chain.short_notice(&motion.action).into_iter().for_each(note);
         let closes_way_back_from = way_back_closed_by(&chain, &motion.action, self.module.as_ref());
-        let proposal = Proposal { motion, branch: chain.branch, closes_way_back_from };
+        let mut proposal = Proposal { closes_way_back_from, ..Proposal::new(&chain, motion) };
+        proposal.replaces = self.replaced.filter(|_| proposal.replaced().is_none());
         if let Some(path) = &self.out {
             write_json(path, &proposal)?;
             eprintln!(
@@ -121,7 +128,7 @@ pub struct Approve {
     #[arg(long, value_name = "FILE")]
     code: Option<PathBuf>,
     #[command(flatten)]
-    replaced: Replaced,
+    check: Check,
     /// Write the approval to this new file instead of submitting it. No node is contacted
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -142,22 +149,18 @@ impl Approve {
         };
         let is_new_code = proposal.motion.action.new_code().is_some();
         let mut module = self.code.as_deref().map(read_module).transpose()?;
-        if let Some(module) = &mut module {
+        if let Some(module) = &module {
             check_is_proposed(&proposal.motion, module.code_hash, &module.manifest)?;
-            if is_new_code {
-                let running = match self.out {
-                    None => Some(running_module(&self.connection.for_reading()?).await?.1),
-                    Some(_) => None,
-                };
-                self.replaced.compare(module, running.as_deref())?;
-            }
-        } else if is_new_code {
-            note("give --code to see what this upgrade changes");
         }
         let chain = match self.out.is_none() && proposal.motion.action.height().is_some() {
             true => Some(governance::view(&self.connection.for_reading()?).await?),
             false => None,
         };
+        match module.as_mut().filter(|_| is_new_code) {
+            Some(module) => self.check(module, &proposal, chain.as_ref()).await?,
+            None if is_new_code => note("give --code to check this upgrade, and to see what it changes"),
+            None => {}
+        }
         if let Some(chain) = chain.as_ref().filter(|_| is_new_code) {
             proposal.closes_way_back_from =
                 way_back_closed_by(chain, &proposal.motion.action, module.as_ref().map(|it| &it.manifest))
@@ -171,6 +174,31 @@ impl Approve {
             format!("wrote {}; anyone can send it with `stepwise upgrade submit`", path.display()),
         )
     }
+
+    /// Fails unless the module passes its check against the one that the proposal replaces.
+    async fn check(
+        &self,
+        module: &mut Report,
+        proposal: &Proposal,
+        chain: Option<&Governance>,
+    ) -> anyhow::Result<()> {
+        let Action::Upgrade(terms) = &proposal.motion.action else { return Ok(()) };
+        let running = match chain {
+            Some(_) => Some(running_module(&self.connection.for_reading()?).await?.1),
+            None => None,
+        };
+        let old = self.check.against()?.or(running);
+        match (old.as_deref().map(Hash::of), proposal.replaced(), chain) {
+            (Some(old), Some(named), _) => ensure!(
+                old == named,
+                "the proposal replaces module {named}, and not {old}, so nothing was signed"
+            ),
+            (Some(old), None, Some(chain)) => check_is_replaceable(chain, old)?,
+            (Some(old), None, None) => note(format_args!("the proposal does not say that it replaces {old}")),
+            (None, ..) => {}
+        }
+        Ok(self.check.run(module, old.as_deref(), terms, chain)?)
+    }
 }
 
 /// A module that nodes can run.
@@ -178,21 +206,41 @@ pub fn read_module(path: &Path) -> anyhow::Result<Report> {
     Report::of(read_code(path)?, path).map_err(|why| anyhow!("{} is not a runtime: {why}", path.display()))
 }
 
-/// The module that an upgrade replaces.
+/// `runtime check`, as a step before signing.
 #[derive(clap::Args)]
-pub struct Replaced {
-    /// Show how the module differs from this one [default: the one that the node runs]
+pub struct Check {
+    /// The module that it replaces [default: the one that the node runs]
     #[arg(long, value_name = "FILE", requires = "code")]
     against: Option<PathBuf>,
+    /// Go on in spite of this kind of problem, as in `runtime check`. It may be repeated
+    #[arg(long, value_name = "KIND", requires = "code")]
+    accept: Vec<String>,
 }
 
-impl Replaced {
-    /// Runs the examples of the new module, and shows how it differs.
-    pub fn compare(&self, new: &mut Report, running: Option<&[u8]>) -> anyhow::Result<()> {
-        let against = self.against.as_deref().map(read_code).transpose()?;
-        new.review(against.as_deref().or(running))?;
-        note(new);
-        Ok(())
+impl Check {
+    /// The module that was given as the replaced one.
+    pub fn against(&self) -> anyhow::Result<Option<Vec<u8>>> {
+        self.against.as_deref().map(read_code).transpose()
+    }
+
+    /// Shows how the `new` module differs, and fails on a problem. Only its own examples must hold if the signed terms
+    /// skip the trial, or if it is a rollback, whose author could declare nothing about a later module.
+    pub fn run(
+        &self,
+        new: &mut Report,
+        old: Option<&[u8]>,
+        terms: &Upgrade,
+        chain: Option<&Governance>,
+    ) -> Result<(), Refused> {
+        new.review(old)?;
+        new.accepted.clone_from(&self.accept);
+        note(&new);
+        if terms.mode == Mode::Provisional && !terms.skip_trial {
+            new.way_back_holds()?;
+        }
+        let may_differ = terms.skip_trial || chain.is_some_and(|it| is_rollback(it, new.code_hash));
+        let verdict = if may_differ { new.examples_hold() } else { new.examples_hold().and(new.verdict()) };
+        verdict.map_err(|why| Refused(format!("`runtime check` fails, so nothing was signed: {why}")))
     }
 }
 

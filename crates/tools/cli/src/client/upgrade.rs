@@ -13,11 +13,12 @@ use crate::{
 use anyhow::Context;
 use std::{path::PathBuf, time::Duration};
 use stepwise_admin::upgrade::{
-    change_block_time, change_protocol, check_follows, confirmation, known_protocol, return_terms,
+    change_block_time, change_protocol, check_follows, check_is_replaceable, confirmation, known_protocol,
+    return_terms,
 };
 use stepwise_client::governance::{self, Target, Wish};
 use stepwise_types::{
-    MemberKeys, Protocol, PublicKey,
+    Hash, MemberKeys, Protocol, PublicKey,
     api::Governance,
     governance::{Action, Approval, ChangeKind, Mode, Upgrade},
     limits::MAX_MEMBER_KEYS,
@@ -239,7 +240,7 @@ pub struct Propose {
     #[arg(long, value_name = "FILE")]
     code: PathBuf,
     #[command(flatten)]
-    replaced: motion::Replaced,
+    check: motion::Check,
     /// The first block that runs it: a height, or +N for N blocks from now
     #[arg(long)]
     height: Target,
@@ -248,7 +249,7 @@ pub struct Propose {
     /// Keep a way back until `upgrade confirm`. The module must change the layout, and have an inverse
     #[arg(long)]
     provisional: bool,
-    /// Have validators report ready even if the module fails their trial on real items
+    /// Go on even if the module differs from the old one in ways that it does not declare, or fails on real items
     #[arg(long)]
     unsafe_skip_trial: bool,
     #[command(flatten)]
@@ -258,26 +259,29 @@ pub struct Propose {
 impl Propose {
     async fn run(mut self, output: Output) -> anyhow::Result<()> {
         let mut module = motion::read_module(&self.code)?;
-        let (_, running) =
-            stepwise_admin::upgrade::running_module(&self.draft.connection.for_reading()?).await?;
-        self.replaced.compare(&mut module, Some(&running))?;
-        module.examples_hold()?;
+        let nodes = self.draft.connection.for_reading()?;
+        let (_, running) = stepwise_admin::upgrade::running_module(&nodes).await?;
+        let against = self.check.against()?;
+        let old = against.as_deref().unwrap_or(&running);
+        let (replaced, mode) = (Hash::of(old), Mode::forward(self.provisional));
+        let terms = Upgrade {
+            skip_trial: self.unsafe_skip_trial,
+            mode,
+            ..Upgrade::new(module.code_hash, 0, module.manifest.layout)
+        };
+        let checked = self.check.run(&mut module, Some(old), &terms, Some(&governance::view(&nodes).await?));
         let (code_hash, manifest) = (module.code_hash, module.manifest);
-        self.draft.module = Some(manifest.clone());
+        (self.draft.module, self.draft.replaced) = (Some(manifest.clone()), Some(replaced));
         let choose = |chain: &Governance| {
-            let mode = Mode::forward(self.provisional);
             stepwise_client::governance::check_safe_protocol(chain)?;
             check_follows(chain, &running, &manifest, mode)?;
+            check_is_replaceable(chain, replaced)?;
+            // A module that cannot follow at all fails its check too, for less telling reasons.
+            checked.as_ref().map_err(|why| stepwise_author::Refused(why.0.clone()))?;
             let ceiling =
                 stepwise_admin::upgrade::ceiling_for(chain, code_hash, &manifest, self.ceiling.get())?;
-            let skip_trial = self.unsafe_skip_trial;
-            let terms = |height| Upgrade {
-                ceiling,
-                skip_trial,
-                mode,
-                ..Upgrade::new(code_hash, height, manifest.layout)
-            };
-            Ok(self.height.wish(chain, |height| Action::Upgrade(terms(height))))
+            let terms = Upgrade { ceiling, replaces: chain.naming(replaced), ..terms };
+            Ok(self.height.wish(chain, |height| Action::Upgrade(Upgrade { height, ..terms })))
         };
         self.draft.wish(output, choose).await
     }

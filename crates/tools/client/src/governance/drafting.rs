@@ -11,7 +11,7 @@ use crate::{Nodes, correction::Seen};
 use stepwise_types::{
     Height,
     api::{Governance, PausedBy},
-    governance::{Action, ChangeKind, Decision, Mode, Motion},
+    governance::{Action, ChangeKind, Decision, Mode, Motion, Upgrade},
     same_json,
 };
 
@@ -115,10 +115,14 @@ fn has_run(decision: &Decision, call: &Action) -> bool {
     is_same(&decision.motion.action, call) && decision.refusal.is_none()
 }
 
-/// Whether two actions differ at most in how a call's JSON is laid out.
+/// Whether two actions differ at most in how a call's JSON is laid out, or in that one names the replaced module.
 pub(super) fn is_same(one: &Action, other: &Action) -> bool {
     match (one, other) {
         (Action::Call(one), Action::Call(other)) => same_json(one, other),
+        (Action::Upgrade(one), Action::Upgrade(other)) => {
+            Upgrade { replaces: one.replaces.or(other.replaces), ..*one }
+                == Upgrade { replaces: other.replaces.or(one.replaces), ..*other }
+        }
         _ => one == other,
     }
 }
@@ -197,7 +201,12 @@ fn plan_on(chain: &Governance, wish: &Wish, blocks: u64) -> Result<Plan, Failure
             "height {height} leaves too little notice: the earliest is {earliest}"
         )));
     }
-    let is_timely = |other: &Action| other.height().is_none_or(|height| height >= earliest);
+    if let Some(why) = chain.short_notice(action) {
+        return Err(Failure::Declined(format!("{why}, so nothing was signed")));
+    }
+    let is_timely = |other: &Action| {
+        other.height().is_none_or(|height| height >= earliest) && chain.short_notice(other).is_none()
+    };
     // A repeat's approvals must not help to bring back what the operators have cancelled since.
     let is_live = |other: &Motion| {
         is_timely(&other.action) && !(ahead.is_some() && cancelling::is_before_cancellation(chain, other))
@@ -278,7 +287,7 @@ fn is_alike(one: &Action, other: &Action) -> bool {
         }
         action
     };
-    timeless(one) == timeless(other)
+    is_same(&timeless(one), &timeless(other))
 }
 
 /// The recent decision that `is_meant`, if what it did is still so.

@@ -105,9 +105,10 @@ fn merged(mut group: Vec<Governance>, witnesses: usize) -> Governance {
     let pending = group.iter().filter_map(|view| view.pending.as_ref()).max_by_key(|it| it.down).cloned();
     let least = |notice: fn(&Governance) -> u64| group.iter().map(notice).min().unwrap_or_default();
     let notices = (least(|it| it.notice_blocks), least(|it| it.change_notice_blocks));
+    let trial_notice_blocks = least(|it| it.trial_notice_blocks);
     let return_notice = least(|it| it.provisional.map_or(0, |it| it.notice_blocks));
     group.sort_by_key(|view| std::cmp::Reverse(view.height));
-    let mut view = Governance { pending, ..group.swap_remove(witnesses - 1) };
+    let mut view = Governance { pending, trial_notice_blocks, ..group.swap_remove(witnesses - 1) };
     (view.notice_blocks, view.change_notice_blocks) = notices;
     view.provisional.iter_mut().for_each(|it| it.notice_blocks = return_notice);
     // A node refuses a motion for a protocol that it lacks.

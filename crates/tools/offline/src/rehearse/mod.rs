@@ -17,7 +17,7 @@ pub use calibrate::{CalibrateOptions, Calibration, Speed, calibrate};
 pub use report::{BlockCost, Outcomes, Reads, Rehearsal, Writes};
 pub use scheduled::Scheduled;
 pub use waits::Wait;
-pub use way_back::Returned;
+pub use way_back::{Returned, unchecked_return};
 
 use crate::{
     Change, Converted, Error, Money, Overruled, Totals,
@@ -65,6 +65,9 @@ const LOGIC_ONLY_BLOCKS: usize = 10;
 
 /// The kind of change that a conversion is if the chain would not use it.
 const UNUSED_CONVERSION: &str = "unused-conversion";
+
+/// The same for traffic of which most calls fail.
+const FAILING_TRAFFIC: &str = "failing-traffic";
 
 /// What no rehearsal covers.
 const UNTRIED: &str = "calls that are in neither the traffic, a script nor an example";
@@ -114,6 +117,13 @@ pub struct RehearseOptions {
     /// Bounds each block's sweep.
     #[arg(skip)]
     pub ceiling: Ceiling,
+}
+
+impl RehearseOptions {
+    /// Whether it asks for calls other than a script's.
+    fn has_traffic(&self) -> bool {
+        self.rate > 0 || self.recorded.is_some()
+    }
 }
 
 fn node(url: &str) -> Result<Arc<dyn Source>, stepwise_client::Error> {
@@ -182,6 +192,8 @@ pub fn rehearse(snapshot: &Path, code: &[u8], options: &RehearseOptions) -> Resu
     let kinds = exact.iter().map(|change| (format!("total.{}", change.asset), change.to_string()));
     let kinds =
         kinds.chain(overruled.as_ref().and_then(Overruled::problem).map(|it| (UNUSED_CONVERSION.into(), it)));
+    let idle = pool.idle_traffic().filter(|_| options.has_traffic());
+    let kinds = kinds.chain(idle.map(|it| (FAILING_TRAFFIC.into(), it)));
     let unaccepted =
         Vec::from_iter(kinds.filter_map(|(kind, it)| (!comparison.count(kind, 1)).then_some(it)));
 

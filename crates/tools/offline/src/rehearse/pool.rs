@@ -17,6 +17,8 @@ pub struct Pool {
     /// By the block for which they arrived.
     waiting: VecDeque<Vec<Transaction>>,
     pub writes: Writes,
+    /// The first call that failed, and why.
+    first_failure: Option<String>,
     pub traps: Findings,
     pub scheduled: Scheduled,
     pub waits: Waits,
@@ -31,6 +33,16 @@ impl Pool {
             self.writes.refused += self.waiting.pop_front().map_or(0, |calls| calls.len() as u64);
         }
         Ok(())
+    }
+
+    /// Says so if most calls have failed. Those write nothing, so the blocks were lighter than a chain's.
+    pub fn idle_traffic(&self) -> Option<String> {
+        let Writes { failed, finalized, .. } = self.writes;
+        let first = self.first_failure.as_ref().filter(|_| 2 * failed > finalized)?;
+        Some(format!(
+            "the traffic does not run: {failed} of {finalized} calls failed, first {first}. Bring calls that the \
+             module takes, with `--recorded`, or with `--rate 0 --script`"
+        ))
     }
 
     /// The oldest calls, up to `most_bytes`.
@@ -51,6 +63,7 @@ impl Pool {
             let Outcome::Failed(stored) = &receipt.outcome else { continue };
             let reason = in_words(stored.clone());
             self.writes.failed += 1;
+            self.first_failure.get_or_insert_with(|| format!("{}: {reason}", shortened(&transaction.call)));
             if is_breakdown(stored) {
                 let places = instance.prepare(&transaction.call)?.result.unwrap_or_default();
                 let account =

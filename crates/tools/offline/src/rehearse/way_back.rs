@@ -38,6 +38,12 @@ pub struct Returned {
     pub(super) problems: Vec<String>,
 }
 
+/// Why validators would object to a provisional upgrade from the `old` module to the `new`, whatever the ledger holds.
+pub fn unchecked_return(old: &[u8], new: &[u8]) -> Result<Option<String>, Error> {
+    let [old, runtime] = [crate::compile(old)?, crate::compile(new)?];
+    Ok(stepwise_inspect::unchecked_return(&old, &runtime, new).map_err(stepwise_engine::Fault::from)?)
+}
+
 /// Has `validator` return from the provisional upgrade that it runs.
 pub(super) fn rehearse(
     mut validator: Validator,
@@ -49,6 +55,7 @@ pub(super) fn rehearse(
     let (state, params) = (&validator.state, *validator.state.params());
     let way = state.system().provisional().ok_or_else(|| Error::Fault("no upgrade is provisional".into()))?;
     let old = compare::code(state, &way.old_code)?;
+    let unchecked = unchecked_return(&old, &compare::code(state, &way.inverses[0])?)?;
     let before = state.rehearsal_as(&old, Mode::Return, options.ceiling, params)?.map_err(Error::Refused)?;
     let (meaning, logic) = (Meaning::of_return(&before, &options.accepted)?, Logic::of_next_block(&before)?);
     let (mut reference, reverted) = Reference::build(&before, before.tree(), &logic, scratch, None)?;
@@ -76,6 +83,7 @@ pub(super) fn rehearse(
     let late = times.iter().filter(|time| **time > params.budget_ms as f64).count() as u64;
     let (traps, refused) = (&validator.pool.traps, validator.pool.writes.refused);
     let problems = [
+        unchecked,
         traps.problem("calls that trap during the return, or that the host fails"),
         (refused > 0).then(|| format!("calls refused during the return: {refused}")),
         validator.pool.scheduled.failed.problem("scheduled calls that fail during the return"),

@@ -1,10 +1,12 @@
 //! The full trial and the shadow run on whole nodes.
 
 use stepwise_engine::{Ending, Pending};
-use stepwise_sim::cluster::{ACCOUNTS, BLOCK_TIME, Cluster, simulate, simulate_on, transfer};
+use stepwise_sim::cluster::{
+    ACCOUNTS, BLOCK_TIME, Cluster, genesis_of, simulate, simulate_from, simulate_on, transfer,
+};
 use stepwise_types::{
     Hash, Protocol,
-    governance::{Action, Message, Readiness, Upgrade},
+    governance::{Action, Ceiling, Message, Readiness, Upgrade},
 };
 
 /// It differs from sound code only in a transfer of 4242 cents.
@@ -85,5 +87,47 @@ fn under_protocol_3_a_report_waits_for_the_shadow_run_and_then_stands() {
         pay_4242(cluster, &upgrade).await;
         cluster.reach(cluster.held(0) + 4, ALL).await;
         assert_eq!(pending(cluster).unwrap().reports.ready(), 4);
+    });
+}
+
+/// Sees an upgrade to its end, and fails if the chain ever counts a validator whose trial is not complete.
+async fn watched_ending(cluster: &Cluster, upgrade: &Pending) -> stepwise_engine::Ended {
+    let has_ended = || {
+        let Some(now) = pending(cluster) else { return cluster.held(0) >= upgrade.deadline };
+        for index in ALL.iter().filter(|index| now.reports.is_ready(&cluster.sites[**index].identity())) {
+            assert!(
+                cluster.node(*index).trial(upgrade).is_some_and(|it| it.coverage.complete),
+                "node {index}"
+            );
+        }
+        false
+    };
+    cluster.until("it ended", has_ended).await;
+    ending(cluster, upgrade).await
+}
+
+#[test]
+fn slow_and_restarted_validators_are_ready_only_after_a_complete_trial() {
+    simulate_from(genesis_of(150_000, 100_000_000, 1_000_000), Protocol::newest(), 4, 413, async |cluster| {
+        let propose = async |cluster: &Cluster, notice| {
+            let terms = Upgrade::new(Hash::of(MINTING), cluster.held(0) + notice, 2);
+            let ceiling = Ceiling { steps: None, items: Some(1) };
+            cluster.decide(Action::Upgrade(Upgrade { ceiling, ..terms })).await;
+            cluster.node(0).govern(Message::Upload(MINTING.to_vec())).await.unwrap();
+            let upgrade = pending(cluster).unwrap();
+            cluster.until("it began", || cluster.node(3).trial(&upgrade).is_some()).await;
+            upgrade
+        };
+        cluster.sites[2..].iter().for_each(|site| site.machine.set_work_time(BLOCK_TIME / 2));
+        let upgrade = propose(cluster, 9).await;
+        let ended = watched_ending(cluster, &upgrade).await;
+        assert!(matches!(ended.ending, Ending::Lapsed(_)) && ended.pending.reports.ready() == 2, "{ended:?}");
+
+        let upgrade = propose(cluster, 40).await;
+        cluster.crash_all(&[2, 3]).await;
+        cluster.start_all(&[2, 3]).await;
+        assert!(cluster.node(3).trial(&upgrade).is_none_or(|it| !it.coverage.complete));
+        let ended = watched_ending(cluster, &upgrade).await;
+        assert_eq!((ended.ending, ended.pending.reports.ready()), (Ending::Enacted, 4));
     });
 }

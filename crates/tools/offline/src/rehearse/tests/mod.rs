@@ -163,6 +163,19 @@ fn a_trap_in_transfers_is_shown_with_its_message() {
 }
 
 #[test]
+fn traffic_that_does_not_run_fails_the_rehearsal() {
+    let owner = crate::fixture::key(1).public();
+    let rows =
+        (0..20).map(|it| format!("{{\"account\": \"a{it}\", \"owner\": \"{owner}\", \"balance\": 0}}\n"));
+    let penniless = crate::fixture::Ledger::import(String::from_iter(rows)).unwrap();
+    let code = crate::fixture::module("marrow-v2");
+    let report = rehearse(&penniless.path, &code, &options()).unwrap();
+    let is_named = |it: &String| it.contains("the traffic does not run") && it.contains("insufficient funds");
+    assert!(!report.passed && report.problems.iter().all(is_named), "{report}");
+    assert!(rehearse(&penniless.path, &code, &RehearseOptions { rate: 0, ..options() }).unwrap().passed);
+}
+
+#[test]
 fn code_that_does_not_fit_is_refused() {
     let ledger = ledger();
     let refusal = |code: &[u8]| rehearse(&ledger.path, code, &options()).unwrap_err().to_string();
