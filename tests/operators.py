@@ -12,9 +12,9 @@ class Operators(Devnet):
         self.protocol = protocol
         super().__init__(folder, accounts=50, options=[f"--protocol={protocol}"])
 
-    def unguarded(self, *arguments):
+    def unguarded(self, *arguments, api=None):
         """No command starts an upgrade or a correction under protocol 2, but one from an earlier release may be pending."""
-        with showing_protocol(self, 3) as node:
+        with showing_protocol(api or self.apis[0], 3) as node:
             return attempt(*arguments, "--node", node, cwd=self.folder)
 
     def is_declined(self, arguments):
@@ -28,8 +28,8 @@ class Operators(Devnet):
         return json.loads(ended.stdout)
 
     def attempt(self, *arguments, nodes=None):
-        if self.is_declined(arguments) and nodes in (None, self.apis[0]):
-            return self.unguarded(*arguments)
+        if self.is_declined(arguments):
+            return self.unguarded(*arguments, api=nodes)
         return attempt(*arguments, "--node", nodes or self.apis[0], cwd=self.folder)
 
     def upgrade(self, *arguments, nodes=None):

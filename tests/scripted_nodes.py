@@ -6,7 +6,6 @@ import threading
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from urllib.parse import urlsplit
 
 from harness import (
     RUNTIMES,
@@ -39,11 +38,11 @@ def serving(answer):
         server.shutdown()
 
 
-def showing_protocol(net, protocol):
-    """A node that passes everything on, but says that the chain has this protocol."""
+def showing_protocol(api, protocol):
+    """A node that passes everything on to `api`, but says that the chain has this protocol."""
 
     def answer(request, sent):
-        with closing(HTTPConnection(urlsplit(net.apis[0]).netloc)) as node:
+        with closing(HTTPConnection(api.removeprefix("http://"))) as node:
             node.request(request.command, request.path, sent, dict(request.headers))
             reply = node.getresponse()
             if reply.status == 200 and request.path.split("?")[0] == "/v1/upgrade":

@@ -46,9 +46,10 @@ fn a_network_that_0_4_0_founded_takes_protocol_2_and_has_every_validator_replace
     check_replacements(2);
 }
 
+/// That is the last protocol under which its module runs members' calls.
 #[test]
-fn a_network_that_0_4_0_founded_takes_the_newest_protocol_and_has_every_validator_replaced() {
-    check_replacements(Protocol::newest().version);
+fn a_network_that_0_4_0_founded_takes_protocol_5_and_has_every_validator_replaced() {
+    check_replacements(5);
 }
 
 #[test]
