@@ -153,6 +153,8 @@ def test_the_timeline_follows_a_provisional_upgrade_its_return_and_its_confirmat
     await_layout(2)
     expect(step(page, "Confirmation", "current")).to_contain_text("Confirm it, or return")
     look(page, "Provisional upgrade", "stepwise upgrade return")
+    look(page, "Provisional upgrade", "The migration finished at height")
+    expect(step(page, "Shadow run", "skipped")).to_contain_text("no record")
 
     eventually("the return", has_returned)
     await_layout(1)
@@ -177,6 +179,30 @@ def test_the_timeline_follows_a_provisional_upgrade_its_return_and_its_confirmat
         "['upgrade', 'validators', 'migration'].map(id => document.getElementById(id).offsetTop)"
     )
     assert tops == sorted(tops), "a finished migration gives way to the pending upgrade"
+
+
+@small
+def test_a_confirmed_upgrade_outlasts_its_cancelled_return(devnet, page):
+    devnet.lock_in("--provisional", "--code", V2)
+    devnet.await_phase("finished")
+    devnet.run("upgrade", "return", "--height=100000", OPERATORS)
+    devnet.run("upgrade", "cancel", OPERATORS)
+    devnet.run("upgrade", "confirm", OPERATORS)
+    expect(step(page, "Confirmation", "done")).to_contain_text("Confirmed")
+    look(page, "Serving", "The migration finished at height")
+
+
+@small
+def test_an_open_page_says_that_its_node_has_been_closed(devnet, page):
+    look(page, "Serving")
+    page.unroute_all(behavior="ignoreErrors")
+    devnet.run("devnet", "down", "--dir=net")
+    for config in (home / "config.toml" for home in devnet.homes):
+        config.write_text(config.read_text().replace("api_open = true\n", ""))
+    devnet.run("devnet", "up", "--dir=net")
+    with page.expect_response(lambda it: it.url.endswith("/v1/status")) as refused:
+        expect(page.locator("#state")).to_have_text("Access refused")
+    assert "www-authenticate" not in refused.value.headers
 
 
 @small
@@ -281,6 +307,9 @@ def test_a_members_certificate_shows_the_chain_and_its_own_payments_alone(net):
         finds(page, "rivals-secret", "Your certificate shows no account with this id")
         finds(page, "absent", "Your certificate shows no account with this id")
         finds(page, net.secret["id"], "knows of no such payment that you may see")
+        net.run("upgrade", "hold", "--kind=open", OPERATORS)
+        expect(page.locator("#banner")).to_contain_text("the operators hold calls of kind open")
+        net.run("upgrade", "lift", OPERATORS)
 
 
 def test_a_new_homes_token_opens_all_of_it(net):

@@ -105,12 +105,19 @@ def test_deployed_homes_ask_for_the_tokens_that_only_their_owner_can_read(host, 
         stepwise("deploy", "down", f"--dir=own/{address}", cwd=tmp_path)
 
 
-def test_a_devnet_from_before_the_setting_comes_up_open_and_says_so(devnet):
+def test_up_leaves_a_closed_node_closed_and_starts_another_beside_it(devnet):
     devnet.run("devnet", "down", "--dir=net")
     config = devnet.homes[0] / "config.toml"
-    config.write_text(config.read_text().replace("api_open = true\n", ""))
+    config.write_text(closed := config.read_text().replace("api_open = true\n", ""))
+    nodes = devnet.run("devnet", "up", "--dir=net")["nodes"]
+    assert config.read_text() == closed and not fetch(f"{devnet.apis[0]}/v1/genesis")
+
+    os.kill(nodes[1]["pid"], signal.SIGKILL)
+    eventually("its end", lambda: not fetch(f"{devnet.apis[1]}/livez"))
+    # The running node has not read this.
+    config.write_text("api_open = true\n" + closed)
     devnet.run("devnet", "up", "--dir=net")
-    assert "api_open = true" in config.read_text() and fetch(f"{devnet.apis[0]}/v1/genesis")
+    assert fetch(f"{devnet.apis[1]}/v1/genesis") and not fetch(f"{devnet.apis[0]}/v1/genesis")
 
 
 def test_down_and_up_finish_a_replacement_that_was_interrupted(devnet):

@@ -474,7 +474,12 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
         assert ended.returncode == 1 and "runs under the hold" in ended.stderr, ended.stderr
         net.run("correction", "stop", ALL)
         net.run("upgrade", "lift", ALL)
-        net.run("correction", "propose", "held", "--without-hold", ALL)
+        assert correction("propose", "held", ALL).returncode == 1
+        # The operators sign it all the same.
+        terms = net.chain()["correction"]["terms"]
+        draft = net.run("upgrade", "hold", "--out=unchecked")
+        (tmp_path / "unchecked").write_text(json.dumps(draft | {"action": {"correct": terms}}))
+        assert net.upgrade("approve", "unchecked", ALL).returncode == 0
         assert correction("send", "held").returncode == 3
         net.run("upgrade", "hold", ALL)
         ended = correction("send", "held")
@@ -484,8 +489,9 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
         def has_finished(view):
             view["correction"]["next"] = view["correction"]["terms"]["calls"]
 
+        prepare("again")
         with lying(net, has_finished) as liar:
-            ended = correction("send", "held", "--without-hold", nodes=",".join([liar, *net.apis[:2]]))
+            ended = correction("send", "again", nodes=",".join([liar, *net.apis[:2]]))
         progress = net.chain()["correction"]
         assert ended.returncode == 0 and progress["next"] == progress["terms"]["calls"], ended.stderr
 

@@ -131,23 +131,6 @@ def test_a_cancellation_that_comes_too_late_fails(tmp_path):
         assert ended.returncode == 3 and re.search("locked in|enacted", ended.stderr), ended.stderr
 
 
-def test_a_correction_that_assumes_untouched_records_says_so(tmp_path):
-    with Devnet(tmp_path, accounts=50) as net:
-        net.lock_in(code("faulty/marrow-v2-wrong"), "--skip-trial")
-        net.await_phase("finished")
-        net.run("snapshot", "save", "--out=now")
-        prepare = [
-            "correction",
-            "prepare",
-            "--before=genesis",
-            "--snapshot=now",
-            code("marrow-v2-correction"),
-        ]
-        exact, assumed = net.run(*prepare, "--out=1"), net.run(*prepare, "--out=2", "--assume-untouched")
-        assert assumed["terms"] == exact["terms"]
-        assert ["no block since H" in str(it["warnings"]) for it in [exact, assumed]] == [False, True]
-
-
 def test_a_kind_that_the_running_code_lacks_is_held_only_on_request(tmp_path):
     with Devnet(tmp_path, accounts=50) as net:
         hold = ["upgrade", "hold", "--kind=issue", ALL, "--node", net.apis[0]]

@@ -84,3 +84,5 @@ a record that calls rewrite with its wrong bytes is then overwritten, and `verif
 - A call holds up to 128 records and 32 KiB, or one record whose two versions fit 63 KiB. Where a fold misplaced money within an account, that account's wrong records must fit one call.
 - A block takes 3 MiB of calls. By arithmetic, 20 million of Marrow's accounts take about 2.5 hours at 6 s blocks. A record stays wrong until its call has run.
 - The feed lists a correction's calls with their postings, so members' balances stay right. Before protocol 4 it does not, and by default stops before them. Tell members who keep a copy of other fields to take a new export.
+
+Since protocol 6, [a list of writes](list-of-writes.md) replaces `--without-hold`, and `--assume-untouched` is gone.

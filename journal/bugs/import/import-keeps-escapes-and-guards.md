@@ -19,10 +19,10 @@ The spreadsheet guards of a JSON file only get a warning, since `export` must be
 
 A tool also wrote 99 variants of a CSV and a JSON sample, as people and spreadsheets save them. None was misread: 50 gave the same rows, 23 kept text that was changed on purpose, and 26 were refused with a cause.
 
-## Joined files (K68, open for memos)
+## Joined files (K68)
 
 A file that was joined from an escaping and a plain source disproved itself, and was taken as it stood. No import can tell it from one plain source with the same values.
 
 **Fix for ids.** No other row clears the doubt about an id, so a right id such as `'7` needs `--keep-ids`. Exports never do. The test is `a_file_joined_from_an_escaping_and_a_plain_source_is_refused`.
 
-**Memos.** The same rule [was built](../../../experiments/stricter-rows), and lost: it refuses any file with one memo such as `C:\temp`. The test is `known_issue_memos_joined_from_an_escaping_and_a_plain_source_are_refused`.
+**Fix for memos.** The same rule, and [the user names the escapes](../../decisions/nothing-guessed-at-a-founding.md) in place of `--keep-memos`. The test is `memos_joined_from_an_escaping_and_a_plain_source_are_refused`.

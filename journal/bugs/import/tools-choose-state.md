@@ -6,6 +6,6 @@ Known from a design review. `migrate` and `genesis from-snapshot` had each dropp
 
 **Test.** `each_tool_carries_or_names_what_protocol_4_keeps`.
 
-**Open.** An export is the ledger and the members' keys. `export` names the operators' decisions, but its import starts without them: `known_issue_no_hold_on_calls_is_lost_between_an_export_and_its_import`. A refusal [was built](../../../experiments/stricter-rows), and lost, since it stops exports that are only read. Rows for the decisions would break those readers too, and a mark would make equal ledgers compare as different.
+**Exports** lost the same decisions. [A hold on calls is now carried, and import refuses the rest](../../decisions/nothing-guessed-at-a-founding.md): `no_hold_on_calls_is_lost_between_an_export_and_its_import`.
 
 **Limit.** Records outside `System`, such as outcomes and parked items, are not in the list.

@@ -5,7 +5,7 @@
 use crate::{
     Fault,
     MessageError::{self, Early, Invalid, Stale},
-    Migration, State, System,
+    State, System,
     calls::{Bodies, Calls, Logic, RecordName, Traced},
     ledger::{Halted, Ledger, Stored},
     records,
@@ -56,14 +56,34 @@ impl System {
         cut_short.map_or(Ok(()), |open| Err(Reason::CorrectionOpen.with(&[&open.done(), &open.terms.calls])))
     }
 
+    /// Lists writes from the `next` block on, unless they are listed already.
+    pub(crate) fn begin_correction(&mut self, next: Height) -> Result<(), String> {
+        self.check_correctable()?;
+        self.writes_listed_from.get_or_insert(next);
+        Ok(())
+    }
+
+    /// Lets these calls run, and lists writes from the `next` block on until they have.
+    pub(crate) fn authorize_correction(&mut self, terms: &Correction, next: Height) -> Result<(), String> {
+        self.admit_correction(terms)?;
+        if self.rules().lists_writes_in_correction && self.open_correction().is_some() {
+            self.writes_listed_from.get_or_insert(next);
+        }
+        Ok(())
+    }
+
+    fn check_correctable(&self) -> Result<(), String> {
+        let is_final =
+            self.migration.as_ref().is_some_and(|it| !it.is_return()) && self.provisional().is_none();
+        if is_final { Ok(()) } else { Err(Reason::Uncorrectable.into()) }
+    }
+
     /// Starts a correction, or lets the latest go on if it has these calls. So none of them runs twice.
-    pub(crate) fn authorize_correction(&mut self, terms: &Correction) -> Result<(), String> {
+    fn admit_correction(&mut self, terms: &Correction) -> Result<(), String> {
         if !self.is_about_latest_migration(terms) {
             return Err(Reason::OtherMigration.with(&[&terms.enactment_height]));
         }
-        if self.provisional().is_some() || self.migration.as_ref().is_some_and(Migration::is_return) {
-            return Err(Reason::Uncorrectable.into());
-        }
+        self.check_correctable()?;
         let is_guarded = self.rules().guards_corrections;
         let is_same = |latest: &&mut Correcting| {
             latest.terms.root == terms.root
@@ -84,9 +104,18 @@ impl System {
     }
 
     pub(crate) fn stop_correction(&mut self) -> Result<(), String> {
-        let open = self.v2.correction.as_mut().filter(|latest| !latest.is_finished());
-        open.ok_or(Reason::NoCorrection)?.is_stopped = true;
+        match self.v2.correction.as_mut().filter(|latest| !latest.is_finished()) {
+            Some(open) => open.is_stopped = true,
+            None if self.writes_listed_from.is_some() => {}
+            None => return Err(Reason::NoCorrection.into()),
+        }
+        self.end_unneeded_list();
         Ok(())
+    }
+
+    /// A correction that is part done keeps its list, since it can only go on.
+    fn end_unneeded_list(&mut self) {
+        self.writes_listed_from = self.open_correction().and(self.writes_listed_from);
     }
 
     /// Whether the next block can hold this call.
@@ -126,6 +155,7 @@ impl System {
         while latest.ahead.remove(&latest.next) {
             latest.next += 1;
         }
+        self.end_unneeded_list();
     }
 
     fn is_about_latest_migration(&self, terms: &Correction) -> bool {

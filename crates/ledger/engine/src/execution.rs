@@ -13,6 +13,7 @@ use crate::{
     records::{self, Changes},
     sweep::Stage,
     weight,
+    write_list::WriteList,
 };
 use rayon::prelude::*;
 use std::{collections::BTreeSet, iter};
@@ -23,7 +24,7 @@ use stepwise_types::{
     limits::{MAX_GOVERNANCE_BYTES, MAX_GOVERNANCE_MESSAGES},
     receipts_hash,
 };
-use stepwise_vm::{Block, Runtime, Signer};
+use stepwise_vm::{Block, Runtime};
 
 /// A batch ends once its calls have so many bytes for each that it could hold. They are read before any is timed.
 const BATCH_BYTES_PER_CALL: usize = 512;
@@ -137,6 +138,9 @@ impl<'a> Execution<'a> {
         let definers = stage.system.v4.catalog.current.compiled(|hash| parent.compiled(hash))?;
         let block = Block { height: parent.height() + 1, time_ms: schedules.time_ms };
         let inverse = stage.system.inverse(|hash| parent.compiled(hash))?;
+        let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };
+        let mut calls = Calls::new(logic, stored, block, stage.call_weight(stored.conversion))?;
+        calls.write_list = WriteList::of(&stage.system);
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -144,12 +148,7 @@ impl<'a> Execution<'a> {
             changes: Changes::default(),
             runtime,
             stored,
-            calls: Calls::new(
-                Logic { runtime, rules: stage.system.rules(), inverse, definers },
-                stored,
-                block,
-                stage.call_weight(stored.conversion),
-            )?,
+            calls,
             schedules,
             sweep_weight: stage.weight,
             due_weight: 0,
@@ -205,7 +204,7 @@ impl<'a> Execution<'a> {
         }
         let mut call_failure = None;
         if let Some(call) = self.governance.call(&self.system, message) {
-            match self.calls.run_alone(Signer::Operators, call)? {
+            match self.calls.run_for(message, self.stored.tree, call)? {
                 Ok(Outcome::Succeeded) => {}
                 Ok(Outcome::Failed(reason)) => call_failure = Some(reason),
                 Err(deferred) => return Ok(Err(MessageError::Early(deferred.to_string()))),
@@ -344,6 +343,9 @@ impl<'a> Execution<'a> {
         // A correction takes a change of owner back, and the history with it.
         if system.v2.correction == parent.system().v2.correction {
             calls.record_owners(&mut changes, height)?;
+        }
+        if system.rules().lists_writes_in_correction {
+            WriteList::record(calls.write_list.take(), &mut changes, self.stored.tree, &system)?;
         }
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));

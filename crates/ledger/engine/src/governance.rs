@@ -232,7 +232,8 @@ impl Governance<'_> {
             Action::Confirm(enacted_at) => system.confirm(*enacted_at)?,
             Action::Hold(kind) => system.v2.holds.hold(kind.as_ref(), self.height + 1)?,
             Action::Lift(kind) => system.v2.holds.lift(kind.as_ref())?,
-            Action::Correct(terms) => system.authorize_correction(terms)?,
+            Action::BeginCorrection => system.begin_correction(self.height + 1)?,
+            Action::Correct(terms) => system.authorize_correction(terms, self.height + 1)?,
             Action::StopCorrection => system.stop_correction()?,
             Action::Pause => {
                 system.open_migration_mut().ok_or(Reason::NoMigration)?.pause = Some(Pause::Operators)
@@ -353,6 +354,7 @@ pub(crate) fn can_be_member(system: &System, key: &PublicKey) -> bool {
 fn check_action(system: &System, action: &Action) -> Result<(), MessageError> {
     let is_known = match action {
         Action::Correct(_) | Action::StopCorrection => system.rules().corrects_conversions,
+        Action::BeginCorrection => system.rules().lists_writes_in_correction,
         Action::Hold(_) | Action::Lift(_) => system.rules().holds_calls,
         Action::Roster(_) => system.rules().changes_roster,
         Action::MemberKeys(_) => system.rules().has_signing_keys,

@@ -2,7 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
-use stepwise_types::{Height, reason::Reason};
+use stepwise_types::{
+    Height, Held,
+    reason::{Reason, in_words},
+};
 
 const MAX_KINDS: usize = 64;
 const MAX_KIND_BYTES: usize = 64;
@@ -19,6 +22,19 @@ pub struct Holds {
 }
 
 impl Holds {
+    /// Those of a chain whose genesis has `held`, or why no chain can have them.
+    pub fn at_genesis(held: &Held) -> Result<Self, String> {
+        let mut holds = Self::default();
+        let mut each = held.kinds.iter().map(Some).chain(held.all.then_some(None));
+        each.try_for_each(|kind| holds.hold(kind, 1)).map_err(in_words)?;
+        Ok(holds)
+    }
+
+    /// The same calls, for the genesis of a later chain.
+    pub fn carried(&self) -> Held {
+        Held { all: self.all, kinds: self.kinds.clone() }
+    }
+
     /// Whether no call is held.
     pub fn is_empty(&self) -> bool {
         !self.all && self.kinds.is_empty()

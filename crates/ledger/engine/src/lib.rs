@@ -60,6 +60,7 @@ mod trial;
 mod unit;
 mod way_back;
 pub mod weight;
+mod write_list;
 
 pub use admission::{Checked, Rejected};
 pub use backlog::Backlog;

@@ -13,6 +13,8 @@ use stepwise_types::{
 const SYSTEM: &[u8] = b"system-v1";
 const SINCE_V2: &[u8] = b"system-v2";
 const CORRECTION_FOLLOWS: &[u8] = b"correction-follows";
+const WRITES_LISTED_FROM: &[u8] = b"writes-listed-from";
+const WRITTEN: &[u8] = b"written/";
 const EPOCH: &[u8] = b"epoch/";
 const SUBJECTS: &[u8] = b"subjects";
 const MOTIONS: &[u8] = b"motions/";
@@ -102,6 +104,7 @@ impl Changes {
         self.unless_default(SUBJECTS, &system.ballots.subjects);
         self.unless_default(SINCE_V2, &system.v2);
         self.unless_default(CORRECTION_FOLLOWS, &system.correction_follows);
+        self.unless_default(WRITES_LISTED_FROM, &system.writes_listed_from);
         if let Some(epoch) = &system.next_epoch {
             self.0.insert(epoch_key(epoch.number), Some(encode(&**epoch)));
         }
@@ -185,14 +188,33 @@ impl Changes {
 
     /// Deletes from each table at `most` so many of the outcomes that need not be kept through `height`.
     pub fn forget_outcomes(&mut self, tree: &Tree, height: Height, most: usize) -> Result<(), Fault> {
-        for prefix in [OUTCOME, PAYMENT] {
-            for record in under(tree, prefix, &[]).take(most) {
-                let key = record?.0;
-                if key[..] >= height.to_be_bytes()[..] {
-                    break;
-                }
-                self.0.insert([prefix, &key].concat(), None);
+        [OUTCOME, PAYMENT].into_iter().try_for_each(|prefix| self.forget_before(tree, prefix, height, most))
+    }
+
+    /// Puts a record on the list of writes that began at block `from`.
+    pub fn written(&mut self, from: Height, name: &Hash) {
+        self.0.insert(written_key(from, name), Some(Vec::new()));
+    }
+
+    /// Deletes at `most` so many records of the lists that began before block `from`.
+    pub fn forget_written(&mut self, tree: &Tree, from: Height, most: usize) -> Result<(), Fault> {
+        self.forget_before(tree, WRITTEN, from, most)
+    }
+
+    /// For keys in which a height follows the `prefix`.
+    fn forget_before(
+        &mut self,
+        tree: &Tree,
+        prefix: &[u8],
+        height: Height,
+        most: usize,
+    ) -> Result<(), Fault> {
+        for record in under(tree, prefix, &[]).take(most) {
+            let key = record?.0;
+            if key[..] >= height.to_be_bytes()[..] {
+                break;
             }
+            self.0.insert([prefix, &key].concat(), None);
         }
         Ok(())
     }
@@ -200,6 +222,21 @@ impl Changes {
     pub fn apply(self, tree: &Tree) -> Result<Tree, Fault> {
         Ok(tree.apply(Range::System, self.0.into_iter().collect())?)
     }
+}
+
+fn written_key(from: Height, name: &Hash) -> Vec<u8> {
+    [WRITTEN, &from.to_be_bytes(), &name.0].concat()
+}
+
+/// `tree`, with the lists of writes that `source` has.
+pub(crate) fn with_written(tree: &Tree, source: &Tree) -> Result<Tree, Fault> {
+    let records =
+        under(source, WRITTEN, &[]).map(|record| Ok(([WRITTEN, &record?.0].concat(), Some(Vec::new()))));
+    Changes(records.collect::<Result<_, Fault>>()?).apply(tree)
+}
+
+pub(crate) fn is_written(tree: &Tree, from: Height, name: &Hash) -> Result<bool, Fault> {
+    Ok(tree.get(Range::System, &written_key(from, name))?.is_some())
 }
 
 /// The key of an epoch's record in the system range. The first epoch has none.
@@ -223,6 +260,7 @@ pub(crate) fn system(tree: &Tree, genesis: &Genesis) -> Result<System, Fault> {
     (system.protocols, system.v2) = (protocols, record(tree, SINCE_V2)?.unwrap_or_default());
     system.timing = record(tree, TIMING)?.unwrap_or_default();
     system.correction_follows = record(tree, CORRECTION_FOLLOWS)?.flatten();
+    system.writes_listed_from = record(tree, WRITES_LISTED_FROM)?.flatten();
     if let Some(migration) = system.open_migration_mut() {
         migration.filing = record(tree, FILING)?;
         migration.jobs.urged = record(tree, URGED)?.unwrap_or_default();

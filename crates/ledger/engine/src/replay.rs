@@ -6,16 +6,17 @@ use crate::{
     due::Schedules,
     governance::Governance,
     ledger::Stored,
-    records::Changes,
+    records::{self, Changes},
+    write_list::WriteList,
 };
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_state::Tree;
 use stepwise_types::{
     Block, Genesis, Hash, Outcome, Phase, Receipt, Receipts, governance::Message, receipts_hash,
 };
-use stepwise_vm::{Runtime, Signer};
+use stepwise_vm::Runtime;
 
-/// Accounts that know no cursor, sweep or weight limit.
+/// Accounts that know no cursor, sweep or weight limit. Their tree also has the list of writes for a correction.
 pub struct Replay {
     tree: Tree,
     chain_id: Hash,
@@ -40,7 +41,7 @@ impl Replay {
             .chain([&before.system().code_hash])
             .chain(definers.iter().flatten());
         Ok(Self {
-            tree: converted,
+            tree: records::with_written(&converted, before.tree())?,
             chain_id: *before.chain_id(),
             genesis: before.genesis.clone(),
             system: before.system().clone(),
@@ -94,6 +95,7 @@ impl Replay {
             now,
             u64::MAX,
         )?;
+        calls.write_list = WriteList::of(&self.system);
         let mut preparer = Preparer::new(runtime, stored);
 
         let mut schedules = Schedules::new(&self.system, block.header.time_ms);
@@ -113,7 +115,7 @@ impl Replay {
             let mut failure = None;
             if let Some(call) = governance.call(&self.system, message)
                 && let Outcome::Failed(reason) =
-                    calls.run_alone(Signer::Operators, call)?.map_err(|deferred| differs(&deferred))?
+                    calls.run_for(message, &tree, call)?.map_err(|deferred| differs(&deferred))?
             {
                 failure = Some(reason);
             }
@@ -138,8 +140,10 @@ impl Replay {
         if receipts_hash(&receipts) != block.header.receipts_hash {
             return Err(differs(&"its receipts differ from those of the offline reference"));
         }
+        let mut changes = Changes::default();
+        WriteList::record(calls.write_list.take(), &mut changes, &tree, &self.system)?;
         let written = calls.finish()?;
-        self.tree = crate::registers::add(&written.tree, written.entering)?;
+        self.tree = changes.apply(&crate::registers::add(&written.tree, written.entering)?)?;
         Ok(())
     }
 }

@@ -65,11 +65,13 @@ impl State {
             v2: Default::default(),
             v4: Default::default(),
             correction_follows: None,
+            writes_listed_from: None,
             epoch: Arc::new(Epoch::first(genesis)),
             next_epoch: None,
             keyring: Default::default(),
         };
         system.adopt(genesis.params.protocol)?;
+        system.v2.holds = Holds::at_genesis(&genesis.held_calls).map_err(Fault::Inconsistent)?;
         let runtime = runtimes.compile(code)?;
         system.v4.catalog.current = crate::registers::Defined::by(genesis.code_hash, runtime.manifest());
         // A genesis folder has no validators, and its protocol is chosen when it founds a network.

@@ -43,6 +43,9 @@ pub struct System {
     /// from protocol 3 on. It has a record of its own.
     #[borsh(skip)]
     pub correction_follows: Option<Hash>,
+    /// The first block whose writes are listed for a correction, from protocol 6 on. It has a record of its own.
+    #[borsh(skip)]
+    pub writes_listed_from: Option<Height>,
     /// The validators and operators. Each epoch after the first has a record of its own, for good.
     #[borsh(skip)]
     pub epoch: Arc<Epoch>,
@@ -287,6 +290,7 @@ impl System {
         let binds_ceiling = self.rules().binds_latest_ceiling && ceiling != Default::default();
         if layout != self.layout {
             self.v4.due.clear();
+            self.writes_listed_from = None;
             // Before F, a return finds these in its layout already.
             let Progress { remaining, parked, .. } = self.progress();
             let items = items.saturating_sub(remaining + parked);

@@ -6,7 +6,8 @@
 use crate::{Hash, Height};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use serde_json::value::RawValue;
+use std::{borrow::Cow, collections::BTreeSet};
 use utoipa::ToSchema;
 
 /// How far a call may be ahead of the first that has not run.
@@ -75,6 +76,53 @@ impl CorrectedHeader {
             })
         }))
     }
+}
+
+/// The text of a call that `correction prepare` wrote, with a mark on each record that `is_written`, by its account
+/// and sub-key. The module then merges that record, whatever its bytes. Blocks depend on the exact result.
+pub fn with_marks<E>(
+    call: &str,
+    is_written: impl Fn(&str, Option<&[u8]>) -> Result<bool, E>,
+) -> Result<Cow<'_, str>, E> {
+    #[derive(Deserialize)]
+    struct Call<'a> {
+        #[serde(borrow)]
+        correct: Records<'a>,
+    }
+    #[derive(Deserialize)]
+    struct Records<'a> {
+        #[serde(borrow)]
+        records: Vec<&'a RawValue>,
+    }
+    #[derive(Deserialize)]
+    struct Name {
+        account: String,
+        key: Option<Key>,
+        #[serde(default)]
+        written: bool,
+    }
+    #[derive(Deserialize)]
+    struct Key(#[serde(with = "hex")] Vec<u8>);
+
+    let Ok(Call { correct }) = serde_json::from_str(call) else { return Ok(call.into()) };
+    let (mut records, mut has_changed) = (Vec::new(), false);
+    for text in correct.records.into_iter().map(RawValue::get) {
+        records.push(match (serde_json::from_str(text), text.strip_suffix('}')) {
+            (Ok(Name { account, key, written: false }), Some(open))
+                if is_written(&account, key.as_ref().map(|key| &key.0[..]))? =>
+            {
+                has_changed = true;
+                format!(r#"{open},"written":true}}"#)
+            }
+            _ => text.to_owned(),
+        });
+    }
+    Ok(if has_changed { call_of(&records).into() } else { call.into() })
+}
+
+/// The text of a call with these records.
+pub fn call_of(records: &[String]) -> String {
+    format!(r#"{{"correct":{{"records":[{}]}}}}"#, records.join(","))
 }
 
 /// How far the latest correction has come.
@@ -204,6 +252,22 @@ fn pair(left: &Hash, right: &Hash) -> Hash {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mark_is_added_once_and_changes_no_other_byte() {
+        let call = |marks: [&str; 3]| {
+            let records = [r#""account":"\u00e9""#, r#""account":"é","key":"0a""#, r#""account":"b""#];
+            call_of(&Vec::from_iter(records.iter().zip(marks).map(|(it, mark)| format!("{{{it}{mark}}}"))))
+        };
+        let marked = |call: &str| {
+            let is_written =
+                |account: &str, key: Option<&[u8]>| Ok::<_, ()>(account == "b" || key == Some(&[10]));
+            with_marks(call, is_written).unwrap().into_owned()
+        };
+        let mark = r#","written":true"#;
+        assert_eq!(marked(&call(["", "", mark])), call(["", mark, mark]));
+        assert_eq!(marked("no call"), "no call");
+    }
 
     #[test]
     fn a_proof_holds_for_its_own_call_and_place_only() {

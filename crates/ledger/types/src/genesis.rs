@@ -5,13 +5,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeSet,
+    fmt,
     io::{self, Read},
     time::Duration,
 };
 use utoipa::ToSchema;
 
 /// Everything that fixes height 0, apart from the accounts and code that it names by hash.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     /// The root of the first accounts.
@@ -28,22 +29,78 @@ pub struct Genesis {
     pub params: Params,
     /// The keys of those members that changed them on the chain before this one.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[borsh(serialize_with = "write_unless_empty", deserialize_with = "read_if_any")]
     pub member_keys: Vec<MemberKeys>,
+    /// The calls that the operators of the chain before this one held. They wait here too, until a motion lifts that.
+    #[serde(default, skip_serializing_if = "Held::is_empty")]
+    pub held_calls: Held,
 }
 
-/// An empty list takes no bytes, so older chains keep their ids.
-fn write_unless_empty(list: &[MemberKeys], writer: &mut impl io::Write) -> io::Result<()> {
-    if list.is_empty() { Ok(()) } else { BorshSerialize::serialize(list, writer) }
-}
-
-fn read_if_any(reader: &mut impl Read) -> io::Result<Vec<MemberKeys>> {
-    let mut rest = Vec::new();
-    if reader.read_to_end(&mut rest)? == 0 {
-        return Ok(Vec::new());
+/// Empty fields at the end take no bytes, so older chains keep their ids.
+impl BorshSerialize for Genesis {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { ledger_root, code_hash, members, operators, validators, params, member_keys, held_calls } =
+            self;
+        borsh::to_writer(&mut *writer, &(ledger_root, code_hash, members, operators, validators, params))?;
+        match (member_keys.is_empty(), held_calls.is_empty()) {
+            (true, true) => Ok(()),
+            (false, true) => borsh::to_writer(writer, member_keys),
+            (_, false) => borsh::to_writer(writer, &(member_keys, held_calls)),
+        }
     }
-    let list = Some(borsh::from_slice::<Vec<_>>(&rest)?).filter(|list| !list.is_empty());
-    list.ok_or_else(|| io::Error::other("an empty list of members' keys is never written out"))
+}
+
+impl BorshDeserialize for Genesis {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (ledger_root, code_hash, members, operators, validators, params) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (mut rest, mut member_keys, mut held_calls) = (Vec::new(), Vec::new(), Held::default());
+        if reader.read_to_end(&mut rest)? > 0 {
+            let mut rest = &rest[..];
+            member_keys = BorshDeserialize::deserialize(&mut rest)?;
+            if !rest.is_empty() {
+                held_calls = borsh::from_slice(rest)?;
+            }
+            if held_calls.is_empty() && (member_keys.is_empty() || !rest.is_empty()) {
+                return Err(io::Error::other("an empty field at the end is never written out"));
+            }
+        }
+        Ok(Self { ledger_root, code_hash, members, operators, validators, params, member_keys, held_calls })
+    }
+}
+
+/// The members' calls that a chain keeps out of its blocks from the start.
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, ToSchema,
+)]
+#[serde(deny_unknown_fields)]
+pub struct Held {
+    /// Every call is held.
+    pub all: bool,
+    /// The kinds that are held.
+    pub kinds: BTreeSet<String>,
+}
+
+impl Held {
+    /// Whether no call is held.
+    pub fn is_empty(&self) -> bool {
+        !self.all && self.kinds.is_empty()
+    }
+
+    /// Also holds what `other` does.
+    pub fn add(&mut self, other: Self) {
+        self.all |= other.all;
+        self.kinds.extend(other.kinds);
+    }
+}
+
+impl fmt::Display for Held {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.all {
+            true => f.write_str("all calls")?,
+            false => write!(f, "calls of the kinds {:?}", Vec::from_iter(&self.kinds))?,
+        }
+        f.write_str(", until the operators pass `stepwise upgrade lift`")
+    }
 }
 
 /// A validator's public keys.
@@ -127,6 +184,9 @@ impl Genesis {
                 "members have changed their keys, which {} does not know",
                 params.protocol
             ));
+        }
+        if !self.held_calls.is_empty() && !rules.holds_calls {
+            return fail(&format!("calls are held, which {} does not know", params.protocol));
         }
         if let Some(unsound) = self.member_keys.iter().find(|it| !it.are_sound()) {
             return fail(&format!("the member {} has too many keys, or an unusable one", unsound.member));

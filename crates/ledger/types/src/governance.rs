@@ -105,6 +105,9 @@ pub enum Action {
     MemberKeys(MemberKeys),
     /// Changes the block time, and the budget and the weights with it.
     BlockTime(BlockTimeChange),
+    /// Has the state list the records that calls write, so that a correction needs no hold. The list ends with that
+    /// correction, with a stop before its first call, or with the layout.
+    BeginCorrection,
 }
 
 /// What operators can authorize for a height. One of each can be pending.
@@ -205,7 +208,7 @@ impl Action {
             Self::Pause | Self::Resume => Subject::Sweep,
             Self::Pace(_) => Subject::Ceiling,
             Self::BlockWeight(_) => Subject::BlockWeight,
-            Self::Correct(_) | Self::StopCorrection => Subject::Correction,
+            Self::BeginCorrection | Self::Correct(_) | Self::StopCorrection => Subject::Correction,
             Self::Hold(_) | Self::Lift(_) => Subject::Holds,
             Self::AddMembers(_) | Self::RemoveMembers(_) | Self::Call(_) => {
                 Subject::Only(Hash::of(&encode(self)))
@@ -270,8 +273,8 @@ impl Action {
             }
             (_, Self::Pause | Self::Resume | Self::Pace(_) | Self::BlockWeight(_))
             | (Self::MemberKeys(_), Self::MemberKeys(_))
-            | (Self::StopCorrection, Self::Correct(_))
-            | (Self::Correct(_), Self::StopCorrection) => {
+            | (Self::StopCorrection, Self::BeginCorrection | Self::Correct(_))
+            | (Self::BeginCorrection | Self::Correct(_), Self::StopCorrection) => {
                 self.subject() == earlier.subject() && self != earlier
             }
             _ => false,

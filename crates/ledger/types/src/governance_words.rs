@@ -72,6 +72,7 @@ impl Action {
                 "correct the migration of height {} as code {} converts, by the {} calls with root {}",
                 terms.enactment_height, terms.code_hash, terms.calls, terms.root
             ),
+            Self::BeginCorrection => "list the records that calls write, for a correction".to_owned(),
             Self::StopCorrection => "stop the correction".to_owned(),
             Self::Pause => "pause the sweep".to_owned(),
             Self::Resume => "resume the sweep".to_owned(),

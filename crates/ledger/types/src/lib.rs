@@ -34,7 +34,7 @@ pub use block::{Block, Body, Header, Outcome, Receipt, Seal, encoded_body_hash, 
 pub use block_time::{BlockTimeChange, rescaled};
 pub use bytes::{Hash, HexError, Nonce, NonceTag, PublicKey, Signature};
 pub use epoch::{Epoch, Newcomer, RosterChange};
-pub use genesis::{Genesis, GenesisError, Params, Validator};
+pub use genesis::{Genesis, GenesisError, Held, Params, Validator};
 pub use keys::{SecretKey, Signing};
 pub use member_keys::{KeyChange, MemberKeys};
 pub use names::Names;

@@ -36,6 +36,7 @@ fn genesis() -> Genesis {
             protocol: stepwise_types::Protocol::FIRST,
         },
         member_keys: Vec::new(),
+        held_calls: Default::default(),
     }
 }
 
@@ -236,4 +237,25 @@ fn a_long_lived_transaction_and_a_change_of_block_time_are_pinned() {
 
     let change = Action::BlockTime(BlockTimeChange { block_time_ms: 500, height: 9 });
     assert_eq!(encode(&change), encode(&(18u8, 500u64, 9u64)));
+}
+
+#[test]
+fn a_genesis_with_held_calls_has_its_own_id_and_one_encoding() {
+    let plain = Genesis { params: Params::for_devnet(Duration::from_secs(1), 1), ..genesis() };
+    let held = Genesis {
+        held_calls: stepwise_types::Held { all: true, kinds: ["a".into()].into() },
+        ..plain.clone()
+    };
+    let member_keys =
+        vec![stepwise_types::MemberKeys { member: key(1).public(), keys: [key(2).public()].into() }];
+    let keyed = |genesis: &Genesis| Genesis { member_keys: member_keys.clone(), ..genesis.clone() };
+    assert_eq!(encode(&held), [encode(&plain), vec![0, 0, 0, 0, 1, 1, 0, 0, 0, 1, 0, 0, 0, b'a']].concat());
+    for genesis in [keyed(&held), keyed(&plain), held.clone(), plain] {
+        assert_eq!(borsh::from_slice::<Genesis>(&encode(&genesis)).unwrap(), genesis);
+        for zeros in [4, 5, 9] {
+            assert!(borsh::from_slice::<Genesis>(&[encode(&genesis), vec![0; zeros]].concat()).is_err());
+        }
+    }
+    let params = Params { protocol: Protocol::FIRST, ..held.params };
+    assert!(held.check().is_ok() && Genesis { params, ..held }.check().is_err());
 }

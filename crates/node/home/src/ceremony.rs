@@ -102,6 +102,8 @@ pub struct Charter {
     members: Vec<PublicKey>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_keys: Vec<stepwise_types::MemberKeys>,
+    #[serde(default, skip_serializing_if = "stepwise_types::Held::is_empty")]
+    held_calls: stepwise_types::Held,
     /// One for each operator.
     pub cards: Vec<Card>,
 }
@@ -111,7 +113,7 @@ impl Charter {
     /// document of a genesis folder.
     pub fn new(accounts: &Genesis, params: Params, mut cards: Vec<Card>) -> Self {
         cards.sort_by_key(|card| card.name.to_lowercase());
-        let Genesis { ledger_root, code_hash, members, member_keys, .. } = accounts.clone();
+        let Genesis { ledger_root, code_hash, members, member_keys, held_calls, .. } = accounts.clone();
         Self {
             format: CharterFormat::V1,
             ledger_root,
@@ -119,6 +121,7 @@ impl Charter {
             params: params.adopting(accounts),
             members,
             member_keys,
+            held_calls,
             cards,
         }
     }
@@ -142,6 +145,7 @@ impl Charter {
             validators: self.cards.iter().map(|card| card.validator.clone()).collect(),
             params: self.params,
             member_keys: self.member_keys.clone(),
+            held_calls: self.held_calls.clone(),
         };
         genesis.check().map_err(fault)?;
         Committee::new(&genesis).map_err(fault)?;
@@ -221,6 +225,7 @@ mod tests {
             validators: vec![],
             params,
             member_keys: Vec::new(),
+            held_calls: Default::default(),
         };
         let charter = Charter::new(&accounts, params, cards);
         let genesis = charter.check(&roster).map_err(|error| error.to_string());

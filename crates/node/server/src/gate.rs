@@ -79,6 +79,8 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     let audience = audience(request.method(), route);
     let allowed = gate.hosts.check(request.headers()).and_then(|()| viewer.belongs_to(audience));
     let peer = request.extensions().get::<Arc<Peer>>().filter(|_| allowed.is_ok()).cloned();
+    // A browser keeps a challenge from the dashboard's script while it asks for a password.
+    let is_script = request.headers().contains_key("x-requested-with");
     let answer = async {
         match allowed.map(|()| gate.lanes.of(request.method(), checkpoints::lane_route(&request, route))) {
             Ok(None) => next.run(request).await,
@@ -112,6 +114,9 @@ async fn pass(State(gate): State<Arc<Gate>>, request: Request, next: Next) -> Re
     {
         *response.body_mut() = Refusal(public_problem(problem)).into_response().into_body();
         response.headers_mut().remove(header::CONTENT_LENGTH);
+    }
+    if is_script {
+        response.headers_mut().remove(header::WWW_AUTHENTICATE);
     }
     gate.app.metrics.count_answer(route.to_owned(), response.status().as_u16());
     response

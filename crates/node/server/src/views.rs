@@ -105,6 +105,7 @@ pub fn governance(app: &App, state: &State) -> api::Governance {
         concurrent_from: system.ballots.subjects.as_ref().map(|subjects| subjects.from),
         rules: rules(app, state, absent),
         held_calls: held_calls(state),
+        writes_listed_from: system.writes_listed_from,
         epoch: epoch.number,
         validators: epoch.validators.iter().map(|it| it.identity).collect(),
         roster_change: roster_change(app, state, absent),

@@ -41,6 +41,7 @@ impl Machine {
             validators: Vec::new(),
             params,
             member_keys: Vec::new(),
+            held_calls: Default::default(),
         };
         let Config { api, listen, .. } = Config::default();
         let site = |it| Site {

@@ -192,10 +192,12 @@ impl Check {
                     it.code_hash,
                     it.members.clone(),
                     it.member_keys.clone(),
+                    it.held_calls.clone(),
                     it.params.epoch_blocks,
                 )
             };
-            let differs = format!("the charter has other accounts, code or members than {}", dir.display());
+            let differs =
+                format!("the charter has other accounts, code, members or holds than {}", dir.display());
             let accounts = open_genesis(dir)?;
             ensure!(founding(accounts.genesis()) == founding(&genesis), fault(differs));
             check_genesis(&accounts)?;

@@ -63,7 +63,7 @@ impl Processes {
         let meter = stepwise_offline::Meter::new("starting", nodes.len() as u64, "nodes");
         for (index, node) in nodes.iter().enumerate() {
             // A witness's home has no genesis, and no token.
-            let home = Home::open(&node.home).ok().filter(|home| !home.config().api_open);
+            let home = Home::open(&node.home).ok();
             let client = || home.as_ref().map_or_else(|| Ok(Client::new(&node.api)?), local_client);
             let log = node.log();
             while let Err(error) = check(index, &client()?).await {

@@ -44,8 +44,8 @@ struct Ending {
     seen: Option<Seen>,
 }
 
-/// The snapshot up to which the calls know of every rewritten record. One that a later call leaves with its wrong bytes
-/// would be taken for untouched.
+/// The snapshot up to which every rewritten record has a mark in the calls, or is on the chain's list. One that a later
+/// call leaves with its wrong bytes would be taken for untouched, unless that call is listed too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Seen {
@@ -53,8 +53,12 @@ pub struct Seen {
     pub block: Hash,
     /// The number of its decisions.
     pub decisions: u64,
-    /// Its [last decision](Self::name), if all calls were held in it. A branch without that one has another ledger.
+    /// Its [last decision](Self::name), if all calls were held or listed in it. A branch without that one has
+    /// another ledger.
     pub held_after: Option<Hash>,
+    /// The first block of its list of writes, if it had one. The calls have no marks for that block or later ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed_from: Option<Height>,
 }
 
 impl Seen {
@@ -63,29 +67,37 @@ impl Seen {
         Hash::of(&encode(&(&decision.motion, decision.height)))
     }
 
-    /// The number of the first decision that [`Self::check_held`] needs.
+    /// The number of the first decision that [`Self::check`] needs.
     pub fn since(seen: Option<Self>) -> u64 {
         seen.map_or(u64::MAX, |seen| seen.decisions.saturating_sub(1))
     }
 
-    /// Fails unless the hold has kept every call out. `since` has the decisions [since](Self::since), and may have others.
-    pub fn check_held(seen: Option<Self>, since: &[Decision]) -> Result<(), String> {
+    /// Fails unless every later call was held, or is on the list that began at block `listed_from`. `since` has the
+    /// decisions [since](Self::since), and may have others.
+    pub fn check(seen: Option<Self>, since: &[Decision], listed_from: Option<Height>) -> Result<(), String> {
         let cause = match seen {
             None => "the file may miss records that calls have rewritten".to_owned(),
-            Some(Self { held_after: None, .. }) => "the file's snapshot did not hold all calls".to_owned(),
+            Some(Self { held_after: None, .. }) => {
+                "the file's snapshot did not hold all calls or list their writes".to_owned()
+            }
             Some(Self { held_after: Some(last), .. }) if since.iter().all(|it| Self::name(it) != last) => {
                 "the file's snapshot is of another branch, and calls may have run on this one".to_owned()
+            }
+            Some(Self { listed_from: Some(from), .. }) if listed_from == Some(from) => return Ok(()),
+            Some(Self { listed_from: Some(_), .. }) => {
+                "the list of writes has ended since the file's snapshot".to_owned()
             }
             Some(Self { decisions, .. }) => {
                 let later = since.iter().filter(|it| it.number >= decisions && it.refusal.is_none());
                 let opening = later.filter(|it| it.motion.action.gets_past_hold()).map(|it| it.height).min();
-                let Some(height) = opening else { return Ok(()) };
+                let unlisted = opening.filter(|height| listed_from.is_none_or(|from| *height < from));
+                let Some(height) = unlisted else { return Ok(()) };
                 format!("calls have been able to run since the file's snapshot, from height {height}")
             }
         };
         Err(format!(
-            "{cause}, so the correction could overwrite what they wrote. Hold all calls, and run `correction prepare` \
-             on a new snapshot. --without-hold takes that risk"
+            "{cause}, so the correction could overwrite what they wrote. Pass `correction begin` or hold all \
+             calls, and run `correction prepare` on a new snapshot"
         ))
     }
 }
@@ -180,19 +192,14 @@ impl CorrectionFile {
 
     /// Sends every call that has not run, and returns once all have. It is safe to repeat. The nodes' patience
     /// starts again whenever a call has run, so that it bounds only a standstill.
-    pub async fn send(
-        &self,
-        nodes: &Nodes,
-        needs_hold: bool,
-        show: impl Fn(&Correcting),
-    ) -> Result<Correcting, Failure> {
+    pub async fn send(&self, nodes: &Nodes, show: impl Fn(&Correcting)) -> Result<Correcting, Failure> {
         let unreadable = |error: io::Error| Failure::RuledOut(format!("cannot read the calls: {error}"));
         let mut rest = self.messages().map_err(unreadable)?.zip(0..);
         // The calls that the chain would accept now and that have not run, each with the height at which it was
         // last sent, and to which node.
         let mut window = BTreeMap::<u64, (Message, Option<(Height, String)>)>::new();
-        let since = Seen::since(self.seen.filter(|_| needs_hold));
-        let first = |chain: &Governance| self.finding(chain, None, needs_hold);
+        let since = Seen::since(self.seen);
+        let first = |chain: &Governance| self.finding(chain, None);
         let (mut read, mut correcting) = (0, pursue(nodes, since, first, async |_, _| Ok(())).await?);
         loop {
             show(&correcting);
@@ -228,16 +235,17 @@ impl CorrectionFile {
                 Ok(())
             };
             correcting =
-                pursue(&nodes.renewed(), since, |chain| self.finding(chain, Some(done), needs_hold), send)
-                    .await?;
+                pursue(&nodes.renewed(), since, |chain| self.finding(chain, Some(done)), send).await?;
         }
     }
 
     /// Whether more calls than `done` have run.
-    fn finding(&self, chain: &Governance, done: Option<u64>, needs_hold: bool) -> Finding<Correcting> {
-        let is_safe = |now: &Correcting| match needs_hold && !now.is_finished() {
-            true => self.check_hold(chain),
-            false => Ok(()),
+    fn finding(&self, chain: &Governance, done: Option<u64>) -> Finding<Correcting> {
+        let is_safe = |now: &Correcting| match now.is_finished() {
+            true => Ok(()),
+            // The operators may have signed another file with this root, and under protocol 2 a leader can let the
+            // hold be lifted.
+            false => Seen::check(self.seen, &chain.decisions, chain.writes_listed_from),
         };
         match self.standing(chain).and_then(|now| is_safe(&now).map(|()| now)) {
             Ok(now) if Some(now.done()) > done => Finding::Lasting(now),
@@ -246,19 +254,6 @@ impl CorrectionFile {
             }
             ruled_out => Finding::ForNow(ruled_out),
         }
-    }
-
-    /// Fails unless the hold of the file's snapshot still stands. The operators may have signed another file with this
-    /// root, or with `--without-hold`, and under protocol 2 a leader can let the hold be lifted.
-    fn check_hold(&self, chain: &Governance) -> Result<(), String> {
-        if !chain.held_calls.as_ref().is_some_and(|held| held.all) {
-            return Err(
-                "not all calls are held, so the correction could overwrite what they write. Stop it, hold all calls, and \
-                 run `correction prepare` on a new snapshot. --without-hold takes that risk"
-                    .to_owned(),
-            );
-        }
-        Seen::check_held(self.seen, &chain.decisions)
     }
 
     /// How far this correction has come, or why it cannot go on.
@@ -300,7 +295,7 @@ mod tests {
         }
         let (code_hash, root) = (Hash([1; 32]), leaves.finish().root());
         let terms = Correction { enactment_height: 7, code_hash, root, calls: 2 };
-        let seen = Some(Seen { block: root, decisions: 3, held_after: Some(code_hash) });
+        let seen = Some(Seen { block: root, decisions: 3, held_after: Some(code_hash), listed_from: None });
         writer.finish(&terms, None, seen).unwrap();
         let fields = format!(r#""enactment_height":7,"code_hash":"{code_hash}","root":"{root}","calls":2"#);
         let last =

@@ -176,7 +176,8 @@ impl Chain {
         let path = root.path().join("genesis");
         let writer = Snapshot::create(&path).unwrap();
         let empty = writer.store().empty();
-        crate::genesis::finish(writer, empty, &members.state(), code).unwrap();
+        crate::genesis::finish(writer, empty, crate::genesis::Carried::from(&members.state(), &[]), code)
+            .unwrap();
         Self { is_quiet: true, ..Self::on(Ledger { root, path }, Options::default(), params(BLOCK_TIME)) }
     }
 

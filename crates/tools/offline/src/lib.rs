@@ -25,10 +25,7 @@ pub use compare::{
     Change, Review,
     script::{Endings, Played},
 };
-pub use correct::{
-    CorrectionOptions, Prepared, WrongRecords, prepare_correction,
-    unfinished::{Uncorrected, Unheld},
-};
+pub use correct::{CorrectionOptions, Prepared, WrongRecords, prepare_correction, unfinished::Uncorrected};
 pub use error::Error;
 pub use export::{Format, balances::export_balances, export, export_snapshot, sheet::rows_as_csv};
 pub use folder::discard_on_signals;
@@ -36,7 +33,7 @@ pub use genesis::{
     Cents, Founded, Frozen,
     dropped::Dropped,
     generate::{Profile, Recipe, generate},
-    import::{ImportOptions, import, read_rows},
+    import::{Escape, ImportOptions, import, read_rows},
     staging::Staging,
     successor::{Successor, SuccessorOptions, from_snapshot},
 };

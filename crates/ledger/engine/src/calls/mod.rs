@@ -16,6 +16,7 @@ use crate::{
     records::Changes,
     registers::Effects,
     weight,
+    write_list::WriteList,
 };
 use ahead::{Ahead, LastUses, Right};
 use journal::Journal;
@@ -23,7 +24,8 @@ use logic::Executor;
 use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
-use stepwise_types::{Height, Outcome, Rules, Transaction, postings::CallPostings};
+use stepwise_state::{Range, Tree};
+use stepwise_types::{Height, Outcome, Rules, Transaction, governance::Message, postings::CallPostings};
 use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -46,6 +48,8 @@ pub(crate) struct Calls<'a> {
     /// The calls that have succeeded, for a tool that asks.
     pub trace: Option<Vec<Traced>>,
     pub journal: Journal,
+    /// Present in a block whose writes are listed for a correction.
+    pub write_list: Option<WriteList>,
 }
 
 /// What a call that succeeded wrote.
@@ -53,6 +57,8 @@ pub(crate) struct Calls<'a> {
 pub struct Traced {
     /// Its text, if it was the operators'.
     pub operators_call: Option<String>,
+    /// Its text before the chain added marks, if it was a correction's.
+    pub authorized: Option<String>,
     /// What it left in each record that it wrote.
     pub writes: Bodies,
 }
@@ -100,6 +106,7 @@ impl<'a> Calls<'a> {
             room,
             awaited: BTreeSet::new(),
             trace: None,
+            write_list: None,
         })
     }
 
@@ -139,6 +146,24 @@ impl<'a> Calls<'a> {
             places: Default::default(),
             accounts: Default::default(),
         })
+    }
+
+    /// Runs the operators' call of a message. A correction's gets a mark on each record that the block or `tree` lists,
+    /// and its own writes stay unlisted.
+    pub fn run_for(&mut self, message: &Message, tree: &Tree, call: &str) -> Result<Ran, Fault> {
+        if !matches!(message, Message::Correction(_)) {
+            return self.run_alone(Signer::Operators, call);
+        }
+        let list = self.write_list.take();
+        let marked = list.as_ref().map_or(Ok(call.into()), |list| list.mark(tree, call))?;
+        let ran = self.run_alone(Signer::Operators, &marked)?;
+        self.write_list = list;
+        if let (Ok(Outcome::Succeeded), Some(traced)) =
+            (&ran, self.trace.as_mut().and_then(|it| it.last_mut()))
+        {
+            traced.authorized = Some(call.to_owned());
+        }
+        Ok(ran)
     }
 
     /// Runs the batch's next call.
@@ -231,7 +256,12 @@ impl<'a> Calls<'a> {
             Ok(writes) => (Outcome::Succeeded, writes),
             Err(failure) => (Outcome::Failed(rules.stored(clipped(failure.coded()))), &[][..]),
         };
+        let listed = self.write_list.as_ref().map_or(Vec::new(), |list| {
+            let name = |write: &Write<'_>| WriteList::name(self.ledger.id_at(write.spot), write.sub_key);
+            writes.iter().map(name).filter(|name| !list.has_added(name)).collect()
+        });
         let weight = rules.transaction_weight
+            + weight::RANDOM_WRITE * listed.len() as u64
             + weight::CALL_BYTE * call.call.len() as u64
             + weight::of_gas(call.gas + gas)
             + if call.is_long_lived && rules.weighs_outcomes { weight::OUTCOME } else { 0 }
@@ -246,7 +276,11 @@ impl<'a> Calls<'a> {
                 (name, write.body.map(<[u8]>::to_vec))
             };
             let operators_call = (call.signer == Signer::Operators).then(|| call.call.to_owned());
-            trace.push(Traced { operators_call, writes: writes.iter().map(named).collect() });
+            trace.push(Traced {
+                operators_call,
+                authorized: None,
+                writes: writes.iter().map(named).collect(),
+            });
         }
         self.journal.push(call.signer, call.call, &outcome, postings);
         if result.is_ok() {
@@ -256,6 +290,10 @@ impl<'a> Calls<'a> {
             self.ledger.watch_owners(writes, !postings.is_empty());
         }
         self.ledger.keep(writes, version);
+        if let Some(list) = &mut self.write_list {
+            self.ledger.written_bytes += listed.len() as u64 * Range::System.page_bytes();
+            list.add(listed);
+        }
         self.weight += weight;
         Ok(Ok(outcome))
     }

@@ -67,7 +67,10 @@ impl State {
                         |it: &RanCall| it.call == call && discriminant(&it.outcome) == discriminant(&outcome);
                     match motions.iter().position(is_it) {
                         Some(position) => motions.remove(position),
-                        None => corrections.pop_front().map(|correction| RanCall { outcome, ..correction }),
+                        // Its postings point into the text that ran, which has the chain's marks.
+                        None => {
+                            corrections.pop_front().map(|correction| RanCall { call, outcome, ..correction })
+                        }
                     }
                 }
             };

@@ -47,6 +47,9 @@ pub struct Governance {
     /// The latest correction of a conversion.
     #[serde(default)]
     pub correction: Option<crate::correction::Correcting>,
+    /// The first block whose writes the state lists for a correction, while it does.
+    #[serde(default)]
+    pub writes_listed_from: Option<Height>,
     /// The number of the epoch, which rises with each change of validators or operators.
     #[serde(default)]
     pub epoch: u64,

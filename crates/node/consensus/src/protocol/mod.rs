@@ -28,6 +28,7 @@ pub mod tests {
                 ..Params::for_devnet(Duration::from_secs(6), 1)
             },
             member_keys: Vec::new(),
+            held_calls: Default::default(),
         };
         (keys, genesis)
     }

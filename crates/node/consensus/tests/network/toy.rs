@@ -43,6 +43,7 @@ pub fn genesis(keys: &[Keys], block_time: Duration) -> Genesis {
             protocol: stepwise_types::Protocol::FIRST,
         },
         member_keys: Vec::new(),
+        held_calls: Default::default(),
     }
 }
 

@@ -82,14 +82,14 @@ impl Timeline {
         }
     }
 
-    /// That of an unfinished or provisional upgrade, once a later one has been cancelled or has lapsed.
+    /// That of an unfinished or provisional upgrade, once a later one has been cancelled or has lapsed. If that was its
+    /// return, it stays after its confirmation too.
     fn under_way(chain: &Governance) -> Option<Self> {
-        let height = chain
-            .migration
-            .enactment_height
-            .filter(|_| chain.is_migrating() || chain.provisional.is_some())?;
-        let mode =
-            if chain.migration.is_return { Mode::Return } else { Mode::forward(chain.provisional.is_some()) };
+        let has_stayed = (chain.ended.as_ref())
+            .is_some_and(|it| it.upgrade.terms.mode == Mode::Return && it.ending != Ending::Enacted);
+        let is_provisional = chain.provisional.is_some() || has_stayed;
+        let height = chain.migration.enactment_height.filter(|_| chain.is_migrating() || is_provisional)?;
+        let mode = if chain.migration.is_return { Mode::Return } else { Mode::forward(is_provisional) };
         let ceiling = chain.migration.ceiling.unwrap_or_default();
         let terms = Upgrade { mode, ceiling, ..Upgrade::new(chain.code_hash, height, chain.layout) };
         let course = Course { chain, terms, approvals: chain.threshold, upgrade: None, ended: None };
@@ -219,6 +219,10 @@ impl Course<'_> {
             false => (trial.complete, format!("{}% of the items here", trial.percent())),
         };
         match findings.iter().filter(|it| it.place.starts_with("transaction ") == is_shadow).count() {
+            // A restart leaves no count.
+            0 if is_done && is_shadow && trial.calls == 0 => {
+                (Skipped, "This node has no record of a call".into())
+            }
             0 if is_done => (Done, covered),
             0 if self.ended.is_some() => (Skipped, covered),
             0 => (Current, covered),

@@ -11,7 +11,8 @@ export const NODE = new URL(".", location.origin + location.pathname).href;
 /** Gives the `answer`, or the node's `problem`, or neither if no node answered. */
 export async function ask(path, body) {
   try {
-    const response = await fetch(NODE + path, { method: body ? "POST" : "GET", body, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const headers = { "X-Requested-With": "dashboard" };
+    const response = await fetch(NODE + path, { method: body ? "POST" : "GET", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
     const text = await response.text();
     const json = JSON.parse(text);
     if (response.ok) return { answer: json, length: text.length };

@@ -5,8 +5,14 @@ import { advice, byId, element, fill } from "./dom.js";
 import { clock, count } from "./words.js";
 
 /** What the page says when it has no notice from the node. `known` is the node's last description of itself. */
-function ownNotice({ hasFailed, problem }, known) {
+function ownNotice({ answer, hasFailed, problem }, known) {
   const notice = (kind, level, headline, detail, next_step) => ({ kind, level, headline, detail, next_step });
+  const held = !hasFailed && answer.held_calls;
+  if (held) {
+    return notice("calls-held", "warning", "Calls held",
+      `Since height ${count(held.since)}, the operators hold ${held.all ? "all calls" : `calls of kind ${held.kinds.join(", ")}`}.`,
+      "Ask the operators when they will lift the hold. Reads still work.");
+  }
   if (!hasFailed) return notice("serving", "info", "Serving", "This node is caught up. Only operators see its notices, the validators and the motions.");
   const last = known.answer ? ` It last answered at ${clock(known.time)}, with block ${count(known.answer.applied_height)}.` : "";
   if (!problem) {

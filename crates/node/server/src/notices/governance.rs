@@ -40,10 +40,13 @@ pub fn findings(status: &Status) -> impl Iterator<Item = Finding> {
         let until = it.closes_at_height.map(|height| format!(", but the pending upgrade closes the way back at height {height}"));
         Kind::Provisional
             .because(format!(
-                "The upgrade of height {} can be undone{}. Calls that layout {} cannot hold fail until it is confirmed.",
-                it.enactment_height, until.unwrap_or_default(), it.old_layout
+                "{}The upgrade of height {} can be undone{}. Calls that layout {} cannot hold fail until it is confirmed.",
+                super::words::finish(status), it.enactment_height, until.unwrap_or_default(), it.old_layout
             ))
-            .then("Once the migration has finished and `stepwise verify` has passed, `stepwise upgrade confirm` keeps it. `stepwise upgrade return` undoes it.")
+            .then(match status.migration.finish_height {
+                Some(_) => "Once `stepwise verify` has passed, `stepwise upgrade confirm` keeps it. `stepwise upgrade return` undoes it.",
+                None => "Once the migration has finished and `stepwise verify` has passed, `stepwise upgrade confirm` keeps it. `stepwise upgrade return` undoes it.",
+            })
     });
     [
         pending,

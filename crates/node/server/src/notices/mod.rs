@@ -98,7 +98,7 @@ pub fn notices(node: &NodeStatus, served: Option<(&Status, &[RecentBlock])>) -> 
         findings.extend(Chain { status, blocks }.findings());
         findings.extend(governance::findings(status));
         if findings.iter().all(|finding| finding.kind > Kind::Serving) {
-            findings.push(Kind::Serving.because(words::payments(status)));
+            findings.push(Kind::Serving.because(words::finish(status) + &words::payments(status)));
         }
     }
     findings.sort_by_key(|finding| finding.kind);

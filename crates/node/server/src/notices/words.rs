@@ -29,6 +29,16 @@ pub fn time(milliseconds: u64) -> String {
     }
 }
 
+/// A sentence to start with, if the latest migration has finished.
+pub fn finish(status: &Status) -> String {
+    let what = if status.migration.is_return { "return" } else { "migration" };
+    status
+        .migration
+        .finish_height
+        .map(|height| format!("The {what} finished at height {height}. "))
+        .unwrap_or_default()
+}
+
 pub fn payments(status: &Status) -> String {
     let Payments { now, before } = status.payments.unwrap_or_default();
     let before = before.as_ref().map(|before| format!("; before the upgrade, {}", flow(before)));

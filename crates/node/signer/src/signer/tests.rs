@@ -27,6 +27,7 @@ fn founders() -> Committee {
         validators,
         params,
         member_keys: Vec::new(),
+        held_calls: Default::default(),
     })
     .unwrap()
 }

@@ -472,6 +472,7 @@ fn a_restarted_node_warms_its_caches_before_a_block_that_is_larger_than_it_would
         validators,
         params,
         member_keys: Vec::new(),
+        held_calls: Default::default(),
     };
     let mut producer = Producer::new(&genesis, None);
     let fitting = producer.pace().capacity(&[]).transactions as usize;

@@ -159,6 +159,9 @@ fn found(
     let params = Params::for_devnet(block_time, threads as u64).adopting(snapshot.genesis());
     let params = Params { protocol: plan.protocol.unwrap_or(params.protocol), ..params };
     let accounts = Genesis { members, ..snapshot.genesis().clone() };
+    if !accounts.held_calls.is_empty() {
+        eprintln!("The genesis holds {}", accounts.held_calls);
+    }
     let operators = operators.iter().map(SecretKey::public).collect();
     let mut homes = stepwise_admin::founding::found(
         &accounts,

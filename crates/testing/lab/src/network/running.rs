@@ -23,7 +23,7 @@ impl Devnet {
         self.back_up_keys()?;
         ports::renew(&self.dir)?;
         self.start_witnesses(program, lifetime).await?;
-        self.nodes.iter().try_for_each(|node| open_unless_set(&node.home))?;
+        let joins_others = !self.running()?.is_empty();
         let mut started = Processes::start(&mut self.nodes, program, lifetime)?;
         self.save()?;
         if self.rival.is_some() {
@@ -35,11 +35,12 @@ impl Devnet {
             ensure!(client.status().await?.chain_id == self.chain_id, "another chain's node has its port");
             Ok(())
         };
-        started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await?;
-        if lifetime == Lifetime::Detached {
+        let ready = started.await_each(&self.nodes, self.params.block_time() * 5, is_ready).await;
+        // A running network needs the new ones, whichever node has failed.
+        if lifetime == Lifetime::Detached && (ready.is_ok() || joins_others) {
             started.release();
         }
-        Ok(started)
+        ready.map(|()| started)
     }
 
     /// Starts the devnet for good. With `vouch`, it says for each home that has lost its mark that it is the latest.
@@ -139,15 +140,4 @@ async fn vouch_until_marked(home: &Home) {
         }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
-}
-
-/// A devnet's nodes ask for no token on loopback. Homes from before 0.8.0 lack the line that says so.
-fn open_unless_set(home: &Path) -> Result<()> {
-    // The node itself says what is wrong with its home.
-    let Ok(mut home) = stepwise_home::Home::open(home) else { return Ok(()) };
-    let is_set = std::fs::read_to_string(home.dir().join("config.toml"))?.contains("api_open");
-    if !is_set && home.config().api.ip().is_loopback() {
-        home.configure(stepwise_home::Config { api_open: true, ..home.config().clone() })?;
-    }
-    Ok(())
 }

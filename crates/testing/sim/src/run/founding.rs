@@ -60,6 +60,7 @@ impl Founding {
             validators: validators[..scenario.founders].iter().map(Keys::validator).collect(),
             params: scenario.params,
             member_keys: Vec::new(),
+            held_calls: Default::default(),
         };
         operators.push(SecretKey::from_seed(genesis.chain_id().0));
         let state = State::genesis(runtimes(), tree, &genesis, V1)?;

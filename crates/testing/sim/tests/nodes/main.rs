@@ -7,6 +7,7 @@ mod churn;
 mod clocks;
 mod commands;
 mod copies;
+mod corrections;
 mod disasters;
 mod faults;
 mod fold;

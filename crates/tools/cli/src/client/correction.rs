@@ -9,11 +9,13 @@ use crate::{
 use anyhow::ensure;
 use std::path::PathBuf;
 use stepwise_client::{correction::CorrectionFile, governance::Wish};
-use stepwise_offline::{CorrectionOptions, Meter, Unheld};
+use stepwise_offline::{CorrectionOptions, Meter};
 use stepwise_types::{api::Governance, governance::Action};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Draft a motion to list the records that calls write, so that payments go on during the correction
+    Begin(Draft),
     /// Compute the calls from the ledger of H-1, and try each on a recent snapshot
     Prepare {
         /// The module whose conversion is right, and which takes the call `correct`
@@ -29,16 +31,12 @@ pub enum Command {
         /// The file from `correction prepare`
         file: PathBuf,
         #[command(flatten)]
-        unheld: Unheld,
-        #[command(flatten)]
         draft: Draft,
     },
     /// Send the authorized calls, and wait until each has run. It needs no key, and is safe to repeat
     Send {
         /// The file from `correction prepare`
         file: PathBuf,
-        #[command(flatten)]
-        unheld: Unheld,
         #[command(flatten)]
         connection: Connection,
     },
@@ -48,6 +46,7 @@ pub enum Command {
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
+        Command::Begin(draft) => draft.run(output, |_| Ok(Action::BeginCorrection)).await,
         Command::Prepare { code, options, nodes } => {
             let (code, nodes) = (read_code(&code)?, nodes.sources());
             stepwise_offline::discard_on_signals()?;
@@ -57,21 +56,18 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             ensure!(report.passed, Exit::CheckFailed(report.problems.join("; ")));
             Ok(())
         }
-        Command::Propose { file, unheld, draft } => {
+        Command::Propose { file, draft } => {
             let file = CorrectionFile::open(&file)?;
             let choose = |chain: &Governance| {
                 file.check_fit(chain.correction.as_ref(), chain.code_hash).map_err(anyhow::Error::msg)?;
-                let action = Action::Correct(file.terms);
-                Ok(if unheld.without_hold { Wish::Exactly(action) } else { Wish::Held(action, file.seen) })
+                Ok(Wish::Held(Action::Correct(file.terms), file.seen))
             };
             draft.wish(output, choose).await
         }
-        Command::Send { file, unheld, connection } => {
+        Command::Send { file, connection } => {
             let file = CorrectionFile::open(&file)?;
             let meter = Meter::new("correcting", file.terms.calls, "calls");
-            let finished = file
-                .send(&connection.for_writing()?, !unheld.without_hold, |latest| meter.set(latest.done()))
-                .await?;
+            let finished = file.send(&connection.for_writing()?, |latest| meter.set(latest.done())).await?;
             drop(meter);
             output.print(&finished, format!("all {} calls of the correction have run", finished.done()))
         }

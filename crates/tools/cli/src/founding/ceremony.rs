@@ -78,11 +78,12 @@ fn perform(command: Command, output: Output) -> anyhow::Result<()> {
             (charter, genesis)
         }
     };
-    let Genesis { ledger_root, code_hash, params, members, .. } = &genesis;
+    let Genesis { ledger_root, code_hash, params, members, held_calls, .. } = &genesis;
     let describe = |Card { name, address, operator, validator, .. }: &Card| {
         format!("{name} at {address}\n  operator   {operator}\n  validator  {}", validator.identity)
     };
     let mut lines: Vec<_> = charter.cards.iter().map(describe).collect();
+    lines.extend((!held_calls.is_empty()).then(|| format!("HELD         {held_calls}")));
     lines.extend([
         format!("operators    {}", charter.cards.len()),
         format!("members      {}", members.len()),

@@ -55,7 +55,7 @@ pub fn export(Export { snapshot, format, uncorrected }: Export, output: Output) 
     let lacked = stepwise_offline::export_snapshot(&snapshot, format, uncorrected, unbuffered)?;
     if !lacked.is_empty() {
         eprintln!(
-            "A chain that is founded on these rows starts without {}.",
+            "The rows lack {}. `genesis import` takes them only with --drop.",
             text::plain(&lacked.join("; "))
         );
     }

@@ -27,7 +27,7 @@ pub enum Wish {
     Ahead(Action, u64),
     /// This call or these keys of a member once more, after the decision with this number has run it.
     Again(Action, u64),
-    /// This correction, if no call can have run since what its file has seen.
+    /// This correction, if every call since what its file has seen was held or listed.
     Held(Action, Option<Seen>),
     /// To withdraw the pending change of this kind, or else the latest.
     Cancel(Option<ChangeKind>),
@@ -77,7 +77,7 @@ pub async fn plan(nodes: &Nodes, chain: &Governance, wish: &Wish, blocks: u64) -
         Wish::Exactly(Action::RemoveMembers(_)) => recall(nodes, &mut chain, 0).await?,
         Wish::Held(_, seen) => {
             recall(nodes, &mut chain, Seen::since(*seen)).await?;
-            Seen::check_held(*seen, &chain.decisions).map_err(Failure::Declined)?;
+            Seen::check(*seen, &chain.decisions, chain.writes_listed_from).map_err(Failure::Declined)?;
         }
         _ => {}
     }
@@ -306,6 +306,7 @@ fn standing(chain: &Governance, is_meant: impl Fn(&Decision) -> bool) -> Option<
         Action::Correct(terms) => {
             correction.is_some_and(|it| it.terms == *terms && it.is_running() && it.failure.is_none())
         }
+        Action::BeginCorrection => chain.writes_listed_from.is_some(),
         Action::Call(_) | Action::Cancel | Action::Withdraw(_) | Action::MemberKeys(_) => false,
         Action::BlockWeight(weight) => chain.block_weight == *weight,
         Action::Hold(_)

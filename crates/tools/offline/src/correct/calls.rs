@@ -22,7 +22,7 @@ use stepwise_engine::{
     item::{Item, SETTINGS},
 };
 use stepwise_state::Tree;
-use stepwise_types::correction::{CallTree, Leaves};
+use stepwise_types::correction::{CallTree, Leaves, call_of};
 use stepwise_vm::{Instance, Runtime};
 
 /// What one call holds at most, unless a single record is larger. It leaves a module gas to spare. An audit
@@ -95,11 +95,6 @@ impl Record {
         let item = self.key.as_ref().map_or("header".into(), |key| format!("entry {}", hex::encode(&key.0)));
         Finding { account: self.account.clone(), item, reason: reason.to_owned() }
     }
-}
-
-/// The text of a call with these records.
-pub fn call_of(records: &[String]) -> String {
-    format!(r#"{{"correct":{{"records":[{}]}}}}"#, records.join(","))
 }
 
 /// Gives `keep` each call, in order. `before` is the ledger of H-1, and `right` the second of the `rivals`.

@@ -2,7 +2,7 @@
 //! rewritten may have the bytes that the conversion gave it.
 
 use super::{
-    calls::{Bytes, Record, call_of},
+    calls::{Bytes, Record},
     effects::Effects,
     reads_marks,
 };
@@ -17,7 +17,11 @@ use crate::{
 use std::collections::{HashMap, HashSet};
 use stepwise_chain::Snapshot;
 use stepwise_engine::{Applied, Bodies, Migration, State, Traced};
-use stepwise_types::{Block, Hash, Height, correction::Correcting, encode, governance::Message};
+use stepwise_types::{
+    Block, Hash, Height,
+    correction::{Correcting, call_of},
+    encode,
+};
 
 /// Stands for a record's name or its body. Millions are kept.
 type Digest = [u8; 16];
@@ -29,6 +33,8 @@ pub struct History {
     written: HashMap<Digest, Digest>,
     /// What the last correction of each record took for its right version.
     corrected: HashMap<Digest, Digest>,
+    /// The writes from this block on are left to the chain's list, so that every snapshot gives the same marks.
+    listed_from: Option<Height>,
     /// The migration's corrections, in order.
     pub corrections: Vec<Authorized>,
 }
@@ -63,10 +69,11 @@ impl History {
     pub fn read(
         enactment: Height,
         end: Height,
+        listed_from: Option<Height>,
         (snapshot, remote): (&Snapshot, &Remote),
         scratch: &Folder,
     ) -> Result<(Self, State), Unusable> {
-        let mut history = Self::default();
+        let mut history = Self { listed_from, ..Self::default() };
         let state = replay(snapshot, remote, scratch, end, enactment, |before, block, applied| {
             history.follow(enactment, before, block, applied)
         })?;
@@ -129,20 +136,14 @@ impl History {
                 }),
             }
         }
-        let corrects = block.body.governance.iter().any(|it| matches!(it, Message::Correction(_)));
+        let corrects = after.trace.iter().any(|it| it.authorized.is_some());
         let description = if corrects { description_of(&after.state)? } else { None };
         let mut earlier = Bodies::new();
-        for Traced { operators_call, writes } in &after.trace {
-            let is_correction = |call: &&String| {
-                block
-                    .body
-                    .governance
-                    .iter()
-                    .any(|it| matches!(it, Message::Correction(it) if it.call == **call))
-            };
-            let correction = operators_call.as_ref().filter(is_correction);
-            correction.map(|call| self.check(before, call)).transpose()?;
-            if let Some((call, latest)) = correction.zip(self.corrections.last_mut()) {
+        let is_listed = self.listed_from.is_some_and(|from| from <= block.header.height);
+        for Traced { operators_call, authorized, writes } in &after.trace {
+            let correction = authorized.as_ref().zip(operators_call.as_ref());
+            correction.map(|(authorized, call)| self.check(before, authorized, call)).transpose()?;
+            if let Some(((_, call), latest)) = correction.zip(self.corrections.last_mut()) {
                 latest.effects.add(Effects::of(
                     call,
                     writes,
@@ -155,7 +156,7 @@ impl History {
             }
             for ((account, key), body) in writes {
                 let name = digest(&(account, key));
-                if correction.is_none() || self.written.contains_key(&name) {
+                if correction.is_none() && !is_listed || self.written.contains_key(&name) {
                     self.written.insert(name, digest(body));
                 }
             }
@@ -163,10 +164,10 @@ impl History {
         Ok(())
     }
 
-    /// Holds a call that has run on `state` against what had become of its records.
-    fn check(&mut self, state: &State, call: &str) -> Result<(), Error> {
+    /// Holds an `authorized` call, which has run on `state` as `call`, against what had become of its records.
+    fn check(&mut self, state: &State, authorized: &str, call: &str) -> Result<(), Error> {
         let Some(mut latest) = self.corrections.pop() else { return Ok(()) };
-        for record in &Record::all_in(call) {
+        for record in &Record::all_in(authorized) {
             let name = name_of(record);
             if self
                 .corrected

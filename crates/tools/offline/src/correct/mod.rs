@@ -34,7 +34,7 @@ use stepwise_inspect::Description;
 use stepwise_state::{Store, Writing};
 use stepwise_types::{
     Hash, Height,
-    correction::{Correcting, Correction},
+    correction::{Correcting, Correction, call_of},
     governance::Ceiling,
 };
 use stepwise_vm::Runtime;
@@ -57,9 +57,6 @@ pub struct CorrectionOptions {
     /// Where to keep a working copy of the earlier snapshot [default: beside it]
     #[arg(long, value_name = "DIR")]
     pub scratch: Option<PathBuf>,
-    /// Read no block after H-1, if no node has them any more. A record that calls have rewritten with its wrong bytes is then overwritten
-    #[arg(long)]
-    pub assume_untouched: bool,
     /// A kind of change that the upgrade or this module is meant to bring, as the report names it. Repeat it for each
     #[arg(long = "accept", value_name = "KIND")]
     pub accepted: Vec<String>,
@@ -137,10 +134,7 @@ pub fn prepare_correction(
             open.terms.calls
         )));
     }
-    let past = match options.assume_untouched {
-        true => Past::assumed(now, open)?,
-        false => Past::read(now, open, (&earlier, &connect()?), &scratch)?,
-    };
+    let past = Past::read(now, open, (&earlier, &connect()?), &scratch)?;
     let rivals = Rivals::after(now, migration, past.corrected_by, &right)?.ok_or_else(other_layouts)?;
     let scratch = scratch()?;
     let before = state_at(enactment_height - 1, &earlier, connect, &scratch).map_err(Unusable::into_error)?;
@@ -163,7 +157,11 @@ pub fn prepare_correction(
     let (tree, wrong) = calls::compute(before.tree(), &rivals, &right, &is_marked, |call| {
         file.push(&call).map_err(failed())?;
         index += 1;
-        if open.is_some_and(|open| open.has_run(index - 1)) { Ok(()) } else { trial.add(call) }
+        if open.is_some_and(|open| open.has_run(index - 1)) {
+            Ok(())
+        } else {
+            trial.add(now.marked(&call)?.into())
+        }
     })?;
     trial.run(false)?;
     let meaning = Meaning::of(&before, &Modules::correcting(now, code, &right)?, &options.accepted)?;
@@ -215,13 +213,16 @@ pub fn prepare_correction(
         Vec::from_iter(meaning.not_covered.iter().cloned().chain(trial.effects.not_covered("the module")));
     let overlooked =
         trial.overlooked.problem("records that calls have rewritten since the correction was authorized");
+    let listed_from = now.system().writes_listed_from;
+    let is_guarded = now.holds().all || listed_from.is_some();
     if problems.is_empty() {
         let (block, decisions) = (now.header().hash(), now.system().ballots.sequence);
-        let last = now.decision(decisions.saturating_sub(1))?.filter(|_| now.holds().all);
+        let last = now.decision(decisions.saturating_sub(1))?.filter(|_| is_guarded);
         let seen = overlooked.is_none().then_some(Seen {
             block,
             decisions,
             held_after: last.as_ref().map(Seen::name),
+            listed_from,
         });
         file.finish(&terms, past.follows, seen).map_err(failed())?;
     }
@@ -232,11 +233,9 @@ pub fn prepare_correction(
         overlooked.map(|found| {
             format!("`correction propose` refuses this file, until a call has changed them again: {found}")
         }),
-        options.assume_untouched.then(|| {
-            "no block since H was read: a record that calls rewrote with its wrong bytes is taken for untouched".into()
+        (!is_guarded).then(|| {
+            "the snapshot neither holds all calls nor lists their writes, so `correction propose` refuses this file".into()
         }),
-        (!now.holds().all)
-            .then(|| "not all calls are held in the snapshot, so `correction propose` refuses this file".into()),
     ];
     let warnings = Vec::from_iter(warnings.into_iter().flatten());
     Ok(Prepared {
@@ -277,13 +276,15 @@ impl Past {
         let unread = |error| match error {
             Unusable::Error(Error::Pruned(height)) if height >= enactment_of(now) => Error::Refused(format!(
                 "no node holds block {height}, so nothing shows which records calls have rewritten. Name a node that \
-                 has every block since H, or give --assume-untouched"
+                 has every block since H, such as a follower with a history archive"
             )),
             other => other.into_error(),
         };
         let read = |end| {
             let scratch = scratch()?;
-            let (history, state) = History::read(enactment_of(now), end, origin, &scratch).map_err(unread)?;
+            let (history, state) =
+                History::read(enactment_of(now), end, now.system().writes_listed_from, origin, &scratch)
+                    .map_err(unread)?;
             if end == now.height() && state.header() != now.header() {
                 return Err(Error::Refused("the two snapshots and the node are not all of one chain".into()));
             }
@@ -296,27 +297,6 @@ impl Past {
         let later = motion.map(|_| read(now.height())).transpose()?.map(|(history, _)| history);
         Ok(Self { corrected_by: history.corrected_by(), follows, history, later })
     }
-
-    /// From the state alone, which knows the progress of the latest correction only.
-    fn assumed(now: &State, open: Option<&Correcting>) -> Result<Self, Error> {
-        let latest = now.system().latest_correction();
-        let is_other = |terms: &Correction| {
-            terms.enactment_height == enactment_of(now) && latest.is_none_or(|it| it.terms.root != terms.root)
-        };
-        if authorized_corrections(now.tree())?.iter().any(|(_, terms)| is_other(terms)) {
-            return Err(Error::Refused(
-                "the migration has had several corrections, and only the blocks show what they did".into(),
-            ));
-        }
-        let previous = latest.filter(|_| open.is_none());
-        let corrected_by = previous.filter(|it| it.is_finished()).map(|it| it.terms.code_hash);
-        Ok(Self {
-            history: History::default(),
-            later: None,
-            corrected_by,
-            follows: previous.map(Correcting::mark),
-        })
-    }
 }
 
 fn enactment_of(state: &State) -> Height {
@@ -325,14 +305,14 @@ fn enactment_of(state: &State) -> Height {
 
 /// Whether a module has the call that a correction consists of.
 pub(crate) fn takes_corrections(runtime: &Runtime) -> Result<bool, Error> {
-    Ok(runtime.instance()?.prepare(&calls::call_of(&[]))?.result.is_ok())
+    Ok(runtime.instance()?.prepare(&call_of(&[]))?.result.is_ok())
 }
 
 /// Whether that call knows the mark on a rewritten record. The SDK of 0.5.0 does not, and it also guesses which
 /// fields calls have set.
 fn reads_marks(runtime: &Runtime) -> Result<bool, Error> {
     let marked = Record { written: true, ..Record::default() };
-    Ok(runtime.instance()?.prepare(&calls::call_of(&[marked.text()]))?.result.is_ok())
+    Ok(runtime.instance()?.prepare(&call_of(&[marked.text()]))?.result.is_ok())
 }
 
 /// Runs calls on the recent snapshot. No two touch one record, so each can run alone.

@@ -19,24 +19,15 @@ pub struct Uncorrected {
     pub skip_correction: bool,
 }
 
-/// Whether a correction may follow calls that it does not know.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
-pub struct Unheld {
-    /// Go on though calls can have run since the correction's snapshot. A record that they rewrite with its wrong bytes is then overwritten
-    #[arg(long)]
-    pub without_hold: bool,
-}
-
-impl Unheld {
-    /// Refuses a file that may not know every call up to `state`.
-    pub(crate) fn check(self, file: &CorrectionFile, state: &State) -> Result<(), Error> {
-        if self.without_hold || file.seen.is_some_and(|seen| seen.block == state.header().hash()) {
-            return Ok(());
-        }
-        let numbers = Seen::since(file.seen)..state.system().ballots.sequence;
-        let since = numbers.filter_map(|number| state.decision(number).transpose());
-        Seen::check_held(file.seen, &since.collect::<Result<Vec<_>, _>>()?).map_err(Error::Refused)
+/// Refuses a file that may not know every call up to `state`.
+pub(crate) fn check_seen(file: &CorrectionFile, state: &State) -> Result<(), Error> {
+    if file.seen.is_some_and(|seen| seen.block == state.header().hash()) {
+        return Ok(());
     }
+    let numbers = Seen::since(file.seen)..state.system().ballots.sequence;
+    let since = numbers.filter_map(|number| state.decision(number).transpose());
+    let since = since.collect::<Result<Vec<_>, _>>()?;
+    Seen::check(file.seen, &since, state.system().writes_listed_from).map_err(Error::Refused)
 }
 
 impl Uncorrected {
@@ -72,7 +63,7 @@ pub(crate) fn prepared_by(file: &Path) -> Result<Hash, Error> {
 /// Gives their number too.
 pub(crate) fn finish(
     state: &State,
-    (file, unheld): (&Path, Unheld),
+    file: &Path,
     runtime: &Runtime,
     (mut accounts, store): (Tree, &Store),
 ) -> Result<(Tree, u64), Error> {
@@ -84,7 +75,7 @@ pub(crate) fn finish(
     });
     let latest = latest
         .ok_or_else(|| Error::Refused("the file is not that of the snapshot's latest correction".into()))?;
-    unheld.check(&file, state)?;
+    check_seen(&file, state)?;
     let (meter, mut ran) = (Meter::new("correcting", latest.terms.calls - latest.done(), "calls"), 0);
     for message in file.messages().map_err(unreadable)? {
         let Message::Correction(proven) = message.map_err(unreadable)? else {
@@ -93,12 +84,14 @@ pub(crate) fn finish(
         if latest.has_run(proven.index) {
             continue;
         }
-        accounts = state.run_operators_call(&accounts, runtime, &proven.call)?.map_err(|reason| {
-            Error::Refused(format!(
-                "call {} of the correction fails: {reason}. Nothing was written",
-                proven.index
-            ))
-        })?;
+        accounts = state.run_operators_call(&accounts, runtime, &state.marked(&proven.call)?)?.map_err(
+            |reason| {
+                Error::Refused(format!(
+                    "call {} of the correction fails: {reason}. Nothing was written",
+                    proven.index
+                ))
+            },
+        )?;
         ran += 1;
         meter.add(1);
         if ran % UNCOMMITTED_CALLS == 0 {

@@ -2,12 +2,13 @@
 
 pub(crate) mod balances;
 pub(crate) mod ends;
+pub(crate) mod held;
 pub(crate) mod members;
 pub(crate) mod sheet;
 mod unfinished;
 
 use crate::{
-    Error, Uncorrected,
+    Dropped, Error, Uncorrected,
     ledger::{
         large::Large,
         parallel::in_order,
@@ -47,7 +48,7 @@ pub enum Format {
 }
 
 /// Exports a snapshot to a file, a pipe or a terminal. It is no error if the reader stops early, as `head` does.
-/// It names each decision of the operators that the rows lack.
+/// It names each decision of the operators that the rows lack, and marks them so that an import knows.
 pub fn export_snapshot(
     snapshot: &Path,
     format: Format,
@@ -56,8 +57,9 @@ pub fn export_snapshot(
 ) -> Result<Vec<String>, Error> {
     let snapshot = Snapshot::open(snapshot, crate::runtimes())?;
     uncorrected.check(snapshot.state())?;
-    write_privately(file, |out| export(snapshot.state(), format, out).map(drop))?;
-    Ok(crate::genesis::dropped::names(snapshot.state()))
+    let (kinds, names) = crate::genesis::dropped::lacked(snapshot.state(), None, &[]);
+    write_privately(file, |out| export_lacking(snapshot.state(), format, &kinds, out).map(drop))?;
+    Ok(names)
 }
 
 /// Has `write` fill a file that only its owner may read, and that does not look whole until it is flushed.
@@ -73,13 +75,22 @@ fn write_privately(file: File, write: impl FnOnce(&mut dyn Write) -> Result<(), 
     exported.err().filter(|error| !error.is_closed_pipe()).map_or(Ok(()), Err)
 }
 
-/// Writes every account, every hold, the money in pots and then [`members`] to `out`, and returns the number of rows. Only its last write ends
+/// Writes every account, every hold, the money in pots, [`members`] and [`held`] calls to `out`, and returns the number of rows. Only its last write ends
 /// with a whole row, so `out` should have no buffer.
 ///
 /// During a migration the rows are those of the fully converted state, wherever the cursor is. An item
 /// that cannot be converted has its old row. While a fold is open, each account's holds follow it. [`ends`] may move
 /// one row to the end.
 pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64, Error> {
+    export_lacking(state, format, &[], out)
+}
+
+fn export_lacking(
+    state: &State,
+    format: Format,
+    lacked: &[Dropped],
+    out: &mut dyn Write,
+) -> Result<u64, Error> {
     let (opening, separator, closing) = match format {
         Format::JsonLines => (String::new(), "", ""),
         Format::Csv => (sheet::header(), "", ""),
@@ -88,7 +99,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
     let failed = || Error::io("cannot write the rows");
     let mut out = Pieces::new(out);
     out.add(opening.as_bytes()).map_err(failed())?;
-    let (mut out, mut total) = (Ends::new(out, format), 0);
+    let (mut out, mut total) = (Ends::new(out, format, lacked), 0);
     let (tree, logic) = (state.tree(), Logic::of(state)?);
     let meter = Meter::new("exporting", ledger_items(tree), "items");
     let members = members::Members::of(state);
@@ -147,6 +158,7 @@ pub fn export(state: &State, format: Format, out: &mut dyn Write) -> Result<u64,
         }
     });
     let scanned = scanned.and_then(|()| write(render(members.rows())?));
+    let scanned = scanned.and_then(|()| write(render(Vec::from_iter(held::row(state.holds().carried())))?));
     let last = if scanned.is_ok() { closing } else { CUT_SHORT };
     let finished =
         out.finish(scanned.is_ok()).and_then(|mut out| out.add(last.as_bytes()).and_then(|()| out.finish()));

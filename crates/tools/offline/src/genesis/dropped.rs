@@ -8,11 +8,11 @@ use stepwise_types::Hash;
 /// A kind of thing that a successor chain starts without.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Dropped {
-    /// Holds on calls. The new chain runs those calls from its first block
+    /// Holds on calls, which are otherwise carried over. The new chain then runs those calls from its first block
     Holds,
     /// The operators' pause of the open migration, which is completed all the same
     Pause,
-    /// A pending upgrade, or change of protocol, roster or block time
+    /// A pending upgrade or correction, or change of protocol, roster or block time
     Changes,
     /// Motions that are still open
     Motions,
@@ -25,8 +25,6 @@ pub enum Dropped {
 }
 
 /// This names every field of the system state, so that a new one does not compile until it is carried or refused.
-///
-/// An export is for reading too, so it names what it lacks and is not refused.
 fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     let system @ System {
         // Carried, with the code.
@@ -40,6 +38,7 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         // These only tell of the past.
         ended: _,
         correction_follows: _,
+        writes_listed_from,
         block_weight,
         ballots: Ballots { open, sequence: _, subjects: _ },
         pending,
@@ -65,7 +64,9 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         ));
     }
     let pending = pending.as_ref().filter(|it| Some(it.upgrade.code_hash) != enacted);
+    let is_begun = writes_listed_from.is_some() && system.open_correction().is_none();
     let changes = [
+        is_begun.then(|| "the correction that has been begun".to_owned()),
         pending.map(|it| format!("the pending upgrade to {}", it.upgrade.code_hash)),
         protocols.pending().map(|it| format!("the change of protocol at height {}", it.height)),
         timing.pending().map(|it| format!("the change of block time at height {}", it.height)),
@@ -90,24 +91,34 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
     found
 }
 
-/// Names each thing that a chain lacks if it is founded on an export of `state`.
-pub(crate) fn names(state: &State) -> Vec<String> {
-    found_in(state, None).into_iter().map(|(_, name)| name).collect()
+/// The same without the holds on calls, unless they are to be `dropped`.
+pub(crate) fn lacked(
+    state: &State,
+    enacted: Option<Hash>,
+    dropped: &[Dropped],
+) -> (Vec<Dropped>, Vec<String>) {
+    let is_lost = |(kind, _): &(Dropped, String)| *kind != Dropped::Holds || dropped.contains(kind);
+    let (mut kinds, names): (Vec<_>, _) = found_in(state, enacted).into_iter().filter(is_lost).unzip();
+    kinds.dedup();
+    (kinds, names)
 }
 
 /// Names each thing that a successor of `state` lacks, which may start with other code `enacted`. It refuses unless
 /// all their kinds are `allowed`.
 pub(crate) fn check(state: &State, enacted: Option<Hash>, allowed: &[Dropped]) -> Result<Vec<String>, Error> {
-    let (mut kinds, names): (Vec<_>, Vec<_>) = found_in(state, enacted).into_iter().unzip();
+    let (kinds, names) = lacked(state, enacted, allowed);
+    allow(&kinds, allowed, &names.join("; ")).map(|()| names)
+}
+
+/// Refuses a new chain that would lack `what`, which is of these `kinds`, unless they are all `allowed`.
+pub(crate) fn allow(kinds: &[Dropped], allowed: &[Dropped], what: &str) -> Result<(), Error> {
     if kinds.iter().all(|kind| allowed.contains(kind)) {
-        return Ok(names);
+        return Ok(());
     }
-    kinds.dedup();
     let values = kinds.iter().filter_map(Dropped::to_possible_value);
     Err(Error::Refused(format!(
-        "a new chain cannot take over {}. To go on, give `--drop {}`, and have the new chain's operators decide \
+        "a new chain cannot take over {what}. To go on, give `--drop {}`, and have the new chain's operators decide \
          again before any member gets its id",
-        names.join("; "),
         Vec::from_iter(values.map(|value| value.get_name().to_owned())).join(",")
     )))
 }

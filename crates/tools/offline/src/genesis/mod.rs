@@ -7,7 +7,7 @@ pub mod staging;
 pub mod successor;
 
 use crate::{
-    Error, MARROW_V1,
+    Dropped, Error, MARROW_V1,
     folder::Folder,
     genesis::import::row::{Kind, Row},
     ledger::{
@@ -22,7 +22,7 @@ use std::{fmt, time::Duration};
 use stepwise_chain::{Snapshot, Writer};
 use stepwise_engine::{State, item};
 use stepwise_state::{Pages, Range, Tree};
-use stepwise_types::{Genesis, Hash, MemberKeys, Params, PublicKey};
+use stepwise_types::{Genesis, Hash, Held, MemberKeys, Params, PublicKey};
 use stepwise_vm::{Instance, Runtime};
 
 /// A part ends inside an account only at this size.
@@ -51,6 +51,10 @@ pub struct Founded {
     pub members: u64,
     /// The money in them.
     pub cents: Cents,
+    /// Whether neither a total nor an export's marks have shown that an imported file is whole.
+    pub may_be_cut: bool,
+    /// The calls that its chain starts by holding.
+    pub held_calls: Held,
     /// What may be wrong with an imported file.
     pub warnings: Vec<String>,
     /// The accounts that nobody can spend from, if there are any.
@@ -112,7 +116,16 @@ impl fmt::Display for Founded {
                 HumanCount(accounts)
             )?;
         }
+        if !self.held_calls.is_empty() {
+            writeln!(f, "HELD         {}", self.held_calls)?;
+        }
         writeln!(f, "total        {}", self.cents)?;
+        if self.may_be_cut {
+            writeln!(
+                f,
+                "UNCHECKED    rows may be missing: compare that total with the source's, or give --expect-total"
+            )?;
+        }
         write!(f, "ledger root  {}\ncode hash    {}", self.ledger_root, self.code_hash)
     }
 }
@@ -143,7 +156,7 @@ enum Worked<R> {
 /// Turns parts, in key order, into a genesis folder. `add` puts a part's rows into a batch.
 pub fn found<R: Send>(
     folder: &Folder,
-    members: Vec<PublicKey>,
+    (members, held_calls): (Vec<PublicKey>, Held),
     parts: impl Iterator<Item = Result<Part<R>, Error>> + Send,
     add: impl Fn(R, &mut Batch) -> Result<(), Error> + Sync,
 ) -> Result<Founded, Error> {
@@ -189,24 +202,43 @@ pub fn found<R: Send>(
         holds: tree.totals(Range::Entries).items,
         members: members.len() as u64,
         cents: cents.into_inner(),
+        may_be_cut: false,
+        held_calls: held_calls.clone(),
         warnings: Vec::new(),
         frozen: None,
         bytes: ledger_bytes(&tree),
         ledger_root: tree.ledger_root(),
         code_hash: runtime.hash(),
     };
-    finish_with(writer, tree, (members, Vec::new()), MARROW_V1, unadopted_params())?;
+    finish_with(
+        writer,
+        tree,
+        Carried { members, member_keys: Vec::new(), held_calls },
+        MARROW_V1,
+        unadopted_params(),
+    )?;
     Ok(founded)
 }
 
-/// Makes `tree` height 0 of a chain that no network has adopted yet, with the members of `from`.
-pub fn finish(writer: Writer, tree: Tree, from: &State, code: &[u8]) -> Result<(), Error> {
-    finish_with(writer, tree, members_of(from), code, unadopted_params())
+/// Makes `tree` height 0 of a chain that no network has adopted yet.
+pub fn finish(writer: Writer, tree: Tree, carried: Carried, code: &[u8]) -> Result<(), Error> {
+    finish_with(writer, tree, carried, code, unadopted_params())
 }
 
-/// The members with their keys, so that no revoked key signs again on the new chain.
-fn members_of(state: &State) -> (Vec<PublicKey>, Vec<MemberKeys>) {
-    (state.members().to_vec(), state.system().keyring.changed())
+/// Who may pay on a new chain, and by which calls.
+pub struct Carried {
+    members: Vec<PublicKey>,
+    member_keys: Vec<MemberKeys>,
+    held_calls: Held,
+}
+
+impl Carried {
+    /// As in `state`, so that no revoked key signs again and no held call runs, unless the holds are `dropped`.
+    pub fn from(state: &State, dropped: &[Dropped]) -> Self {
+        let held_calls =
+            if dropped.contains(&Dropped::Holds) { Held::default() } else { state.holds().carried() };
+        Self { members: state.members().to_vec(), member_keys: state.system().keyring.changed(), held_calls }
+    }
 }
 
 /// Every release can open a folder with these. The network that adopts it sets its own terms.
@@ -217,12 +249,12 @@ fn unadopted_params() -> Params {
 fn finish_with(
     writer: Writer,
     tree: Tree,
-    (mut members, member_keys): (Vec<PublicKey>, Vec<MemberKeys>),
+    Carried { mut members, member_keys, held_calls }: Carried,
     code: &[u8],
     mut params: Params,
 ) -> Result<(), Error> {
     members.sort_unstable();
-    if !member_keys.is_empty() {
+    if !member_keys.is_empty() || !held_calls.is_empty() {
         params.protocol = stepwise_types::Protocol::newest();
     }
     let genesis = Genesis {
@@ -233,6 +265,7 @@ fn finish_with(
         validators: Vec::new(),
         params,
         member_keys,
+        held_calls,
     };
     Ok(writer.finish(&State::genesis(crate::runtimes(), tree, &genesis, code)?)?)
 }

@@ -16,7 +16,7 @@ use std::{
 };
 use stepwise_chain::Snapshot;
 use stepwise_engine::State;
-use stepwise_types::{Hash, Height, Layout};
+use stepwise_types::{Hash, Height, Held, Layout};
 use stepwise_vm::Runtime;
 
 /// What [`from_snapshot`] does with what a new chain cannot take over.
@@ -25,9 +25,6 @@ pub struct SuccessorOptions {
     /// The file of an unfinished correction. Its remaining calls run before the ledger is written
     #[arg(long, value_name = "FILE", conflicts_with = "skip_correction")]
     pub correction: Option<PathBuf>,
-    #[command(flatten)]
-    #[allow(missing_docs, reason = "clap would take it for the command's")]
-    pub unheld: unfinished::Unheld,
     #[command(flatten)]
     #[allow(missing_docs, reason = "clap would take it for the command's")]
     pub uncorrected: Uncorrected,
@@ -76,6 +73,8 @@ pub struct Successor {
     pub dropped_upgrade: Option<Hash>,
     /// All that the operators had decided or begun and that is not carried over, in words.
     pub dropped: Vec<String>,
+    /// The calls that the new chain starts by holding.
+    pub held_calls: Held,
 }
 
 /// Writes a genesis folder with a snapshot's ledger, code and members. An open migration is completed
@@ -119,13 +118,13 @@ pub fn from_snapshot(
         )));
     }
     let (tree, correction_calls) = match &options.correction {
-        Some(file) => {
-            unfinished::finish(state, (file, options.unheld), &logic.current, (tree, writer.store()))?
-        }
+        Some(file) => unfinished::finish(state, file, &logic.current, (tree, writer.store()))?,
         None => (tree, 0),
     };
     let (as_counted, tree) = (tree.ledger_root(), logic.counted_for_genesis(tree, writer.store())?);
+    let carried = super::Carried::from(state, &options.drop);
     let report = Successor {
+        held_calls: carried.held_calls.clone(),
         old_chain_id: *state.chain_id(),
         old_height: state.height(),
         ledger_root: tree.ledger_root(),
@@ -141,7 +140,7 @@ pub fn from_snapshot(
         dropped,
     };
     let params = super::unadopted_params().succeeding(state.header());
-    super::finish_with(writer, tree, super::members_of(state), repair.unwrap_or(&enacted), params)?;
+    super::finish_with(writer, tree, carried, repair.unwrap_or(&enacted), params)?;
     folder.keep()?;
     Ok(report)
 }
@@ -180,6 +179,9 @@ impl fmt::Display for Successor {
                 f,
                 "The new chain has other indexes or sums, since its code counts otherwise than the layout's first module did."
             )?;
+        }
+        if !self.held_calls.is_empty() {
+            writeln!(f, "The new chain holds {}.", self.held_calls)?;
         }
         for dropped in &self.dropped {
             writeln!(f, "The new chain starts without {dropped}.")?;

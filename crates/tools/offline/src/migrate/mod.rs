@@ -100,7 +100,7 @@ pub fn migrate(snapshot: &Path, code: &[u8], options: MigrateOptions, out: &Path
     let tree = if problems.is_empty() { logic.counted_for_genesis(tree, writer.store())? } else { tree };
     let ledger_root = problems.is_empty().then(|| tree.ledger_root());
     if problems.is_empty() {
-        genesis::finish(writer, tree, state, code)?;
+        genesis::finish(writer, tree, genesis::Carried::from(state, &options.drop), code)?;
         folder.keep()?;
     }
     Ok(Migrated {

@@ -27,7 +27,7 @@ pub fn audit(
             continue;
         }
         let (later, earlier) = (scratch()?, scratch()?);
-        let (history, state) = History::read(enactment, end, origin, &later)?;
+        let (history, state) = History::read(enactment, end, None, origin, &later)?;
         let before = state_at(enactment - 1, snapshot, || Ok(remote.clone()), &earlier)?;
         for (audit, found) in audits.iter_mut().zip(&history.corrections) {
             let terms = found.progress.terms;

@@ -1,12 +1,17 @@
 //! Records that calls or earlier corrections have changed.
 
 use super::*;
-use crate::{Unheld, fixture::older_module};
+use crate::{correct::unfinished::check_seen, fixture::older_module};
 use stepwise_chain::{Request, Response};
+use stepwise_state::Range;
 
 /// Releases hold 2, whose memo the wrong conversion dropped, and places an equal one under its id.
 fn reuse_a_hold(chain: &mut Chain) {
     assert!(succeeds(chain, release("a2", 2)) && succeeds(chain, place("a2", 2, 5)));
+}
+
+fn has_the_hold(message: &Message) -> bool {
+    matches!(message, Message::Correction(it) if it.call.contains(r#""account":"a2","key""#))
 }
 
 fn memo(chain: &Chain, hold: u64) -> Value {
@@ -31,9 +36,9 @@ fn only_the_blocks_show_that_a_hold_was_placed_again() {
     assert_eq!(chain.state.header().ledger_root, untouched);
 }
 
-/// Reuses the hold after `prepare`, as calls can if the operators give `--without-hold`.
-async fn reused_after_preparing() -> Chain {
-    let mut chain = quiet_after(V2_WRONG, 3);
+/// Reuses the hold after `prepare`, as calls can if the operators sign a motion that no command has checked.
+async fn reused_after_preparing(protocol: usize) -> Chain {
+    let mut chain = quiet_after(V2_WRONG, protocol);
     let messages = authorized(&mut chain, &module("marrow-v2-correction")).await;
     reuse_a_hold(&mut chain);
     chain.block(messages);
@@ -43,7 +48,7 @@ async fn reused_after_preparing() -> Chain {
 /// Why `correction propose` would refuse a file in the next block.
 fn objection(chain: &mut Chain, path: &std::path::Path) -> Option<String> {
     chain.block(Vec::new());
-    let checked = Unheld::default().check(&CorrectionFile::open(path).unwrap(), &chain.state);
+    let checked = check_seen(&CorrectionFile::open(path).unwrap(), &chain.state);
     checked.err().map(|error| error.to_string())
 }
 
@@ -109,8 +114,6 @@ async fn after_a_lift_a_correction_goes_on_only_if_it_would_overwrite_nothing() 
     chain.decide(Action::Hold(None));
     let mut messages = authorized(&mut chain, &code).await;
     let terms = chain.state.system().latest_correction().unwrap().terms;
-    let has_the_hold =
-        |it: &Message| matches!(it, Message::Correction(it) if it.call.contains(r#""account":"a2","key""#));
     let other = messages.iter().position(|it| !has_the_hold(it)).unwrap();
     chain.block(vec![messages.remove(other)]);
     chain.decide(Action::StopCorrection);
@@ -130,7 +133,7 @@ async fn after_a_lift_a_correction_goes_on_only_if_it_would_overwrite_nothing() 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_audit_names_a_record_that_was_wrongly_taken_for_untouched() {
-    let audit = audit(&reused_after_preparing().await).await;
+    let audit = audit(&reused_after_preparing(3).await).await;
     assert!(
         !audit.passed && audit.problems[0].contains("entry 0000000000000002: calls had rewritten"),
         "{audit}"
@@ -138,9 +141,110 @@ async fn the_audit_names_a_record_that_was_wrongly_taken_for_untouched() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: it has the old hold's memo")]
-async fn known_issue_a_correction_without_a_hold_leaves_a_rewritten_record_alone() {
-    assert_eq!(memo(&reused_after_preparing().await, 2), "", "known issue: it has the old hold's memo");
+async fn a_correction_without_a_hold_leaves_a_rewritten_record_alone() {
+    let chain = reused_after_preparing(6).await;
+    assert_eq!([memo(&chain, 2), memo(&chain, 9)], ["", "m9"]);
+    assert!(audit(&chain).await.passed);
+}
+
+/// The records on lists of writes, ended or not.
+fn listed(chain: &Chain) -> usize {
+    let keys = chain.state.tree().items(Range::System, b"written/").map(|item| item.unwrap().0);
+    keys.take_while(|key| key.starts_with(b"written/")).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_begun_correction_needs_no_hold_whenever_a_record_is_rewritten() {
+    for moment in 0..5 {
+        let (mut chain, code) = (quiet_after(V2_WRONG, 6), module("marrow-v2-correction"));
+        let pass = |chain: &mut Chain, now| {
+            if now == moment { reuse_a_hold(chain) } else { chain.block(Vec::new()) }
+        };
+        pass(&mut chain, 0);
+        chain.decide(Action::BeginCorrection);
+        let (early, _) = prepared(&chain, &code).await;
+        pass(&mut chain, 1);
+        let (report, file) = prepared(&chain, &code).await;
+        assert!(
+            report.warnings.is_empty() && report.terms == early.terms,
+            "each snapshot gives one root: {report}"
+        );
+        pass(&mut chain, 2);
+        chain.authorize(&code);
+        assert_eq!(objection(&mut chain, &file), None);
+        chain.decide(Action::Correct(report.terms));
+        let (mut last, rest): (Vec<_>, _) = messages_in(&file).into_iter().partition(has_the_hold);
+        chain.block(rest);
+        chain.decide(Action::StopCorrection);
+        pass(&mut chain, 3);
+        assert_eq!(objection(&mut chain, &file), None);
+        assert_eq!(listed(&chain), if (1..=3).contains(&moment) { 2 } else { 0 });
+        chain.decide(Action::Correct(report.terms));
+
+        let proposal = chain.propose(std::mem::take(&mut last));
+        let (block, receipts) = (proposal.block.clone(), proposal.applied.receipts.clone());
+        chain.commit(proposal, true);
+        let shown = chain.state.calls_of(block, receipts).unwrap();
+        assert_eq!(shown[0].call.contains(r#""written":true"#), moment < 4);
+        assert_eq!(
+            [memo(&chain, 2), memo(&chain, 9)],
+            [if moment < 4 { "" } else { "m2" }, "m9"],
+            "{moment}"
+        );
+        assert_eq!((chain.state.system().writes_listed_from, listed(&chain)), (None, 0));
+        let audit = audit(&chain).await;
+        assert!(audit.passed, "{moment}: {audit}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_refused_unless_every_later_write_was_held_or_listed() {
+    let (mut chain, code) = (quiet_after(V2_WRONG, 6), module("marrow-v2-correction"));
+    let (_, unguarded) = prepared(&chain, &code).await;
+    chain.decide(Action::Hold(None));
+    let (_, lifted_early) = prepared(&chain, &code).await;
+    chain.decide(Action::Lift(None));
+    chain.decide(Action::Hold(None));
+    let (_, held) = prepared(&chain, &code).await;
+    chain.decide(Action::BeginCorrection);
+    chain.decide(Action::Lift(None));
+    reuse_a_hold(&mut chain);
+    let (_, begun) = prepared(&chain, &code).await;
+    assert!(objection(&mut chain, &unguarded).unwrap().contains("did not hold all calls"));
+    assert!(objection(&mut chain, &lifted_early).unwrap().contains("have been able to run"));
+    assert_eq!([&held, &begun].map(|file| objection(&mut chain, file)), [None, None]);
+
+    chain.decide(Action::StopCorrection);
+    assert_eq!(listed(&chain), 0);
+    chain.decide(Action::BeginCorrection);
+    assert!(objection(&mut chain, &held).unwrap().contains("have been able to run"));
+    assert!(objection(&mut chain, &begun).unwrap().contains("has ended"));
+    chain.authorize(&module("marrow-v3"));
+    chain.block(Vec::new());
+    assert_eq!(chain.state.system().writes_listed_from, None, "the list ends with its layout");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_successor_that_finishes_a_correction_leaves_a_listed_record_alone() {
+    let (mut chain, code) = (quiet_after(V2_WRONG, 6), module("marrow-v2-correction"));
+    chain.decide(Action::BeginCorrection);
+    let (report, file) = prepared(&chain, &code).await;
+    chain.authorize(&code);
+    chain.decide(Action::Correct(report.terms));
+    reuse_a_hold(&mut chain);
+    let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("successor"));
+    let options = crate::SuccessorOptions { correction: Some(file.clone()), ..Default::default() };
+    let snapshot = Snapshot::open(snapshot, crate::runtimes()).unwrap();
+    let successor = crate::from_snapshot(&snapshot, None, &options, &out).unwrap();
+    chain.block(messages_in(&file));
+    assert!(memo(&chain, 2) == "" && successor.ledger_root == chain.state.header().ledger_root);
+}
+
+#[test]
+fn no_list_begins_before_protocol_6_or_without_a_migration() {
+    let chain = quiet_after(V2_WRONG, 5);
+    assert!(refusal(&chain, &chain.approvals(Action::BeginCorrection)[0]).contains("no such motion"));
+    assert!(Chain::new().refusal_of(Action::BeginCorrection).unwrap().contains("can be corrected"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -168,7 +272,7 @@ async fn a_module_of_0_5_0_may_not_guess_whether_a_call_has_set_a_wrong_field() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn without_the_blocks_since_h_nothing_is_prepared_unless_asked() {
+async fn without_the_blocks_since_h_nothing_is_prepared() {
     let chain = quiet_after(V2_WRONG, 3);
     let finish = chain.state.system().migration.as_ref().unwrap().finished_at.unwrap();
     let node = chain.lying_node(move |request, response| {
@@ -178,21 +282,12 @@ async fn without_the_blocks_since_h_nothing_is_prepared_unless_asked() {
     });
     let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
     let out = chain.ledger.root.path().join("calls");
-    let prepare = |assume_untouched| {
-        let (before, snapshot, out) = (before.clone(), snapshot.clone(), out.clone());
-        let options = CorrectionOptions {
-            before,
-            snapshot,
-            out,
-            scratch: None,
-            assume_untouched,
-            accepted: Vec::new(),
-        };
-        let code = module("marrow-v2-correction");
-        tokio::task::block_in_place(|| prepare_correction(&code, vec![node.clone()], &options))
-    };
-    assert!(prepare(false).unwrap_err().to_string().contains("--assume-untouched"));
-    assert!(prepare(true).unwrap().warnings[0].contains("no block since H"));
+    let options =
+        CorrectionOptions { before, snapshot, out: out.clone(), scratch: None, accepted: Vec::new() };
+    let code = module("marrow-v2-correction");
+    let refusal =
+        tokio::task::block_in_place(|| prepare_correction(&code, vec![node], &options)).unwrap_err();
+    assert!(refusal.to_string().contains("every block since H") && !out.exists(), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -214,7 +309,7 @@ async fn a_module_that_would_subtract_it_twice_is_refused_and_fails_the_audit() 
     let (report, path) = prepared(&chain, &code).await;
     assert!(!path.exists() && report.problems[0].contains("miscounted: 1, first account \"a1\""), "{report}");
 
-    // With `--without-hold`, the release can come after `prepare`.
+    // Without a hold, the release can come after `prepare`.
     chain.authorize(&code);
     chain.decide(Action::Correct(untouched.terms));
     chain.block(messages_in(&file));

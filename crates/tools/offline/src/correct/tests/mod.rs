@@ -28,14 +28,7 @@ async fn try_accepting(chain: &Chain, code: &[u8], kinds: &[&str]) -> Result<(Pr
     let accepted = Vec::from_iter(kinds.iter().map(|kind| kind.to_string()));
     let out = chain.ledger.root.path().join(format!("calls-{}", chain.state.height()));
     let (before, snapshot) = (chain.ledger.path.clone(), chain.save().await);
-    let options = CorrectionOptions {
-        before,
-        snapshot,
-        out: out.clone(),
-        scratch: None,
-        assume_untouched: false,
-        accepted,
-    };
+    let options = CorrectionOptions { before, snapshot, out: out.clone(), scratch: None, accepted };
     Ok((tokio::task::block_in_place(|| prepare_correction(code, vec![chain.node()], &options))?, out))
 }
 
@@ -277,7 +270,7 @@ async fn the_calls_that_correct_one_account_are_tried_in_bounded_memory() {
             (recent.state().with_tree(store.latest().0), description_of(&chain.state).unwrap());
         let mut trial = Trial::new((state, store), description, Some(chain.state.clone()), None);
         for record in [&records[0]].into_iter().chain([&idle; 2 * TRIED_TOGETHER]).chain(rest) {
-            trial.add(calls::call_of(&[record.text()])).unwrap();
+            trial.add(call_of(&[record.text()])).unwrap();
             assert!(trial.waiting.len() <= TRIED_TOGETHER);
         }
         trial.run(false).unwrap();

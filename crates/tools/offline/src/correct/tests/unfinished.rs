@@ -103,14 +103,14 @@ async fn a_successor_finishes_the_correction_or_is_refused() {
 
     let options = |file| SuccessorOptions {
         correction: Some(file),
-        drop: vec![Dropped::Pause, Dropped::Holds],
+        drop: vec![Dropped::Pause],
         ..SuccessorOptions::default()
     };
     assert!(
         from_snapshot(&snapshot, None, &options(unheld), &out)
             .unwrap_err()
             .to_string()
-            .contains("--without-hold")
+            .contains("could overwrite")
     );
     let successor = from_snapshot(&snapshot, None, &options(file), &out).unwrap();
     assert_eq!(successor.correction_calls, report.terms.calls - 1);
@@ -138,18 +138,40 @@ async fn a_successor_drops_nothing_of_the_operators_unless_told_to_and_names_it(
     let snapshot = Snapshot::open(&path, crate::runtimes()).unwrap();
     let found = |drop| from_snapshot(&snapshot, None, &SuccessorOptions { drop, ..Default::default() }, &out);
 
-    let all = [Dropped::Holds, Dropped::Pause, Dropped::Changes, Dropped::Motions, Dropped::Weight];
+    let all = [Dropped::Pause, Dropped::Changes, Dropped::Motions, Dropped::Weight];
     for kept in all {
         let refusal = found(all.into_iter().filter(|kind| *kind != kept).collect()).unwrap_err().to_string();
-        assert!(refusal.contains("--drop holds,pause,changes,motions,weight") && !out.exists(), "{refusal}");
+        assert!(refusal.contains("--drop pause,changes,motions,weight`") && !out.exists(), "{refusal}");
     }
     let report = found(all.into()).unwrap().to_string();
-    let rows = tempfile::tempfile().unwrap();
-    let lacked = crate::export_snapshot(&path, Format::JsonLines, Default::default(), rows).unwrap().concat();
-    for named in ["hold on \"transfer\"", "pause", &code_hash.to_string(), "open motion", "block weight"] {
-        assert!(report.contains(named), "{report}");
-        assert!(lacked.contains(named), "{lacked}");
+    assert!(report.contains("holds calls of the kinds [\"transfer\"]"), "{report}");
+    assert_eq!(open(&out).holds().carried(), chain.state.holds().carried());
+    for format in [Format::JsonLines, Format::Csv] {
+        let (rows, lacked) = export_file(&path, format);
+        for named in ["pause", &code_hash.to_string(), "open motion", "block weight"] {
+            assert!(report.contains(named), "{report}");
+            assert!(lacked.contains(named), "{lacked}");
+        }
+        for kept in all {
+            let refusal = import(&rows, all.into_iter().filter(|kind| *kind != kept).collect()).unwrap_err();
+            assert!(refusal.contains("--drop pause,changes,motions,weight`"), "{refusal}");
+        }
+        assert_eq!(import(&rows, all.into()).unwrap(), chain.state.holds().carried());
     }
+}
+
+/// The file of a snapshot's rows, and what they lack.
+fn export_file(snapshot: &std::path::Path, format: Format) -> (PathBuf, String) {
+    let rows = snapshot.with_extension("rows");
+    let file = std::fs::File::create(&rows).unwrap();
+    (rows, crate::export_snapshot(snapshot, format, Default::default(), file).unwrap().concat())
+}
+
+/// The calls that a chain holds if it is founded on these rows.
+fn import(rows: &std::path::Path, drop: Vec<Dropped>) -> Result<stepwise_types::Held, String> {
+    let (out, options) = (tempfile::tempdir().unwrap(), crate::ImportOptions { drop, ..Default::default() });
+    crate::import(rows, out.path(), &options).map_err(|error| error.to_string())?;
+    Ok(open(out.path()).holds().carried())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -221,14 +243,17 @@ async fn an_archive_keeps_the_blocks_of_a_correction() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: the new chain would run held calls")]
-async fn known_issue_no_hold_on_calls_is_lost_between_an_export_and_its_import() {
+async fn no_hold_on_calls_is_lost_between_an_export_and_its_import() {
     let mut chain = quiet_after(V2_WRONG, 2);
     chain.decide(Action::Hold(None));
-    let (path, rows) = (chain.save().await, chain.ledger.root.path().join("exported"));
-    let file = std::fs::File::create(&rows).unwrap();
-    let exported = crate::export_snapshot(&path, Format::JsonLines, Default::default(), file);
-    let is_lost = exported.is_ok_and(|lacked| lacked.concat().contains("hold on"))
-        && crate::fixture::Ledger::import(std::fs::read(rows).unwrap()).is_ok();
-    assert!(!is_lost, "known issue: the new chain would run held calls");
+    let path = chain.save().await;
+    for format in [Format::JsonLines, Format::Csv] {
+        let (rows, _) = export_file(&path, format);
+        assert!(import(&rows, Vec::new()).unwrap().all, "the new chain would run held calls");
+        assert!(import(&rows, vec![Dropped::Holds]).unwrap().is_empty());
+    }
+    let (snapshot, out) = (Snapshot::open(&path, crate::runtimes()).unwrap(), path.with_extension("new"));
+    let options = SuccessorOptions { drop: vec![Dropped::Holds], ..Default::default() };
+    let report = from_snapshot(&snapshot, None, &options, &out).unwrap();
+    assert!(report.dropped == ["the hold on every call"] && open(&out).holds().is_empty());
 }

@@ -72,7 +72,7 @@ pub fn generate(recipe: Recipe, out: &Path) -> Result<Founded, Error> {
         meter.add(slices.iter().filter(|slice| slice.starts_account()).count() as u64);
         slices.iter().try_for_each(|slice| population.add(slice, batch))
     };
-    let founded = found(&folder, members, parts, add)?;
+    let founded = found(&folder, (members, Default::default()), parts, add)?;
     folder.keep()?;
     Ok(founded)
 }

@@ -1,5 +1,6 @@
 //! Makes v1 state from a file of rows, in any order and of any size.
 
+mod escapes;
 mod marks;
 mod owners;
 mod placed;
@@ -10,13 +11,14 @@ mod table;
 mod tests;
 
 use crate::{
-    Error, Format, Founded, Frozen,
-    export::ends,
+    Dropped, Error, Format, Founded, Frozen,
+    export::{ends, held},
     folder::Folder,
-    genesis::{Batch, Part, found, is_full},
+    genesis::{Batch, Part, dropped, found, is_full},
     ledger::parallel::{PART_BYTES, Packed, in_order},
     meter::{Meter, note},
 };
+pub use escapes::Escape;
 use marks::{Marks, Spelling};
 use owners::Owners;
 use placed::Place;
@@ -24,7 +26,8 @@ use row::{Field, Kind, Row, Values, damage, shown};
 use sorter::{Sorted, Sorter};
 use std::{fs::File, io::Read, path::Path};
 use stepwise_client::files::{Line, Lines};
-use stepwise_types::limits::MAX_CALL_BYTES;
+use stepwise_engine::Holds;
+use stepwise_types::{Held, limits::MAX_CALL_BYTES};
 use table::Table;
 
 /// The most distinct owners. Every node holds the genesis document, which lists them, in memory.
@@ -40,7 +43,7 @@ const SORT_BYTES: usize = 256 << 20;
 const MAX_BAD_LINES: usize = 20;
 
 /// The settings of [`import`].
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 pub struct ImportOptions {
     /// Write nothing unless all balances and holds add up to this. Take it from the system that wrote the file
     #[arg(long, value_name = "CENTS")]
@@ -48,9 +51,15 @@ pub struct ImportOptions {
     /// Take ids as they stand, even if they look padded, rounded, escaped or guarded against spreadsheets
     #[arg(long)]
     pub keep_ids: bool,
-    /// Take memos as they stand, even if they look escaped, guarded against spreadsheets, or like part of a hold's id
+    /// All that the file's writer does to memos, which is then undone. Without it, a memo that looks escaped is refused
+    #[arg(long, value_name = "ESCAPE", value_delimiter = ',')]
+    pub memo_escapes: Vec<Escape>,
+    /// Take a memo of digits for a memo, even if it could be the rest of a hold's id with a comma in it
     #[arg(long)]
-    pub keep_memos: bool,
+    pub numeric_memos: bool,
+    /// Go on though the new chain starts without these decisions of the exported chain's operators
+    #[arg(long, value_name = "KIND", value_delimiter = ',')]
+    pub drop: Vec<Dropped>,
 }
 
 /// Writes a genesis folder from JSON Lines or CSV. Rows that do not fit in memory are sorted in an
@@ -69,20 +78,34 @@ fn import_from(
     options: &ImportOptions,
     memory: usize,
 ) -> Result<Founded, Error> {
+    if options.memo_escapes.contains(&Escape::None)
+        && options.memo_escapes.iter().any(|it| !matches!(it, Escape::None | Escape::Quotes))
+    {
+        return Err(Error::Refused("--memo-escapes takes `none` or some escapes, and not both".to_owned()));
+    }
     let folder = Folder::output(out)?;
     let mut sorter = Sorter::new(folder.path(), memory)?;
-    let Contents { owners, count, unended, mut warnings } =
+    let Contents { owners, count, ends, mut held, mut warnings } =
         read(source, size, options, |rows| sorter.add(rows))?;
     if count == 0 {
         return Err(Error::Refused("the file holds no rows".to_owned()));
     }
-    if unended != 0 && options.expect_total.is_none() {
-        let [has, lacks] = if unended > 0 { ["first", "last"] } else { ["last", "first"] };
+    if ends.firsts != ends.lasts && options.expect_total.is_none() {
+        let [has, lacks] = if ends.firsts > ends.lasts { ["first", "last"] } else { ["last", "first"] };
         return Err(Error::Refused(format!(
             "the file has the {has} row of an export and not its {lacks}, so it may be cut short; export it again, or \
              if rows were removed or changed on purpose, give --expect-total"
         )));
     }
+    dropped::allow(
+        &ends.lacked(),
+        &options.drop,
+        "the decisions of the operators that `export` named for this file",
+    )?;
+    if options.drop.contains(&Dropped::Holds) {
+        held = Held::default();
+    }
+    Holds::at_genesis(&held).map_err(Error::Refused)?;
     let meter = Meter::new("building", count, "rows");
     let (mut rows, mut previous) = (sorter.finish()?, None);
     let parts = std::iter::from_fn(|| next_part(&mut rows, &mut previous).transpose());
@@ -90,7 +113,7 @@ fn import_from(
         meter.add(rows.len() as u64);
         rows.iter().map(placed::unpack).try_for_each(|(place, row)| batch.add(place.key, place.line, &row))
     };
-    let founded = found(&folder, owners.members(), until_error(parts), add)?;
+    let founded = found(&folder, (owners.members(), held), until_error(parts), add)?;
     if let Some(expected) = options.expect_total.filter(|expected| *expected != founded.cents.total()) {
         return Err(Error::Refused(format!(
             "the file's total is {}, not {expected}, so it is cut short or not the one meant; nothing was written",
@@ -105,7 +128,8 @@ fn import_from(
         )
     }));
     warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
-    Ok(Founded { frozen: owners.frozen(), warnings, ..founded })
+    let may_be_cut = ends.firsts == 0 && options.expect_total.is_none();
+    Ok(Founded { may_be_cut, frozen: owners.frozen(), warnings, ..founded })
 }
 
 /// The rows of a file in memory, in its order, each checked by itself and spelled as JSON in one way.
@@ -115,12 +139,13 @@ pub fn read_rows(file: &[u8]) -> Result<Vec<String>, Error> {
         rows.extend(packed.iter().map(|row| placed::unpack(row).1.to_json(&mut json).to_owned()));
         Ok(())
     };
-    read(
-        file,
-        file.len() as u64,
-        &ImportOptions { keep_ids: true, keep_memos: true, expect_total: None },
-        keep,
-    )?;
+    let as_it_stands = ImportOptions {
+        keep_ids: true,
+        memo_escapes: vec![Escape::Quotes],
+        numeric_memos: true,
+        ..Default::default()
+    };
+    read(file, file.len() as u64, &as_it_stands, keep)?;
     Ok(rows)
 }
 
@@ -139,8 +164,8 @@ struct Raw {
 struct Contents {
     owners: Owners,
     count: u64,
-    /// The sum of [`ends::count`].
-    unended: i64,
+    ends: ends::Found,
+    held: Held,
     warnings: Vec<String>,
 }
 
@@ -151,7 +176,8 @@ struct Parsed {
     /// The line of each account whose id may be damaged, and how.
     doubtful: Vec<(u64, String)>,
     marks: Marks,
-    unended: i64,
+    ends: ends::Found,
+    held: Held,
     warnings: Vec<String>,
     errors: Vec<Error>,
 }
@@ -164,7 +190,8 @@ fn read(
     mut keep: impl FnMut(Packed) -> Result<(), Error>,
 ) -> Result<Contents, Error> {
     let mut lines = Lines::new(source, MAX_ROW_BYTES)?;
-    let (owners, mut count, mut unended) = (Owners::default(), 0, 0);
+    let (owners, mut count, mut ends, mut held) =
+        (Owners::default(), 0, ends::Found::default(), Held::default());
     let (table, mut first) = match first_line(&mut lines)? {
         None => return Ok(Contents::default()),
         Some(line) if line.text.trim_start().starts_with('{') => (None, Some(line)),
@@ -195,7 +222,8 @@ fn read(
     let work = |raw| parse(raw, table.as_ref(), &owners, options);
     let ended = in_order(std::iter::from_fn(cut), work, |parsed| {
         count += parsed.rows.len() as u64;
-        unended += parsed.unended;
+        ends.add(parsed.ends);
+        held.add(parsed.held);
         doubtful += parsed.doubtful.len();
         first_doubtful = first_doubtful.take().or(parsed.doubtful.into_iter().next());
         marks.merge(parsed.marks);
@@ -220,7 +248,7 @@ fn read(
             let describe =
                 |(line, text)| format!("line {line}: {text}. Such accounts in the file: {doubtful}");
             warnings.extend(first_doubtful.map(describe));
-            Ok(Contents { owners, count, unended, warnings })
+            Ok(Contents { owners, count, ends, held, warnings })
         }
     }
 }
@@ -250,7 +278,24 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
     let (mut parsed, mut named, mut start) = (Parsed::default(), Vec::new(), 0);
     for (line, end, ended) in raw.rows {
         let text = &raw.text[std::mem::replace(&mut start, end)..end];
-        let mut note = |field, text: &str, spelling| parsed.marks.note(line, field, text, spelling);
+        let marked = match table {
+            None => ends::Found::in_row(text, Format::JsonLines),
+            Some(table) if table.is_export() => ends::Found::in_row(text, Format::Csv),
+            Some(_) => ends::Found::default(),
+        };
+        if let Some(held) = table.map_or_else(|| held::read(text), |table| table.held(text)) {
+            parsed.ends.add(marked);
+            match held {
+                Ok(held) => parsed.held.add(held),
+                Err(cause) => parsed.errors.push(Error::line(line, cause)),
+            }
+            continue;
+        }
+        let mut memo_spelling = None;
+        let mut note = |field, text: &str, spelling| {
+            memo_spelling = (field == Field::Memo).then_some(spelling).or(memo_spelling);
+            parsed.marks.note(line, field, text, spelling)
+        };
         let values = match table {
             Some(table) => table.values(text, ended, options, &mut note),
             None if text.trim().is_empty() => continue,
@@ -265,12 +310,12 @@ fn parse(raw: Raw, table: Option<&Table>, owners: &Owners, options: &ImportOptio
                 Some(values)
             }),
         };
-        let row = values.and_then(|values| values.map(Values::check).transpose());
+        let row = values.and_then(|values| {
+            values.map(|values| values.unescaped(memo_spelling, &options.memo_escapes)?.check()).transpose()
+        });
         let row = row.map_err(|cause| parsed.errors.push(Error::line(line, cause)));
         let Ok(Some(row)) = row else { continue };
-        if table.is_none_or(Table::is_export) {
-            parsed.unended += ends::count(text, table.map_or(Format::JsonLines, |_| Format::Csv));
-        }
+        parsed.ends.add(marked);
         match &row.kind {
             Kind::Account { owner, .. } => {
                 named.push((*owner, line));

@@ -1,5 +1,9 @@
 //! The fields of a row, and the checks that do not depend on the file's format.
 
+use super::{
+    escapes::{Escape, decode},
+    marks::Spelling,
+};
 use crate::export::members::{MEMBER, NOT_IMPORTED};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -89,6 +93,15 @@ impl<'a> Values<'a> {
             };
         }
         Ok(values)
+    }
+
+    /// Takes `escapes` out of a memo that has this spelling. An export's memo has none, since it is the ledger's own.
+    pub fn unescaped(mut self, spelling: Option<Spelling>, escapes: &[Escape]) -> Result<Self, String> {
+        let spelling = spelling.filter(|_| !escapes.is_empty());
+        if let Some((memo, spelling)) = self.0[Field::Memo as usize].as_mut().zip(spelling) {
+            *memo = decode(memo, spelling, escapes)?.into();
+        }
+        Ok(self)
     }
 
     /// Decides what kind of row this is, and reads its numbers.

@@ -11,12 +11,14 @@ use super::{
 use crate::{
     Error,
     export::{
+        held,
         members::{MEMBER, NOT_IMPORTED},
         sheet::{GUARD, GUARDED_COLUMN, OTHER_COLUMN},
     },
 };
 use std::borrow::Cow;
 use stepwise_client::files::{Line, Lines};
+use stepwise_types::Held;
 
 const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 
@@ -109,6 +111,16 @@ impl Table {
     /// Whether it has the columns that `export` writes.
     pub fn is_export(&self) -> bool {
         self.columns.contains(&Column::Guarded)
+    }
+
+    /// The hold on calls in a row of an export, if it has nothing else.
+    pub fn held(&self, row: &str) -> Option<Result<Held, String>> {
+        let cells =
+            self.cells(Some(row).filter(|row| self.is_export() && row.contains("held_calls"))?).ok()?;
+        let mut filled = cells.iter().zip(&self.columns).filter(|(cell, _)| !cell.text.trim().is_empty());
+        let (cell, _) =
+            filled.next().filter(|(_, column)| **column == Column::Blank && filled.next().is_none())?;
+        held::read(&cell.text)
     }
 
     fn names_in(&self, line: &Line) -> Vec<String> {
@@ -309,7 +321,7 @@ impl Table {
             let keeps_total =
                 amount < at || at < amount && cells[amount].text.trim() == cells[amount + 1].text.trim();
             let (is_settled, option) = match keeps_total {
-                true => (options.keep_memos, "--keep-memos"),
+                true => (options.numeric_memos, "--numeric-memos"),
                 false => (options.expect_total.is_some(), "--expect-total"),
             };
             (!is_settled).then(|| {

@@ -22,9 +22,22 @@ fn rows_of(bytes: impl AsRef<[u8]>) -> Vec<Value> {
     text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
-/// An export of a file that was imported with `--keep-ids` and `--keep-memos`.
+fn escaped(escapes: &[Escape]) -> ImportOptions {
+    ImportOptions { memo_escapes: escapes.into(), ..Default::default() }
+}
+
+/// The memos of a file, in the order of its holds.
+fn memos(file: &str, options: ImportOptions) -> Result<Vec<Value>, String> {
+    let root = tempfile::tempdir().unwrap();
+    import_from(filled(file).as_bytes(), 0, root.path(), &options, SORT_BYTES)
+        .map_err(|it| it.to_string())?;
+    let rows = rows_of(exported(&open(root.path()), Format::JsonLines));
+    Ok(rows.iter().filter_map(|row| row.get("memo").cloned()).collect())
+}
+
+/// An export of a file whose ids and memos were taken as they stand.
 fn export_of_kept(file: &str, format: Format) -> String {
-    let options = ImportOptions { keep_ids: true, keep_memos: true, expect_total: None };
+    let options = ImportOptions { keep_ids: true, numeric_memos: true, ..escaped(&[Escape::Quotes]) };
     let root = tempfile::tempdir().unwrap();
     import_from(file.as_bytes(), 0, root.path(), &options, SORT_BYTES).unwrap();
     exported(&open(root.path()), format)
@@ -258,9 +271,9 @@ fn imported(file: &str, options: ImportOptions) -> Result<Founded, Error> {
 fn a_file_that_is_cut_anywhere_is_refused_or_has_another_total() {
     let file = "account,owner,hold,amount,balance\na,KEY,,,100\na,,7,35,\nb,KEY,,,200";
     let expecting = ImportOptions { expect_total: Some(335), ..ImportOptions::default() };
-    assert_eq!(imported(file, expecting).unwrap().cents, Cents { balances: 300, holds: 35 });
+    assert_eq!(imported(file, expecting.clone()).unwrap().cents, Cents { balances: 300, holds: 35 });
     for cut in 1..=file.len() {
-        assert_eq!(imported(&file[..cut], expecting).is_ok(), cut == file.len());
+        assert_eq!(imported(&file[..cut], expecting.clone()).is_ok(), cut == file.len());
         let ends_a_row = file[..cut].ends_with('\n') || file[..cut].ends_with("35,");
         assert!(ends_a_row || imported(&file[..cut], ImportOptions::default()).is_err(), "{}", &file[..cut]);
     }
@@ -323,9 +336,12 @@ fn a_total_does_not_settle_a_split_hold_id_that_leaves_it_unchanged() {
         "account,owner,balance,amount,hold,memo\na,KEY,900,,,\na,,,250,1,300,\n".to_owned(),
     ] {
         let options = ImportOptions { expect_total: Some(1150), ..ImportOptions::default() };
-        let refusal = imported(&file, options).unwrap_err().to_string();
-        assert!(refusal.contains("one number") && refusal.contains("--keep-memos"), "{refusal}");
-        imported(&file, ImportOptions { keep_memos: true, ..options }).unwrap();
+        let refusal = imported(&file, options.clone()).unwrap_err().to_string();
+        assert!(refusal.contains("one number") && refusal.contains("--numeric-memos"), "{refusal}");
+        assert!(
+            imported(&file, ImportOptions { memo_escapes: vec![Escape::None], ..options.clone() }).is_err()
+        );
+        imported(&file, ImportOptions { numeric_memos: true, ..options }).unwrap();
     }
 }
 
@@ -393,13 +409,17 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
         (id(r#""=""0099""""#), r#"="0099""#, "guard"),
     ] {
         let options = ImportOptions { expect_total: Some(2), ..ImportOptions::default() };
-        let refusal = imported(&file, options).unwrap_err().to_string();
+        let refusal = imported(&file, options.clone()).unwrap_err().to_string();
         assert!(refusal.starts_with("line 3") && refusal.contains(cause), "{refusal}");
         let keep_ids = refusal.contains("--keep-ids");
-        assert!(
-            imported(&file, ImportOptions { keep_ids: !keep_ids, keep_memos: keep_ids, ..options }).is_err()
+        let for_ids = ImportOptions { keep_ids: true, ..options.clone() };
+        let escape = if refusal.contains("--memo-escapes quotes") { Escape::Quotes } else { Escape::None };
+        let for_memos = ImportOptions { memo_escapes: vec![escape], ..options };
+        assert_eq!(
+            [for_ids, for_memos].map(|it| imported(&file, it).is_ok()),
+            [keep_ids, !keep_ids],
+            "{file}"
         );
-        assert!(imported(&file, ImportOptions { keep_ids, keep_memos: !keep_ids, ..options }).is_ok());
         assert!(read_rows(filled(&file).as_bytes()).unwrap()[1].contains(&json!(kept).to_string()), "{file}");
     }
     let guarded = imported(r#"{"account":"'0099","owner":"KEY","balance":1}"#, ImportOptions::default());
@@ -407,12 +427,83 @@ fn another_programs_escapes_and_guards_are_refused_unless_they_are_meant() {
 }
 
 #[test]
-fn text_that_only_looks_escaped_is_kept_if_the_file_shows_that() {
-    for (doubtful, proof) in
+fn no_other_row_decides_whether_a_memo_is_escaped() {
+    for (doubtful, plain) in
         [(r"C:\new", r"N\ops"), (r"C:\new", "\"two\nlines\""), ("M&amp;S", "A&E"), ("'=1", "=2")]
     {
-        let rows = rows_of(filled(&format!("{HEADER}a,KEY,1\na,,,1,1,{doubtful}\na,,,2,1,{proof}\n")));
-        assert_eq!(rows[1]["memo"], doubtful);
+        let file = format!("{HEADER}a,KEY,1\na,,,1,1,{doubtful}\na,,,2,1,{plain}\n");
+        let refusal = memos(&file, ImportOptions::default()).unwrap_err();
+        assert!(refusal.starts_with("line 3") && refusal.contains("--memo-escapes none"), "{refusal}");
+        assert_eq!(memos(&file, escaped(&[Escape::None])).unwrap()[0], doubtful);
+        memos(&format!("{HEADER}a,KEY,1\na,,,2,1,{plain}\n"), ImportOptions::default()).unwrap();
+    }
+}
+
+#[test]
+fn a_memo_in_json_means_what_json_says_unless_every_row_may_be_escaped() {
+    let hold = |hold, memo| json!({"account": "a", "hold": hold, "amount": 1, "memo": memo});
+    let escaping =
+        format!("{}\n{}\n", json!({"account": "a", "owner": "KEY", "balance": 1}), hold(1, r"C:\new"));
+    assert_eq!(memos(&escaping, escaped(&[Escape::Backslash])).unwrap(), ["C:\new"]);
+    let plain = format!("{escaping}{}\n", hold(2, "two\nlines"));
+    assert_eq!(memos(&plain, ImportOptions::default()).unwrap(), [r"C:\new", "two\nlines"]);
+    assert!(memos(&plain, escaped(&[Escape::Backslash])).unwrap_err().starts_with("line 3"));
+}
+
+#[test]
+fn the_escapes_that_the_user_names_are_undone_and_no_others() {
+    use Escape::*;
+    let file = |memo: &str| format!("{HEADER}a,KEY,1\na,,,1,1,{memo}\n");
+    for (escapes, written, meant) in [
+        (&[Backslash][..], r"N\\ops\tO\'B &amp;", "N\\ops\tO'B &amp;"),
+        (&[Backslash], r"\N", ""),
+        (&[Html], r"M&amp;amp;S &#233;&#xE9;_x000A_\n", "M&amp;S éé\n\\n"),
+        (&[Guard], "'=1", "=1"),
+        (&[Guard], r#""=""007""""#, "007"),
+        (&[Guard], "'tis", "'tis"),
+        (&[Null], "NULL", ""),
+        (&[Null], "\"NULL\"", "NULL"),
+        (&[Backslash, Html, Guard], r"\'=a&lt;b\n", "=a<b\n"),
+    ] {
+        assert_eq!(memos(&file(written), escaped(escapes)).unwrap(), [meant], "{written}");
+    }
+    for (escape, written) in
+        [(Backslash, r"N\ops"), (Backslash, r"end\"), (Html, "A&E"), (Html, "a<b"), (Guard, "=2")]
+    {
+        let refusal = memos(&file(written), escaped(&[escape])).unwrap_err();
+        assert!(refusal.starts_with("line 3") && refusal.contains("cannot have written"), "{refusal}");
+    }
+    assert!(memos(&file("\"urgent\""), escaped(&[Backslash])).unwrap_err().contains("--memo-escapes quotes"));
+    assert!(memos(&file("rent"), escaped(&[None, Html])).unwrap_err().contains("not both"));
+}
+
+#[test]
+fn the_report_says_when_nothing_shows_a_file_to_be_whole() {
+    let file = format!("{HEADER}a,KEY,1,,,\nb,KEY,2,,,\n");
+    let export = exported(&Ledger::import(filled(&file)).unwrap().state(), Format::Csv);
+    for (file, expect_total, is_unchecked) in
+        [(&file, None, true), (&file, Some(3), false), (&export, None, false)]
+    {
+        let founded = imported(file, ImportOptions { expect_total, ..Default::default() }).unwrap();
+        assert_eq!([founded.may_be_cut, founded.to_string().contains("UNCHECKED")], [is_unchecked; 2]);
+    }
+}
+
+#[test]
+fn a_row_of_held_calls_is_read_whole_or_refused() {
+    let file = |held: &str| {
+        format!(
+            "{{\"account\":\"held_calls\",\"owner\":\"KEY\",\"balance\":1}}\n{{ \"held_calls\": {held}}}\n"
+        )
+    };
+    let founded = imported(&file(r#"{"all": false, "kinds": ["open"]}"#), ImportOptions::default()).unwrap();
+    assert!(founded.accounts == 1 && founded.to_string().contains(r#"calls of the kinds ["open"]"#));
+    let too_long = json!({"all": false, "kinds": ["x".repeat(65)]}).to_string();
+    for (held, cause) in
+        [("true", "line 2: `held_calls`"), (r#"{"all": true}"#, "kinds"), (&too_long, "64 bytes")]
+    {
+        let refusal = imported(&file(held), ImportOptions::default()).unwrap_err().to_string();
+        assert!(refusal.contains(cause), "{refusal}");
     }
 }
 
@@ -425,12 +516,13 @@ fn a_file_joined_from_an_escaping_and_a_plain_source_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a joined file's memos keep their escapes")]
-fn known_issue_memos_joined_from_an_escaping_and_a_plain_source_are_refused() {
+fn memos_joined_from_an_escaping_and_a_plain_source_are_refused() {
     let escaping = format!("{HEADER}a,KEY,1,,,\n{}\n", r"a,,,1,1,NORTH\\ops");
     assert!(Ledger::import(filled(&escaping)).is_err());
     let joined = Ledger::import(filled(&format!("{escaping}{}\n", r"a,,,2,1,SOUTH\ops")));
-    assert!(joined.is_err(), "known issue: a joined file's memos keep their escapes");
+    assert!(joined.is_err(), "a joined file's memos keep their escapes");
+    let named = memos(&format!("{escaping}{}\n", r"a,,,2,1,SOUTH\ops"), escaped(&[Escape::Backslash]));
+    assert!(named.unwrap_err().starts_with("line 4"));
 }
 
 #[test]
@@ -450,8 +542,7 @@ fn a_file_that_shows_its_quoting_loses_its_quotes_without_doubt() {
 
 #[test]
 fn an_export_is_never_in_doubt() {
-    let (root, keeping) =
-        (tempfile::tempdir().unwrap(), ImportOptions { keep_memos: true, ..Default::default() });
+    let (root, keeping) = (tempfile::tempdir().unwrap(), escaped(&[Escape::None]));
     let file = filled(&format!("{HEADER}a,KEY,1\na,,,1,1,C:\\new\\\\&amp;\na,,,2,1,\"000\"\n"));
     import_from(file.as_bytes(), 0, root.path(), &keeping, SORT_BYTES).unwrap();
     for format in [Format::JsonLines, Format::Csv] {

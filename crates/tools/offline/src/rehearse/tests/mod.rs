@@ -195,8 +195,8 @@ async fn a_half_migrated_snapshot_exports_migrates_and_rehearses_a_repair() {
     chain.decide(Action::Hold(None));
     let (snapshot, out) = (chain.save().await, chain.ledger.root.path().join("v2"));
     let refusal = migrate(&snapshot, MARROW_V2, Default::default(), &out).unwrap_err();
-    assert!(refusal.to_string().contains("--drop holds,pause"), "{refusal}");
-    let drop = vec![crate::Dropped::Holds, crate::Dropped::Pause];
+    assert!(refusal.to_string().contains("--drop pause`"), "{refusal}");
+    let drop = vec![crate::Dropped::Pause];
     let dropping = crate::MigrateOptions { drop, ..Default::default() };
     assert!(!migrate(&snapshot, &faulty("trap-one"), dropping.clone(), &out).unwrap().passed);
     assert!(migrate(&snapshot, MARROW_V2, dropping, &out).unwrap().passed);

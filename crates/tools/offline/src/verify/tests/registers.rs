@@ -160,14 +160,15 @@ async fn each_tool_carries_or_names_what_protocol_4_keeps() {
                 crate::migrate(&path, &code, options, &out).map(|report| assert!(report.passed, "{report}"))
             }
         };
-        let all = [Holds, Changes, Motions, Weight, WayBack];
+        let all = [Changes, Motions, Weight, WayBack];
         for kept in all {
             let refusal = write(all.into_iter().filter(|it| *it != kept).collect()).unwrap_err().to_string();
-            assert!(refusal.contains("--drop holds,changes,motions,weight,way-back`"), "{refusal}");
+            assert!(refusal.contains("--drop changes,motions,weight,way-back`"), "{refusal}");
         }
         write(all.into()).unwrap();
         let new = open(&out);
         assert_eq!(new.members(), chain.state.members());
+        assert!(new.holds().all);
         assert_eq!(new.system().keyring.changed(), chain.state.system().keyring.changed());
         assert!(!new.is_member(&removed) && !new.system().keyring.signs_for(&member, &member));
         let total = json!({"total": {"register": POSITION, "key": 1}}).to_string();
