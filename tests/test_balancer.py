@@ -112,8 +112,9 @@ def test_a_follower_relays_more_at_once_than_the_proxy_lets_through(shared_devne
 def test_a_page_that_says_200_is_no_answer_and_a_body_limit_is_named(shared_devnet, balancer):
     closed = attempt("status", f"--node={balancer}/closed")
     assert closed.returncode == 1 and "web page" in closed.stderr
-    shared_devnet.run("status", f"--node={balancer}/closed,{balancer}/narrow")
-    # Unlike `status`, a query asks again when the balancer's turn falls on a useless node.
-    shared_devnet.run("query", '{"account": {"account": "a"}}', f"--node={balancer}/closed,{balancer}/ledger")
+    shared_devnet.run("status", f"--node={balancer}/closed,{balancer}/narrow", "--trust-either")
+    # A query asks again when the balancer's turn falls on a useless node.
+    both = f"--node={balancer}/closed,{balancer}/ledger"
+    shared_devnet.run("query", '{"account": {"account": "a"}}', both, "--trust-either")
     question = json.dumps({"account": {"account": "a" * 17000}})
     assert "client_max_body_size" in attempt("query", question, f"--node={balancer}/narrow").stderr

@@ -374,9 +374,9 @@ def test_a_repeat_of_an_ordinary_payment_takes_no_life(nodes, key):
 def test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so(nodes, tmp_path):
     seen, lower = f"{CHAIN_ID} 200-{'ab' * 32}\n", f"5-{'cd' * 32}"
     (file := tmp_path / "seen").write_text(seen)
-    nodes[0].row = None
-    for node, kept in zip(nodes, [seen, f"{CHAIN_ID} {lower}\n"]):
-        node.checkpoint = lower
+    for calling_void, kept in [(nodes[:1], seen), (nodes, f"{CHAIN_ID} {lower}\n")]:
+        for node in calling_void:
+            node.checkpoint = lower
         assert json.loads(attempt("--json", "query", "{}", "--seen", file, named(nodes)).stdout)["result"]
         assert file.read_text() == kept
 
@@ -396,7 +396,7 @@ def test_one_of_two_cannot_fake_a_members_keys(nodes):
 def test_one_nodes_list_of_withdrawn_certificates_does_not_end_a_read(nodes):
     for node, code in zip(nodes, (0, 1)):
         node.faults[""] = problem(403, "forbidden")
-        assert attempt("query", "{}", named(nodes)).returncode == code
+        assert attempt("query", "{}", named(nodes), "--trust-either").returncode == code
 
 
 def test_no_password_is_printed(nodes):

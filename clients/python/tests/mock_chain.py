@@ -81,6 +81,9 @@ class MockNode(ThreadingHTTPServer):
                 return 200, {"height": int(height), "results": results}, {}
             case ["query" | "payments" | "balance"] if int(parameters.get("min_height", 0)) > self.height:
                 return problem(503, "not-yet", 1)
+            case ["statement"]:
+                ends = {"account": "ann", "opening": [], "closing": []}
+                return 200, ends | {"from": 1, "to": self.height, "calls": [], "next": None}, {}
             case ["payments"]:
                 return 200, {"from": 1, "to": self.height, "calls": [], "next": None}, {}
             case ["balance"]:
@@ -113,7 +116,7 @@ class Handler(BaseHTTPRequestHandler):
         if fault is SILENT:
             node.closed.wait()
             return
-        parameters = dict(parse_qsl(url.query))
+        parameters = dict(parse_qsl(url.query)) | {"at": self.headers["Stepwise-At"]}
         status, answer, headers = (
             fault if isinstance(fault, tuple) else node.answer(url.path, parameters, body)
         )

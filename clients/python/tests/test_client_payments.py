@@ -223,6 +223,7 @@ def test_a_payment_that_may_still_run_is_not_expired(nodes):
     for node in nodes:
         node.cut_off = True
     assert isinstance(connect(nodes).settle(payment(expires=201), timeout=2), Unknown)
+    assert not any(node.asked("GET /v1/blocks") for node in nodes)
 
 
 def test_an_old_homes_block_does_not_show_that_a_payment_never_ran(nodes):

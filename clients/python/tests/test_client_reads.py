@@ -62,7 +62,7 @@ def test_only_a_null_result_is_absent(nodes, fault):
 def test_a_bad_query_is_not_retried(nodes):
     nodes[0].faults[QUERY] = problem(400, "bad-query")
     with pytest.raises(Refused, match="bad-query"):
-        connect(nodes).query({"nonsense": {}})
+        connect(nodes, witnesses=1).query({"nonsense": {}})
 
 
 @pytest.mark.parametrize(
@@ -82,14 +82,14 @@ def test_reads_never_go_back(nodes, learn):
 def test_a_client_reads_its_own_writes(nodes):
     sent = payment()
     nodes[0].ran[sent.id] = nodes[1].height = 201
-    client = connect(nodes)
+    client = connect(nodes, witnesses=1)
     assert client.settle(sent) == Succeeded(201)
     assert client.account("ann").height == 201
 
 
 def test_a_node_of_another_chain_is_never_used(nodes):
     nodes[0].chain_id, nodes[0].height = "33" * 32, 9000
-    client = connect(nodes)
+    client = connect(nodes, witnesses=1)
     assert client.account("ann").height == client.height == 200
     assert not nodes[0].asked(QUERY)
 
@@ -164,7 +164,7 @@ def learn_of_a_loss(client, nodes):
 def test_a_client_reads_its_own_payment_after_a_loss_though_the_node_that_showed_it_is_down(
     nodes, lost_height
 ):
-    client = connect(nodes, min_height=lost_height, timeout=3)
+    client = connect(nodes, min_height=lost_height, timeout=3, witnesses=1)
     nodes[1].height = 190
     assert client.settle(payment()) == Succeeded(200)
     nodes[0].faults[""] = LOST
@@ -218,7 +218,7 @@ def test_one_node_cannot_fake_the_feed(nodes, trust_either):
 
 def test_every_node_is_shown_the_latest_block_that_any_gave(nodes):
     nodes[0].checkpoint = checkpoint = f"200-{'ab' * 32}-0123"
-    client = connect(nodes)
+    client = connect(nodes, witnesses=1)
     client.account("ann")
     nodes[0].faults[""] = LOST
     for reader in (client, connect(nodes[1:], seen=client.seen)):
@@ -235,15 +235,15 @@ def test_holds_are_paged_to_the_end(nodes):
 
     nodes[0].faults[QUERY] = [page([0], "0"), LOST]
     nodes[1].faults[QUERY] = [page([7, 9], None)]
-    assert [hold.hold for hold in connect(nodes).holds("ann")] == [0, 7, 9]
+    assert [hold.hold for hold in connect(nodes, witnesses=1).holds("ann")] == [0, 7, 9]
     assert json.loads(nodes[1].asked(QUERY)[0][1])["holds"]["after"] == "0"
     nodes[0].row = None
     with pytest.raises(KeyError):
-        list(connect(nodes).holds("nobody"))
+        list(connect(nodes, witnesses=1).holds("nobody"))
 
 
 def test_statements_are_no_older_than_the_clients_height(nodes):
-    statements = connect(nodes, min_height=201, timeout=HANG_SECONDS).statements
+    statements = connect(nodes, min_height=201, timeout=HANG_SECONDS, witnesses=1).statements
     nodes[1].height = 201
     assert statements.balance("ann").height == 201
     with pytest.raises(Unavailable):
@@ -272,7 +272,7 @@ def test_pages_of_different_lengths_give_what_they_share(nodes):
 
 def test_one_nodes_list_of_withdrawn_certificates_does_not_end_a_read(nodes):
     nodes[0].faults = {path: problem(403, "forbidden") for path in (QUERY, "GET /v1/feed")}
-    assert connect(nodes).account("ann").value
+    assert connect(nodes, witnesses=1).account("ann").value
     with pytest.raises(Unavailable):
         connect(nodes, timeout=1).feed(5)
     nodes[1].faults = nodes[0].faults
@@ -294,7 +294,7 @@ def test_a_search_that_a_certificate_narrows_denies_only_that_members_payments(n
 @pytest.mark.parametrize("height", [5, 200])
 def test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so(nodes, height):
     seen, lower = f"200-{'ab' * 32}-0123", f"{height}-{'cd' * 32}-0123"
-    client, nodes[0].checkpoint, nodes[0].row = connect(nodes, seen=seen), lower, None
+    client, nodes[0].checkpoint = connect(nodes, seen=seen), lower
     assert client.account("ann").value
     assert len(nodes) == 2 or isinstance(client.settle(payment()), Succeeded)
     assert client.seen == seen
@@ -302,9 +302,8 @@ def test_a_checkpoint_goes_back_only_when_the_deciding_nodes_say_so(nodes, heigh
     assert client.account("ann").value and client.seen == lower
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K45: the client checks no seal")
 @pytest.mark.parametrize("nodes", [4], indirect=True)
-def test_known_issue_one_liar_cannot_replace_the_checkpoint(nodes):
+def test_one_liar_cannot_replace_the_checkpoint(nodes):
     client = connect(nodes, seen=f"200-{'ab' * 32}-0123")
     nodes[0].checkpoint = forged = f"9000-{'cd' * 32}-0123"
     client.settle(payment())

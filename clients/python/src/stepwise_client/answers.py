@@ -10,6 +10,19 @@ T = TypeVar("T")
 ORIGINAL_CURRENCY = "MRW"
 
 
+# What `/v1/status` says of the chain at its height. The rest is the answering node's own view.
+STATUS_FACTS = {
+    "": "chain_id time_ms state_root ledger_root code_hash layout block_time_ms budget_ms protocol void held_calls",
+    "migration": "phase total swept on_access deleted parked remaining is_return enactment_height finish_height",
+    "upgrade": "sequence lock_height",
+    "upgrade.terms": "code_hash height layout",
+    "provisional": "enactment_height old_code_hash closes_at_height",
+    "protocol_change": "to height ending",
+    "block_time_change": "to height ending",
+    "roster_change": "height ending",
+}
+
+
 @dataclass(frozen=True)
 class Read(Generic[T]):
     """The state at `height`. A `value` of None means that the item was absent there."""
@@ -20,7 +33,7 @@ class Read(Generic[T]):
 
 @dataclass(frozen=True)
 class Status:
-    """The chain's state. `body` is the whole answer."""
+    """The chain's state. `body` is one node's whole answer, of which others have confirmed the `facts`."""
 
     height: int
     block_time_ms: int
@@ -32,6 +45,17 @@ class Status:
     def parse(cls, body: Json) -> Self:
         """Reads `/v1/status`."""
         return cls(body["height"], body["block_time_ms"], body["layout"], body["migration"]["phase"], body)
+
+    @staticmethod
+    def facts(body: Json) -> dict[str, Json]:
+        """Gives the fields that honest nodes of any release show alike at one height."""
+        facts = {}
+        for path, names in STATUS_FACTS.items():
+            part = body
+            for step in filter(None, path.split(".")):
+                part = part.get(step) or {}
+            facts |= {f"{path}.{name}".lstrip("."): part.get(name) for name in names.split()}
+        return facts
 
 
 @dataclass(frozen=True)

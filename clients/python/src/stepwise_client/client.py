@@ -10,11 +10,11 @@ import urllib3
 
 from .answers import Account, FeedCall, FeedPage, Hold, Json, Read, Status, T
 from .calls import digits
+from .checkpoints import NOTHING_SEEN
 from .credentials import Tls
 from .members import Members
-from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Refused, Request, Unavailable
+from .nodes import PROBLEM, STATUS, Behind, Nodes, Pruned, Reading, Refused, Request, Unavailable
 from .outcomes import Expired, Failed, Outcome, Rejected, Succeeded, Unknown
-from .seen import NOTHING_SEEN
 from .signing import Key, Transaction, public_key
 from .statements import Statements
 
@@ -31,9 +31,9 @@ class Client:
     left for the next. No read is older than `min_height`, or from a history that lacks the block `seen`.
     `tls` is for https URLs, and a node's token goes in its URL, as in `http://:TOKEN@127.0.0.1:7700`.
 
-    It checks no validator's signature. A payment's outcome and a page of the feed count once `witnesses` nodes agree:
-    by default more than a third of `urls`, and both of two. With `trust_either`, one of two may show a success or a page
-    while the other is out of service, and could fake it. A read believes the node that answers.
+    It checks no validator's signature. An outcome, a read or a checkpoint counts once `witnesses` nodes agree:
+    by default more than a third of `urls`, and both of two. With `trust_either`, one of two may show a success or a read
+    while the other is out of service, and could fake it.
     """
 
     def __init__(
@@ -74,18 +74,17 @@ class Client:
 
     @property
     def seen(self) -> str:
-        """The latest block that this process has been shown, with its seal. Pass it to a successor as `seen`."""
+        """The latest block that enough nodes have shown this process, with its seal. Pass it to a successor as `seen`."""
         return self._nodes.seen
 
     def status(self) -> Status:
         """Gives the chain's state."""
         self._nodes.forget_lost_heights(self._deadline())
-        return self._ask_current(Request(STATUS.path), Status.parse, self._deadline())
+        return self._read_current(Request(STATUS.path), lambda it: (Status.facts(it), Status.parse(it))).value
 
     def genesis_root(self) -> str:
         """Gives the root hash of the chain's first accounts."""
-        request, agreeing = Request("/v1/genesis"), self._nodes.witnesses
-        return self._nodes.ask(request, lambda body: str(body["ledger_root"]), self._deadline(), agreeing)
+        return self._nodes.concur(Request("/v1/genesis"), lambda it: str(it["ledger_root"]), self._deadline())
 
     def sign(self, key: Key, call: str, *, life: float | None = None) -> Transaction:
         """Makes a new payment, and sends nothing. Store it, then `settle` it.
@@ -183,6 +182,7 @@ class Client:
         Unless told to go `past_corrections`, it raises Refused at a change that the feed does not show: a correction
         or a fold before protocol 4, or whatever changes which accounts the member owns.
         """
+        start = int(re.split(r"\D", str(cursor))[0] or 0)
         heights = []
         listed: Json = []
         parsed: list[FeedCall] = []
@@ -198,7 +198,7 @@ class Client:
         def narrowed(pages: list[tuple[list[FeedCall], str, int, str | None]]) -> Request | None:
             """Honest pages differ in length if a node lags or has a gap."""
             ends = sorted((complete for _, _, complete, _ in pages), reverse=True)[self._nodes.deciding - 1 :]
-            if not ends or ends[0] < int(re.split(r"\D", str(cursor))[0] or 0):
+            if not ends or ends[0] < start:
                 return None
             return Request(request.path, request.parameters | {"until": ends[0]})
 
@@ -215,32 +215,35 @@ class Client:
             if refusal.kept_height is not None:
                 self._nodes.gave_up_after(refusal.kept_height, self._deadline())
             raise
-        self._nodes.saw(min(complete, max(heights)))
-        return FeedPage(calls, following, complete, complete >= max(self.height, *heights), owner)
+        latest = max(heights)
+        if min(heights) <= complete < latest:  # Either side may lie.
+            latest = self._nodes.tip(self._deadline())[0]
+        self._nodes.saw(complete if complete >= start else min(complete, *heights))
+        return FeedPage(calls, following, complete, complete >= max(self.height, latest), owner)
 
     def _deadline(self) -> float:
         return time.monotonic() + self._timeout
 
-    def _ask_current(self, request: Request, parse: Callable[[Json], T], deadline: float) -> T:
-        """Takes only an answer that is as new as every one that came before the request."""
+    def _read_current(self, request: Request, parse: Callable[[Json], tuple[object, T]]) -> Reading[T]:
+        """Takes only an answer that is as new as every one that came before. `parse` gives its facts and its value."""
         newest = self.height
 
-        def parse_current(body: Json) -> T:
+        def parse_current(body: Json) -> Reading[T]:
             if body["height"] < newest:
                 raise Behind(f"it is at height {body['height']}, short of {newest}")
-            answer = parse(body)
-            self._nodes.saw(body["height"])
-            return answer
+            return Reading(int(body["height"]), *parse(body))
 
-        return self._nodes.ask(request, parse_current, deadline)
+        return self._nodes.read(request, parse_current, self._deadline())
 
     def _read(self, query: Json, parse: Callable[[Json], T]) -> Read[T]:
-        def parse_read(body: Json) -> Read[T]:
-            return Read(body["height"], None if body["result"] is None else parse(body["result"]))
+        def parse_result(body: Json) -> tuple[T | None, T | None]:
+            value = None if body["result"] is None else parse(body["result"])
+            return value, value
 
         self._nodes.forget_lost_heights(self._deadline())
         request = Request("/v1/query", {"min_height": self.height}, json.dumps(query))
-        return self._ask_current(request, parse_read, self._deadline())
+        reading = self._read_current(request, parse_result)
+        return Read(reading.height, reading.value)
 
     def _vet(self, transaction: Transaction, height: int, deadline: float) -> Rejected | None:
         """Finds a flaw that the witnesses see, and sends no signature. If they do not say, it finds none."""

@@ -7,14 +7,19 @@ import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from dataclasses import dataclass, field
+from concurrent.futures import Future
+from dataclasses import dataclass, field, replace
+from functools import partial
+from typing import Generic
 from urllib.parse import urlencode
 
 import urllib3
 
 from .answers import Json, T
+from .checkpoints import REMEMBERED, SEEN_HEADER, Checkpoints, checkpoint_height
 from .credentials import split_login
-from .seen import SEEN_HEADER, SeenHeight, checkpoint_height
+from .exchange import Reply, exchange, in_background
+from .seen import SeenHeight
 
 PROBLEM = "urn:stepwise:"
 # These concern one item, height or signer. They must not hold up other requests to the node.
@@ -30,8 +35,11 @@ CLOSE_BLOCKS = 2
 STUCK_BLOCKS, STUCK_SECONDS = 5, 5.0
 OUT_FACTOR, MAX_OUT_SECONDS = 4, 20.0
 PAUSE_SECONDS = 0.1
-# The answers that are kept for each node, for a slower one to match.
-REMEMBERED = 8
+# A node that takes longer is asked last from then on.
+SLOW_SECONDS = 1.0
+# How long the nodes get to agree on a checkpoint that covers an answer.
+COVER_SECONDS = 2.0
+AT_HEADER = "Stepwise-At"
 # A balancer may pass each request to another node, so one 410 does not rule its URL out.
 PRUNED_TRIES = 6
 BOTH_DECIDE = (
@@ -87,17 +95,27 @@ class Behind(_Setback):
 
 @dataclass(frozen=True)
 class Request:
-    """A GET, or with a body a POST. The node may hold it for `wait` seconds."""
+    """A GET, or with a body a POST. The node may hold it for `wait` seconds, and reads block `at` if it can."""
 
     path: str
     parameters: dict[str, int | str] = field(default_factory=dict)
     body: str | None = None
     wait: float = 0
+    at: int | None = field(default=None, compare=False)
     shows_checkpoint: bool = field(default=True, compare=False)
 
 
-# With a forged checkpoint, one node could make the others look out of service.
+# A node that lacks the client's checkpoint still says which chain it serves, and how far it is.
 STATUS = Request("/v1/status", shows_checkpoint=False)
+
+
+@dataclass(frozen=True)
+class Reading(Generic[T]):
+    """One node's answer from the block at `height`. Honest nodes give the same `facts` for that block."""
+
+    height: int
+    facts: object
+    value: T = field(compare=False)
 
 
 @dataclass(eq=False)
@@ -108,13 +126,14 @@ class _Node:
     rests_until: float = 0
     trouble: str = "not asked"
     out_until: float = 0
+    overdue: Future[Reply] | None = None
 
 
 class Nodes:
-    """Keeps to one node until it fails.
+    """Keeps to the same nodes until they fail.
 
     `witnesses` is how many nodes must agree where one's lie could cost money. Of two nodes that is one by default,
-    which could be the liar. So an outcome or a page of the feed takes `deciding` nodes, which is then both.
+    which could be the liar. So an outcome, a read or a checkpoint takes `deciding` nodes, which is then both.
     With `trust_either`, one may stand in for the other while that is out of service.
     """
 
@@ -131,7 +150,6 @@ class Nodes:
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError("give a list of URLs, each starting with http:// or https://")
-        self.seen = seen
         self._seen, self._seen_lately = SeenHeight(max(height, checkpoint_height(seen))), SeenHeight(0)
         self._kept_height: int | None = None
         self._nodes = [_Node(url, login) for url, login in dict(map(split_login, urls)).items()]
@@ -141,7 +159,7 @@ class Nodes:
         self.deciding = 2 if witnesses is None and len(self._nodes) == 2 else self.witnesses
         self._trusts_either = trust_either
         self._fewest_deciding = self.witnesses if trust_either else self.deciding
-        self._called_void: dict[_Node, str] = {}
+        self._checkpoints = Checkpoints(seen, self.deciding)
         self._chain_id, self._patience, self._http = chain_id, patience, http
         self._lock, self._pid = threading.Lock(), os.getpid()
 
@@ -150,11 +168,25 @@ class Nodes:
         """The highest that any answer has shown, in this process or one that shares it by a fork."""
         return self._seen.get()
 
+    @property
+    def seen(self) -> str:
+        """The latest block that the deciding nodes have shown this process."""
+        return self._checkpoints.agreed
+
     def saw(self, height: int) -> None:
-        """Notes that a block is final."""
+        """Notes that the deciding nodes have shown a block to be final, and has the checkpoint cover it."""
         with self._lock:
             self._seen_lately.raise_to(height)
             self._seen.raise_to(height)
+        # They may have been at different heights, and then gave different checkpoints.
+        deadline = time.monotonic() + COVER_SECONDS
+        while self._is_short_of(height) and time.monotonic() < deadline:
+            if all(self._is_short_of(height) for _ in self.each(Request(STATUS.path), bool, deadline)):
+                time.sleep(PAUSE_SECONDS)
+
+    def _is_short_of(self, height: int) -> bool:
+        with self._lock:
+            return self._checkpoints.is_short_of(height)
 
     def gave_up_after(self, height: int, deadline: float) -> None:
         """Notes that a recovery gave up the later blocks, whose heights are used again."""
@@ -248,9 +280,22 @@ class Nodes:
 
         Where both of two nodes decide, an answer that `may_stand_alone` also counts for one that is out of service.
         """
-        for _, answer in self._round(request, parse, deadline, may_stand_alone):
+        for _, answer in self._round(lambda _: request, parse, deadline, may_stand_alone):
             if not isinstance(answer, _Setback):
                 yield answer
+
+    def read(self, request: Request, parse: Callable[[Json], Reading[T]], deadline: float) -> Reading[T]:
+        """Gives what the deciding nodes say of one block."""
+
+        def aimed(node: _Node, said: list[tuple[_Node, Reading[T]]]) -> Request:
+            """Nodes meet at a later block and never at an earlier one, or a liar could choose an old answer."""
+            own = max((it.height for other, it in said if other is node), default=None)
+            later = (it.height for _, it in said if own is not None and it.height > own)
+            return replace(request, at=min(later, default=own))
+
+        reading = self._concur(aimed, parse, deadline, lambda _: None)
+        self.saw(reading.height)
+        return reading
 
     def concur(
         self,
@@ -263,29 +308,51 @@ class Nodes:
 
         After a round of different answers, `narrowed` may give a request for the part that they should share.
         """
+        # The nodes are asked in turn, so they share the wait.
+        end = time.monotonic() + request.wait
+        return self._concur(
+            lambda *_: replace(request, wait=max(end - time.monotonic(), 0)), parse, deadline, narrowed
+        )
+
+    def _concur(
+        self,
+        request_for: Callable[[_Node, list[tuple[_Node, T]]], Request],
+        parse: Callable[[Json], T],
+        deadline: float,
+        narrowed: Callable[[list[T]], Request | None],
+    ) -> T:
         said: list[tuple[_Node, T]] = []
         unconfirmed: dict[_Node, str] = {}
-        refusing, pruned, differing = set[_Node](), set[_Node](), set[_Node]()
+        refusing: dict[tuple[str, int | None], set[_Node]] = {}
+        pruned, differing = set[_Node](), set[_Node]()
+        not_before: dict[_Node, float] = {}
+
+        def unless_resting(node: _Node) -> Request | None:
+            return request_for(node, said) if not_before.get(node, 0) <= time.monotonic() else None
+
         while time.monotonic() < deadline:
             latest: list[T] = []
-            for node, answer in self._round(request, parse, deadline, lambda _: True):
+            for node, answer in self._round(unless_resting, parse, deadline, lambda _: True):
                 unconfirmed.pop(node, None)
                 if isinstance(answer, Refused):
-                    refusing.add(node)
-                    if len(refusing) >= self._must_refuse(answer):
+                    alike = refusing.setdefault((answer.type, answer.kept_height), set())
+                    alike.add(node)
+                    if len(alike) >= max(self._must_refuse(answer), self._fewest_deciding):
                         raise answer
                     unconfirmed[node] = f"too few nodes confirm its refusal, {answer}"
                 elif not isinstance(answer, _Setback):
                     unconfirmed[node] = "too few nodes confirm its answer"
                     latest.append(answer)
                     if (node, answer) not in said:
-                        said = [*said[-REMEMBERED * len(self._nodes) :], (node, answer)]
+                        said[:] = [*said[-REMEMBERED * len(self._nodes) :], (node, answer)]
                     if sum(other == answer for _, other in said) >= self.deciding:
                         return answer
                 elif answer.type == PROBLEM + "pruned":
                     pruned.add(node)
                 elif answer.type == PROBLEM + "other-history":
                     differing.add(node)
+                elif answer.type in ABOUT_THE_REQUEST:
+                    not_before[node] = time.monotonic() + answer.rest
             if len(differing) == len(self._nodes):
                 break
             if len(self._nodes) - len(pruned) < self._fewest_deciding:
@@ -301,7 +368,7 @@ class Nodes:
 
     def _round(
         self,
-        request: Request,
+        request_for: Callable[[_Node], Request | None],
         parse: Callable[[Json], T],
         deadline: float,
         may_stand_alone: Callable[[T], bool],
@@ -309,10 +376,12 @@ class Nodes:
         answers: dict[_Node, T] = {}
         is_pruned = False
         for node in self._nodes:
-            if node.rests_until <= time.monotonic() < deadline:
+            if node.rests_until <= (start := time.monotonic()) < deadline and (request := request_for(node)):
                 try:
                     if (answer := self._try_node(node, request, parse, deadline)) is not None:
                         answers[node] = answer
+                    if time.monotonic() - start > SLOW_SECONDS:
+                        self.move_on(node)
                     yield node, answer
                 except Refused as refusal:
                     yield node, refusal
@@ -321,8 +390,10 @@ class Nodes:
                     self._set_back(node, setback)
                     yield node, setback
         if self._trusts_either and self.deciding > self.witnesses and len(answers) == 1:
-            (answer,), (other,) = answers.values(), set(self._nodes) - set(answers)
+            ((alone, answer),), (other,) = answers.items(), set(self._nodes) - set(answers)
             if may_stand_alone(answer) and (is_pruned or self._is_out_of_service(other, deadline)):
+                with self._lock:
+                    self._checkpoints.trust(alone)
                 yield other, answer
 
     def _is_out_of_service(self, node: _Node, deadline: float) -> bool:
@@ -358,16 +429,20 @@ class Nodes:
             for answer in self.each(STATUS, _parse_tip, deadline):
                 if not isinstance(answer, Refused):
                     seen = sorted([*seen, answer], reverse=True)
-                if len(seen) >= self.witnesses:
-                    gap = max(seen[0][0], self.height) - seen[self.witnesses - 1][0]
-                    if gap <= CLOSE_BLOCKS:
-                        break
-            if len(seen) >= self.witnesses:
-                height, _, tag = seen[self.witnesses - 1]
-                return height, min(seconds for _, seconds, _ in seen), tag
+                if (tip := self._witnessed(seen)) and max(seen[0][0], self.height) - tip[0] <= CLOSE_BLOCKS:
+                    break
+            if tip := self._witnessed(seen):
+                return tip
             if (left := deadline - time.monotonic()) <= 0:
                 raise Unavailable(self._troubles({}, f"{self.witnesses} nodes must give their height: "))
             time.sleep(min(REST_SECONDS, left))
+
+    def _witnessed(self, tips: list[tuple[int, float, bytes]]) -> tuple[int, float, bytes] | None:
+        """Of tips that begin with the highest, the first that its witnesses have reached with the same terms."""
+        for tip in tips:
+            if sum(other[0] >= tip[0] and other[1:] == tip[1:] for other in tips) >= self.witnesses:
+                return tip
+        return None
 
     def _must_refuse(self, refusal: Refused) -> int:
         """Each node has its own list of withdrawn certificates, so one's word is not enough where there is another."""
@@ -436,21 +511,13 @@ class Nodes:
             raise _Setback(f"it serves the chain {chain_id}")
         node.chain_checked = True
 
-    def _keep_checkpoint(self, node: _Node, shown: str, given: str) -> None:
-        """Another block that is no later says that a recovery gave up the one shown. That takes the deciding nodes."""
-        with self._lock:
-            if checkpoint_height(given) <= checkpoint_height(shown) and not given.startswith(shown.lower()):
-                self._called_void[node] = shown
-                if list(self._called_void.values()).count(shown) < self._fewest_deciding:
-                    raise Behind("too few nodes confirm that a recovery gave up the client's checkpoint")
-            if checkpoint_height(given) > checkpoint_height(self.seen) or shown == self.seen:
-                self.seen = given
-
     def _leave_parent(self) -> None:
         """After a fork: processes that share a connection read each other's answers, and a held lock stays held."""
         http = copy.copy(self._http)
         http.pools = type(http.pools)()
         self._inherited = self._http  # Freeing it would take its locks.
+        for node in self._nodes:
+            node.overdue = None
         self._http, self._lock, self._pid = http, threading.Lock(), os.getpid()
 
     def _exchange(self, node: _Node, request: Request, deadline: float) -> tuple[Json, str | None]:
@@ -461,21 +528,21 @@ class Nodes:
         wait = min(request.wait, left / 2)
         parameters = request.parameters | ({"wait": f"{wait:.3f}"} if wait else {})
         shown = self.seen
-        checkpoint = {SEEN_HEADER: shown} if request.shows_checkpoint else {}
+        headers = {**self._http.headers, **node.login}
+        headers |= {SEEN_HEADER: shown} if request.shows_checkpoint else {}
+        headers |= {} if request.at is None else {AT_HEADER: str(request.at)}
+        url = node.url + request.path + ("?" + urlencode(parameters) if parameters else "")
+        timeout = min(wait + self._patience, left)
         try:
-            answer = self._http.request(
-                "GET" if request.body is None else "POST",
-                node.url + request.path + ("?" + urlencode(parameters) if parameters else ""),
-                body=None if request.body is None else request.body.encode(),
-                headers={**self._http.headers, **node.login, **checkpoint},
-                timeout=min(wait + self._patience, left),
-                retries=False,
+            answer = self._in_time(
+                node, partial(exchange, self._http, url, request.body, headers, timeout), timeout
             )
         except urllib3.exceptions.HTTPError as error:
             raise _Setback(str(error)) from error
         named = answer.headers.get("Stepwise-Chain")
         if named == self._chain_id and (given := answer.headers.get(SEEN_HEADER)):
-            self._keep_checkpoint(node, shown, given)
+            with self._lock:
+                self._checkpoints.note(node, shown, given)
         if answer.status in (200, 202, 204):
             return None if answer.status == 204 else json.loads(answer.data), named
         problem = _problem(answer)
@@ -484,13 +551,25 @@ class Nodes:
             self._confirm_chain(node, named, deadline)
         raise problem
 
+    def _in_time(self, node: _Node, work: Callable[[], Reply], timeout: float) -> Reply:
+        """One of several nodes must not hold the others up by sending its answer a byte at a time."""
+        if len(self._nodes) == 1:
+            return work()
+        if not node.overdue or node.overdue.done():
+            reply = in_background(work)
+            try:
+                return reply.result(timeout)
+            except TimeoutError:
+                node.overdue = reply
+        raise _Setback("its answer did not end in time")
+
 
 def _parse_tip(body: Json) -> tuple[int, float, bytes]:
     tag = bytes.fromhex(body["void"]["nonce_tag"])[:4] if body.get("void") else b""
     return int(body["height"]), max(int(body["block_time_ms"]), 1) / 1000, tag
 
 
-def _problem(answer: urllib3.BaseHTTPResponse) -> Refused | _Setback:
+def _problem(answer: Reply) -> Refused | _Setback:
     try:
         body = json.loads(answer.data)
         type, detail = str(body["type"]), str(body["detail"])

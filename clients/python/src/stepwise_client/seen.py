@@ -2,22 +2,11 @@
 
 import mmap
 import os
-import re
 import tempfile
 import threading
 from contextlib import suppress
 
 SLOTS = 2048
-SEEN_HEADER = "Stepwise-Seen"
-NOTHING_SEEN = "0"
-_CHECKPOINT = re.compile(r"([0-9]{1,19})(-[0-9a-fA-F]{64}(-([0-9a-fA-F]{2}){1,3000})?)?")
-
-
-def checkpoint_height(checkpoint: str) -> int:
-    """Raises ValueError unless the text is a checkpoint."""
-    if not (parts := _CHECKPOINT.fullmatch(checkpoint)):
-        raise ValueError("a checkpoint is a client's `seen`, or HEIGHT-HASH")
-    return int(parts[1])
 
 
 class _Slots:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from datetime import date
 
 from .answers import FeedCall, Json, T
-from .nodes import PROBLEM, Nodes, Refused, Request
+from .nodes import PROBLEM, Behind, Nodes, Reading, Refused, Request
 from .signing import public_key
 
 PAGE_CALLS = 1000
@@ -47,7 +47,7 @@ class Statement:
 
 
 class Statements:
-    """Each method raises Pruned sooner than leave out any part of its period. It believes the node that answers."""
+    """Each method raises Pruned sooner than leave out any part of its period. Each answer needs the deciding nodes."""
 
     def __init__(self, nodes: Nodes, timeout: float) -> None:
         self._nodes, self._timeout = nodes, timeout
@@ -63,9 +63,12 @@ class Statements:
 
     def balance(self, account: str, at: Moment | None = None) -> Balances:
         """Gives the closing balances of a statement that ends `at`."""
-        balances = self._ask("/v1/balance", {"account": account, "at": at}, Balances.parse, at is None)
-        self._nodes.saw(balances.height)
-        return balances
+
+        def parse(body: Json, least: int) -> Reading[Balances]:
+            balances = Balances.parse(body)
+            return Reading(_reached(balances.height, least), balances, balances)
+
+        return self._ask("/v1/balance", {"account": account, "at": at}, parse, at is None)
 
     def payment(self, id: str, start: Moment | None = None, *, signer: str | None = None) -> FeedCall | None:
         """Finds a final call. None means that it has not run since `start`, which by default is block 1.
@@ -89,27 +92,40 @@ class Statements:
         return [call for _, calls in pages for call in calls]
 
     def _pages(self, path: str, parameters: dict[str, Moment | None]) -> list[tuple[Json, list[FeedCall]]]:
-        def parse(body: Json) -> tuple[Json, list[FeedCall], str | None, int]:
-            return body, [FeedCall.parse(call) for call in body["calls"]], body["next"], int(body["to"])
+        def parse(body: Json, least: int) -> Reading[tuple[Json, list[FeedCall]]]:
+            calls = [FeedCall.parse(call) for call in body["calls"]]
+            if calls and "id" in parameters:  # Each node names the period in which it happened to look.
+                return Reading(calls[0].height, calls, (body | {"next": None}, calls))
+            ends = [_amounts(body[end]) for end in ("opening", "closing") if "account" in parameters]
+            facts = int(body["from"]), ends, calls, body["next"], body.get("member")
+            return Reading(_reached(int(body["to"]), least), facts, (body, calls))
 
         pages, after = [], None
         while True:
             asked = parameters | {"after": after, "limit": PAGE_CALLS}
-            body, calls, after, last = self._ask(path, asked, parse, parameters.get("to") is None)
-            self._nodes.saw(last)
-            pages.append((body, calls))
-            if after is None:
+            pages.append(self._ask(path, asked, parse, parameters.get("to") is None and after is None))
+            if (after := pages[-1][0]["next"]) is None:
                 return pages
 
     def _ask(
-        self, path: str, asked: dict[str, Moment | None], parse: Callable[[Json], T], ends_now: bool
+        self,
+        path: str,
+        asked: dict[str, Moment | None],
+        parse: Callable[[Json, int], Reading[T]],
+        ends_now: bool,
     ) -> T:
         """What ends with the latest block must reach the highest one that this client has heard of."""
         deadline = time.monotonic() + self._timeout
         self._nodes.forget_lost_heights(deadline)
-        if ends_now and (height := self._nodes.height):
-            asked = asked | {"min_height": height}
-        return self._nodes.ask(_request(path, asked), parse, deadline)
+        least = self._nodes.height if ends_now else 0
+        request = _request(path, asked | {"min_height": least or None})
+        return self._nodes.read(request, lambda body: parse(body, least), deadline).value
+
+
+def _reached(height: int, least: int) -> int:
+    if height < least:
+        raise Behind(f"it is at height {height}, short of {least}")
+    return height
 
 
 def _request(path: str, parameters: dict[str, Moment | None]) -> Request:
