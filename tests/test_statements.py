@@ -219,6 +219,8 @@ def test_a_statement_prints_as_a_table_json_and_csv(net):
     paid = net.client.statements.payment(net.paid["id"])
     start = datetime.fromtimestamp(paid.time_ms / 1000, UTC)
     asked = ["statement", "payee", "--from", start.isoformat(), "--node", f"{net.apis[0]},{net.indexed}"]
+    assert attempt(*asked, "--timeout=2s").stdout == "", "the first has no index, and cannot confirm it"
+    asked.append("--trust-either")
     assert [it["references"] for it in stepwise(*asked)["calls"]] == [["=INV,1"], ["INV-2"], ["INV-2"]]
     table = csv.DictReader(io.StringIO(attempt(*asked, "--csv").stdout))
     assert [(it["row"], it["change"], it["balance"], it["reference"]) for it in table] == [
@@ -243,6 +245,8 @@ def test_a_search_finds_payments_and_nothing_is_answered_in_part(net):
     for account, end in [("absent", None), ("payee", "2999-01-01"), ("payee", "yesterday")]:
         with pytest.raises(Refused, match="malformed"):
             net.client.statements.statement(account, 1, end)
+    with pytest.raises(Pruned, match="before its first block"):
+        net.client.statements.balance("payee", "2001-01-01")
     with pytest.raises(Pruned, match="--statements"):
         Client(net.apis[:1], net.chain).statements.statement("payee", 1)
 

@@ -120,7 +120,7 @@ impl Index {
         let page = self.page(&coverage, period, limit, reader, find)?;
         let finds_none = page.calls.is_empty() && page.next.is_none() && after.is_none();
         if finds_none && from.is_none() && chain.is_successor() {
-            return before_founding("has no such call");
+            return before_founding(chain, "has no such call");
         }
         Ok(page)
     }

@@ -63,7 +63,7 @@ impl Index {
         Ok(false)
     }
 
-    /// Whether its seed could not read some account.
+    /// Whether another run should read its blocks again.
     fn is_flawed(&self, run: &Run) -> Result<bool> {
         Ok(self.blocks.contains_key(run.id.flaw())?)
     }

@@ -117,7 +117,7 @@ impl Index {
             Moment::Span(start, _) => self.last_before((chain, coverage), start)? + 1,
         };
         let is_reversed =
-            matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(end, _))) if start > end);
+            matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(last, end))) if start > last && start >= end);
         if end.is_none() && from > to + 1 {
             return still_ahead(chain, from - to <= SOON_BLOCKS);
         }
@@ -162,17 +162,23 @@ impl Index {
         let Some(last) = last else { return coverage.lacks(0) };
         // Only the next block's stamp shows that no other came before the time.
         let next = self.stamp(coverage.at(last + 1)?.id, last + 1)?;
-        if last == 0 && time_ms < next.time_ms && chain.is_successor() {
-            return before_founding("that time is before its first block");
+        if last == 0 && time_ms < next.time_ms {
+            return before_founding(chain, "that time is before its first block");
         }
         self.hold_cutoff(coverage, time_ms, (last + 1, next.hash)).map(|()| last)
     }
 }
 
-pub fn before_founding<T>(lack: &str) -> Result<T> {
-    let detail = format!(
-        "this chain has replaced another, and {lack}. Start at block 1, and ask a follower of the former chain for what came before"
-    );
+/// A chain knows nothing of the time before it, in which its first accounts may have had other balances.
+pub fn before_founding<T>(chain: &dyn Chain, lack: &str) -> Result<T> {
+    let detail = match chain.is_successor() {
+        true => format!(
+            "this chain has replaced another, and {lack}. Start at block 1, and ask a follower of the former chain for what came before"
+        ),
+        false => {
+            format!("the chain is younger: {lack}. Start at block 1, or ask for the balances at block 0")
+        }
+    };
     refuse(Cause::Pruned, detail)
 }
 

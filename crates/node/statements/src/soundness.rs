@@ -146,9 +146,26 @@ impl Index {
         self.adopt(written, runs)
     }
 
-    /// Gives marks to the runs of an index that has `written` none.
+    /// Gives marks to the runs of an index that has `written` none. Nothing shows what those had lost before, so a new run
+    /// reads every block that is left again, and they answer only for the rest.
     fn adopt(&self, written: u64, runs: Vec<Run>) -> Result<()> {
-        runs.into_iter().filter(|_| written == 0).try_for_each(|run| self.commit(self.database.batch(), run))
+        for run in runs.iter().filter(|_| written == 0) {
+            self.commit(self.database.batch(), run.clone())?;
+        }
+        for (number, run) in (0..).zip(runs) {
+            // Only this gives a run heights in the mark with its own number.
+            let mark =
+                self.blocks.get(mark_key(number))?.map(|it| borsh::from_slice::<Mark>(&it)).transpose()?;
+            let Some(Mark { heights: Some((base, last)), .. }) = mark.filter(|it| it.run == run.id) else {
+                break;
+            };
+            if base < last && !self.blocks.contains_key(run.id.flaw())? {
+                let mut batch = self.database.batch();
+                batch.insert(&self.blocks, run.id.flaw(), []);
+                self.commit(batch, Run { is_closed: true, ..run })?;
+            }
+        }
+        Ok(())
     }
 
     /// The heights around a run's seed that all have their stamps. Release 0.7.0 wrote no marks, so only this shows its losses.

@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | `blocks` | 0, height | [`Stamp`] |
 //! | `blocks` | 1, time, height | Nothing. It lists the blocks that no later one is stamped before |
-//! | `blocks` | 2 | Nothing. The seed could not read some account |
+//! | `blocks` | 2 | Nothing. The seed could not read some account, or the run is older than marks |
 //! | `calls` | [`Place`] | Up to [`CHUNK_CALLS`] calls, from that place on |
 //! | `names` | Digest of an id or a reference, place | Nothing |
 //! | `series` | Digest of the account, asset, 0, bucket, 0, [`Part`], place | [`Movement`] |

@@ -220,8 +220,15 @@ fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_fut
         catch_up(&index, &chain);
         let blocks =
             |from, to| statement(&index, &chain, request(from, to)).map(|it| (it.page.from, it.page.to));
-        let days = ["1970-01-01", "1970-01-02", "1970-01-03", "1970-01-04"];
-        assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(1, 0), (1, 2), (3, 7), (8, 7)]);
+        let days = ["1970-01-03", "1970-01-04"];
+        assert_eq!(days.map(|day| blocks(day, day).unwrap()), [(3, 7), (8, 7)]);
+        assert_eq!(
+            ["1", "1970-01-02T01:00:00Z"].map(|from| blocks(from, "1970-01-02").unwrap()),
+            [(1, 2); 2]
+        );
+        for (from, to) in [("1970-01-01", "1970-01-01"), ("1970-01-02", "1970-01-02"), ("1", "1970-01-01")] {
+            refused(blocks(from, to), Cause::Pruned);
+        }
         assert_eq!(blocks("1970-01-03T00:00:00+01:00", "1970-01-04T00:00:00+01:00").unwrap(), (2, 7));
         refused(blocks("1", "1970-01-05T04:00:01Z"), Cause::NotYet);
         let balance = |at: &str| {
@@ -230,6 +237,8 @@ fn days_follow_each_other_without_gap_or_overlap_although_a_stamp_was_in_the_fut
                 BalanceRequest { account: "a0".into(), at: Some(at.into()), min_height: None },
             )
         };
+        ["1970-01-01", "1970-01-02T00:59:59Z"].into_iter().for_each(|at| refused(balance(at), Cause::Pruned));
+        assert_eq!(["0", "1970-01-02"].map(|at| balance(at).unwrap().height), [0, 2]);
         let today = format!("{:?}", balance("1970-01-05"));
         assert!(today.contains("the latest block, 8; give that height") && balance("8").is_ok(), "{today}");
         for (from, to) in [

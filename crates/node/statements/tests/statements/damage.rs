@@ -103,6 +103,25 @@ fn a_keyspace_that_has_lost_a_stretch_of_writes_costs_only_the_blocks_from_there
         }
     };
     assert_eq!(survivors(&ledger, as_of_0_7_0).len(), 8);
+
+    // No mark shows this loss, so only the blocks can.
+    for name in ["calls", "names", "series"] {
+        let ((dir, index), chain) = (index(), whole(&ledger));
+        [2, 8].into_iter().for_each(|tip| catch_up(&index, &node(&ledger, 0, tip)));
+        drop(index);
+        let folder = &dir.path().join(format!("v1-{}", Hash::default()));
+        let store = open(folder, name);
+        (&keys_at(name, 6) - &keys_at(name, 4)).into_iter().for_each(|key| store.0.remove(key).unwrap());
+        drop(store);
+        as_of_0_7_0(folder);
+        let index = Index::open(dir.path(), &Hash::default()).unwrap();
+        catch_up(&index, &chain);
+        (1..=8).for_each(|from| check(&index, (&ledger, &chain), "a0", from, 8));
+        let by_id = PaymentsRequest { id: Some(ledger.history[4].1[0].id), ..Default::default() };
+        assert_eq!(index.payments(&chain, &by_id, &mut |_| Ok(true)).unwrap().calls.len(), 1, "{name}");
+        drop(index);
+        assert!(!Index::open(dir.path(), &Hash::default()).unwrap().grow(&chain).unwrap(), "it is read once");
+    }
 }
 
 /// Every file under a folder, with what it holds.
