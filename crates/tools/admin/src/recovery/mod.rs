@@ -1,6 +1,7 @@
 //! Drafts and applies the recovery of a stopped chain. It gathers the facts, and [`stepwise_trust`] judges them.
 
 mod holders;
+pub mod kept;
 pub mod successor;
 
 use crate::Exit;

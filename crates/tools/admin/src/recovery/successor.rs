@@ -2,11 +2,11 @@
 
 use super::{
     holders::{self, Holder},
+    kept::KeptResults,
     refused,
 };
 use crate::Exit;
 use anyhow::{Context, Result, bail, ensure};
-use serde::Serialize;
 use std::{
     path::{Path, PathBuf},
     time::Duration,
@@ -18,7 +18,7 @@ use stepwise_client::{
 };
 use stepwise_offline::{Staging, SuccessorOptions};
 use stepwise_trust::{Cut, Epochs, Handover, Succession, Verdict};
-use stepwise_types::{Genesis, Hash, Height, Outcome};
+use stepwise_types::{Genesis, Hash};
 
 /// How long a node may take to answer at all.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -36,22 +36,13 @@ pub struct Completed {
     /// How many later blocks may have been final, and were run on it.
     pub kept: usize,
     /// The outcomes of their calls.
-    pub results: Vec<KeptResult>,
+    pub results: KeptResults,
     /// Whether final payments are lost.
     pub verdict: Verdict,
     /// Why they may be, if the loss had to be accepted.
     pub risk: Option<String>,
     /// It must be kept for as long as the snapshot is read.
     pub staging: Option<Staging>,
-}
-
-/// The outcome of a call in a kept block.
-#[derive(Serialize)]
-pub struct KeptResult {
-    id: Hash,
-    height: Height,
-    status: &'static str,
-    error: Option<String>,
 }
 
 impl OldNodes<'_> {
@@ -66,16 +57,8 @@ impl OldNodes<'_> {
         let succession = self.succession(snapshot, dir).await?;
         let sweeps = succession.kept.iter().any(|block| block.header.sweep_steps > 0);
         let staging = sweeps.then(|| Staging::beside(out, snapshot, &succession.kept)).transpose()?;
-        let mut results = Vec::new();
-        for block in &succession.kept {
-            results.extend(snapshot.run(block)?.into_iter().map(|receipt| {
-                let (status, error) = match receipt.outcome {
-                    Outcome::Succeeded => ("succeeded", None),
-                    Outcome::Failed(error) => ("failed", Some(error)),
-                };
-                KeptResult { id: receipt.id, height: block.header.height, status, error }
-            }));
-        }
+        let mut results = KeptResults::default();
+        succession.kept.iter().try_for_each(|block| results.run(snapshot, block))?;
         let verdict = succession.verdict();
         let risk = match verdict {
             Verdict::NoLoss => None,

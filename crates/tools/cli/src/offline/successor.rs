@@ -13,6 +13,8 @@ use stepwise_client::Client;
 
 /// The file in the new folder with the outcomes of the blocks that were run on the snapshot.
 const KEPT_RESULTS: &str = "kept-results.json";
+/// The folder beside it, with each member's part.
+const MEMBERS_RESULTS: &str = "kept-results";
 
 #[derive(clap::Args)]
 #[command(
@@ -63,11 +65,15 @@ impl FromSnapshot {
         let successor =
             stepwise_offline::from_snapshot(&snapshot, repair.as_deref(), &self.options, &self.out)?;
         if kept > 0 {
-            let path = self.out.join(KEPT_RESULTS);
-            write_json(&path, &results)?;
+            write_json(&self.out.join(KEPT_RESULTS), &results.all)?;
+            let path = self.out.join(MEMBERS_RESULTS);
+            std::fs::create_dir(&path)?;
+            for (member, own) in &results.by_member {
+                write_json(&path.join(format!("{member}.json")), own)?;
+            }
             eprintln!(
                 "{kept} later blocks may have been final, so they were run on the snapshot. No old node shows their \
-                 outcomes: give the members {}.",
+                 outcomes: give each member its own file in {}.",
                 path.display()
             );
         }
