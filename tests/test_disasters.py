@@ -8,6 +8,7 @@ from pathlib import Path
 from subprocess import CompletedProcess
 
 import pytest
+import urllib3
 from harness import (
     PROGRAM,
     RUNTIMES,
@@ -221,6 +222,12 @@ def test_an_index_of_statements_forgets_the_payments_that_were_given_up(site: Si
     pay(1)
     lose_the_blocks_of(site, work)
     assert balances_up_to(pay(300), "after") == ["1", "301", "301"]
+
+
+def test_the_feed_names_a_loss_before_it_waits_for_the_cursors_block(site: Site) -> None:
+    lose_the_blocks_of(site, lambda: site.go_on(0))
+    url = f"{site.apis[0]}/v1/feed?from=1000000.0&wait=60"
+    assert "a recovery gave up" in urllib3.request("GET", url, timeout=50, retries=False).json()["detail"]
 
 
 def test_a_payment_that_is_signed_offline_runs_after_a_loss(site: Site) -> None:

@@ -23,7 +23,7 @@ A fourth model tried the core's fixes, and found two bugs that they had caused. 
 
 ## Leads
 
-All come from reading, and none was run.
+All come from reading. The first three proved real, and [are fixed](reads-need-agreement.md#three-leads).
 
 - `kept-results.json` gives payees no postings, and shows every member all members' outcomes.
 - With many URLs, a mirror's waits may hide a loss until the chain has regained its height.

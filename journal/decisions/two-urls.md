@@ -1,6 +1,6 @@
 # With two URLs both nodes decide, and the feed needs witnesses
 
-The chosen rule now holds only with `--trust-either`, and [by default both must always agree](../bugs/clients/k44-one-of-two-fakes-a-success.md).
+The chosen rule now holds only with `--trust-either`, and [by default both must always agree](../bugs/clients/k44-one-of-two-fakes-a-success.md). It now covers [reads](reads-need-agreement.md) too.
 
 More than a third of two is one. A mock node that said `failed` beside an honest one made both clients report a failure, after which a bank signs afresh and pays twice. With any number of URLs, one node could also forge a page of the feed.
 

@@ -241,6 +241,7 @@ def test_one_liar_of_two_cannot_fake_an_outcome(nodes, lie, expires, trust_eithe
     nodes[0].ran[sent.id] = 140
     said = {"id": sent.id, "status": lie, "height": 60, "error": "no"}
     nodes[0].faults = {"GET /v1/transactions": (200, said, {}), "GET /v1/blocks": (200, {"results": []}, {})}
+    nodes[0].faults["POST /v1/outcome"] = (200, said, {})
     assert isinstance(connect(nodes, trust_either=trust_either).settle(sent, timeout=1), Unknown)
 
 

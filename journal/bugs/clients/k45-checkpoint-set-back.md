@@ -10,4 +10,4 @@ A model found it by reading.
 
 **Cost.** After a loss, a client with two URLs needs both, or `--trust-either`, until the chain has passed its old checkpoint.
 
-A forged later checkpoint is [still open](k45-limits-of-clients.md).
+[One rule](../../decisions/reads-need-agreement.md) now covers later checkpoints too, and has replaced this one.

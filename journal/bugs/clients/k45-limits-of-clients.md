@@ -2,13 +2,8 @@
 
 Models found these by reading.
 
-**K45.** A client checks no seal, so one liar can give it a later checkpoint, which honest nodes refuse. [A lower one](k45-checkpoint-set-back.md) is no longer taken.
-
-Dropping a checkpoint that the other nodes refuse would trade that refusal for a wrong answer. Nodes that were restored from before a change of validators refuse a true one in just the same way.
-
-The 409 for a seal that a node cannot verify added no power: a liar could always give a checkpoint with no seal. A node cannot tell a forgery from a seal of validators that it has not heard of, so only the client can close this.
-
-A fix needs the client to verify seals and handovers, or a second node to confirm each checkpoint before its answer counts. The second would make every read wait for two nodes. Neither was built.
+**K45.** Fixed: a checkpoint counts only [once the deciding nodes have given it](../../decisions/reads-need-agreement.md). Before, one liar could give a later one, which honest nodes refused.
+Dropping a checkpoint that the other nodes refuse would have traded that refusal for a wrong answer, since nodes that were restored from before a change of validators refuse a true one in the same way.
 
 **K47.** No fix is possible. A reader of the successor and a reader of the replaced chain both send `from=500`, and the first must get a page.
 Every answer names its chain, which both clients and the mirror check.

@@ -49,7 +49,7 @@ class Status:
     @staticmethod
     def facts(body: Json) -> dict[str, Json]:
         """Gives the fields that honest nodes of any release show alike at one height."""
-        facts = {}
+        facts: dict[str, Json] = {}
         for path, names in STATUS_FACTS.items():
             part = body
             for step in filter(None, path.split(".")):

@@ -10,6 +10,7 @@ mod briefing;
 mod cgroups;
 mod checkpoints;
 mod connections;
+mod earlier;
 mod extract;
 mod gate;
 mod hosts;
@@ -116,6 +117,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         desk,
         sent: Sent::default(),
         recent: Recent::default(),
+        earlier: Default::default(),
         schemas: Default::default(),
         testimony: Default::default(),
         tip: Default::default(),
@@ -155,6 +157,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     let door = token.map_or(Door::Open, |secret| Door::Token(Token::new(&secret)));
     let plain = connections::accept(listener, door, site(hosts), limit);
     tokio::join!(
+        earlier::follow(&app),
         recent::follow(&app),
         payments::follow(&app),
         indexing::follow(&app, statements),
@@ -173,6 +176,7 @@ struct App {
     sent: Sent,
     desk: Desk,
     recent: Recent,
+    earlier: earlier::Earlier,
     schemas: briefing::Schemas,
     testimony: routes::LastTestimony,
     tip: routes::LastRound,

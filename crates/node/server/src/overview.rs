@@ -27,6 +27,11 @@ pub fn status(app: &App, state: &State) -> api::Status {
         chain_id: app.node.chain_id(),
         height: header.height,
         time_ms: header.time_ms,
+        checkpoint: app
+            .node
+            .epochs()
+            .ok()
+            .map(|it| it.reached_at(header.height).checkpoint(app.node.chain_id())),
         state_root: header.state_root(),
         ledger_root: header.ledger_root,
         code_hash: header.code_hash,

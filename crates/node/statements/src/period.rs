@@ -116,8 +116,7 @@ impl Index {
             Moment::Block(height) => height.max(1),
             Moment::Span(start, _) => self.last_before((chain, coverage), start)? + 1,
         };
-        let is_reversed =
-            matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(last, end))) if start > last && start >= end);
+        let is_reversed = matches!((start, end), (Moment::Span(start, _), Some(Moment::Span(last, end))) if start > last && start >= end);
         if end.is_none() && from > to + 1 {
             return still_ahead(chain, from - to <= SOON_BLOCKS);
         }

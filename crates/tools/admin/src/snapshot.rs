@@ -14,27 +14,31 @@ use stepwise_home::Home;
 use stepwise_host::Host;
 use stepwise_offline::Meter;
 use stepwise_state::{Disk, OsDisk};
-use stepwise_types::{Genesis, Height};
+use stepwise_types::{Genesis, Hash, Height};
 
 /// The named nodes as peers that know every change of validators which any of them shows. It fails if they show
-/// different histories, since nothing in the genesis document says which is the chain's.
-pub async fn agreeing_peers(genesis: &Genesis, nodes: &[Client]) -> Result<Peers> {
+/// different histories, since nothing in the genesis document says which is the chain's, or one without the `checkpoint`.
+pub async fn agreeing_peers(genesis: &Genesis, checkpoint: Option<Hash>, nodes: &[Client]) -> Result<Peers> {
     let sources = nodes.iter().map(|client| Arc::new(client.clone()) as Arc<dyn Source>);
     let peers = Peers::new(Host::current(), genesis, sources.collect())?;
     match peers.agree_on_terms().await {
         Err(Error::Refused(reason)) => bail!(crate::Exit::CheckFailed(reason)),
-        agreed => Ok(agreed.map(|()| peers)?),
+        agreed => agreed?,
     }
+    let required = peers.epochs().require(genesis.chain_id(), checkpoint);
+    required.map_err(|error| crate::Exit::CheckFailed(error.to_string()))?;
+    Ok(peers)
 }
 
 /// Has a home made if these nodes are on one history, and gives it their handovers. No peer can then lead it onto the
 /// history of a former quorum, or onto an abandoned branch.
 pub async fn home_on_history_of(
     genesis: &Genesis,
+    checkpoint: Option<Hash>,
     nodes: &[Client],
     create: impl FnOnce() -> Result<Home>,
 ) -> Result<Home> {
-    let epochs = agreeing_peers(genesis, nodes).await?.epochs();
+    let epochs = agreeing_peers(genesis, checkpoint, nodes).await?.epochs();
     let home = create()?;
     if epochs.handovers().next().is_some() {
         home.storage()?.disks.start_with(&epochs)?;

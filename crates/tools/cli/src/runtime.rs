@@ -3,7 +3,6 @@
 use crate::{arguments::NodeUrls, files::read_code, output::Output};
 use serde_json::json;
 use std::path::PathBuf;
-use stepwise_admin::upgrade::running_module;
 use stepwise_author::{Build, Next, Project, Report};
 use stepwise_chain::Snapshot;
 use stepwise_client::Client;
@@ -71,7 +70,8 @@ impl Check {
             report.follow_state(Snapshot::open(dir, Runtimes::default())?.state())?;
         } else if !self.node.is_empty() {
             let nodes = NodeUrls { clients: self.node }.for_reading(None)?;
-            let (status, old) = running_module(&nodes).await?;
+            let status = nodes.status().await?;
+            let old = nodes.retry(async |node| node.code(status.code_hash).await).await?;
             report.follow_node(&status, &old)?;
         } else {
             report.review(None)?;

@@ -9,7 +9,7 @@ use stepwise_trust::{RecoveryFile, Testimony};
 use stepwise_types::{
     Genesis, Hash, Height, KeyChange, PublicKey, Transaction,
     api::{
-        Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
+        AT_HEADER, Accepted, Answer, BlockResults, BlockSummary, CHAIN_HEADER, Cause, ConfirmedTip, FeedPage,
         FeedRequest, Governance, LeaveRequest, MAX_RECOVERY_BYTES, MAX_WAIT_SECONDS, Member, NodeStatus,
         ParkedItems, Problem, ProofForm, ProvenAnswer, SEEN_HEADER, Status, Submitted, TransactionStatus,
         Unsigned,
@@ -40,6 +40,7 @@ pub struct Client {
     url: Arc<str>,
     timeout: Duration,
     chain_id: Option<Hash>,
+    at: Option<Height>,
     pub(crate) seen: Option<Seen>,
 }
 
@@ -99,6 +100,7 @@ impl Client {
             url,
             timeout: DEFAULT_TIMEOUT,
             chain_id: None,
+            at: None,
             seen: None,
         })
     }
@@ -116,6 +118,11 @@ impl Client {
     /// The same client, which takes no answer from a history that lacks what is `seen`, and keeps that up to date.
     pub fn having_seen(self, seen: Option<Seen>) -> Self {
         Self { seen, ..self }
+    }
+
+    /// The same client, whose reads are of this recent block if the node can give that.
+    pub fn at(self, at: Option<Height>) -> Self {
+        Self { at, ..self }
     }
 
     /// The node's URL, without a password or a closing slash.
@@ -381,11 +388,14 @@ impl Client {
         if let Some((_, checkpoint)) = &shown {
             request = request.header(SEEN_HEADER, checkpoint.to_string());
         }
+        if let Some(height) = self.at {
+            request = request.header(AT_HEADER, height);
+        }
         let mut response = request.send().await.map_err(|error| self.unreachable(&error))?;
         if let Some(chain_id) = header_of(&response, CHAIN_HEADER) {
             self.check_chain(chain_id)?;
             if let Some(((seen, shown), given)) = shown.zip(header_of(&response, SEEN_HEADER)) {
-                seen.take(self.url(), chain_id, &shown, given)?;
+                seen.note(self.url(), chain_id, &shown, given)?;
             }
         }
         let mut body = Vec::new();

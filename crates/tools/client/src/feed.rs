@@ -12,7 +12,7 @@ use stepwise_types::{
 };
 
 impl Nodes {
-    /// A page that the witnesses give alike, with the highest height that any of them showed.
+    /// A page that the witnesses give alike, with a latest height that they have reached.
     pub async fn feed(&self, chain_id: Option<Hash>, paging: &FeedRequest) -> Result<FeedPage, Error> {
         let chain_id = match chain_id {
             Some(named) => named,
@@ -20,7 +20,14 @@ impl Nodes {
         };
         let ask = async |nodes: Self| nodes.equal_pages(chain_id, paging).await;
         let pages = self.seconded(Some(chain_id), ask, |_| true).await?.swap_remove(0);
-        Ok(pages.into_iter().max_by_key(|page| page.height).expect("the nodes have concurred"))
+        let lowest = pages.iter().min_by_key(|page| page.height).expect("the nodes have concurred");
+        let mut page = lowest.clone();
+        // Either side may lie about whether more blocks follow.
+        if page.height <= page.complete_height && pages.iter().any(|it| it.height > page.complete_height) {
+            page.height = self.tip(|served| *served == chain_id).await?.height.max(page.height);
+        }
+        self.cover(page.complete_height).await;
+        Ok(page)
     }
 
     /// Honest pages differ in length if a node lags or has a gap. So one that goes further than the witnesses' do is read again, cut to theirs.

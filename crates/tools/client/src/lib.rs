@@ -1,6 +1,6 @@
 //! A client for the HTTP API.
 //!
-//! A [`Client`] asks one node once. [`Nodes`] retries and fails over until a deadline, and
+//! A [`Client`] asks one node once. [`Nodes`] asks several until enough agree or a deadline passes, and
 //! [`governance`] builds the steps of an upgrade on it.
 
 mod client;
@@ -18,6 +18,7 @@ mod pairs;
 pub mod payment;
 mod pkcs11;
 mod proof;
+mod reads;
 mod seen;
 mod sending;
 mod signed_answers;

@@ -66,11 +66,11 @@ impl Nodes {
         }
     }
 
-    /// Of two nodes, one may then show a success or a page of the feed while the other is out of service. It could fake them.
+    /// Of two nodes, one may then show a success or a read while the other is out of service. It could fake them.
     pub fn trusting_either(self, trusts_either: bool) -> Self {
         let mut clients = self.clients.to_vec();
-        let deciding = if clients.len() == 2 && !trusts_either { 2 } else { self.witnesses };
-        clients.iter_mut().flat_map(|client| &mut client.seen).for_each(|seen| seen.witnesses = deciding);
+        let deciding = if clients.len() == 2 { 2 } else { self.witnesses };
+        clients.iter_mut().flat_map(|client| &mut client.seen).for_each(|seen| seen.deciding = deciding);
         Self { trusts_either, clients: clients.into(), ..self }
     }
 

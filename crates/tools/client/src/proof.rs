@@ -30,6 +30,7 @@ pub struct FalseProof(pub String);
 pub struct Verifier {
     genesis: Arc<Genesis>,
     epochs: Mutex<Epochs>,
+    checkpoint: Option<Hash>,
     runtimes: Runtimes,
 }
 
@@ -42,13 +43,28 @@ impl Verifier {
 
     /// The same, for a caller that has checked some of that chain's handovers already.
     pub fn knowing(genesis: Genesis, epochs: Epochs) -> Self {
-        Self { epochs: epochs.into(), genesis: genesis.into(), runtimes: Runtimes::default() }
+        Self {
+            epochs: epochs.into(),
+            genesis: genesis.into(),
+            checkpoint: None,
+            runtimes: Runtimes::default(),
+        }
     }
 
     /// The same, after a proof that was saved earlier. Validators that had been removed by then can prove nothing.
     pub fn since(genesis: Genesis, earlier: &ProvenAnswer) -> Option<Self> {
         let epochs = Epochs::new(&genesis).ok()?.extended_by_encoded(&earlier.handovers).ok()?;
         epochs.verify(&earlier.header, &earlier.seal).then(|| Self::knowing(genesis, epochs))
+    }
+
+    /// The same, for which validators that had been removed by this checkpoint can prove nothing.
+    pub fn from_checkpoint(self, checkpoint: Option<Hash>) -> Self {
+        Self { checkpoint, ..self }
+    }
+
+    /// The checkpoint of the validators after a block, as far as their handovers are known.
+    pub fn checkpoint_at(&self, height: Height) -> Result<Hash, FalseProof> {
+        Ok(self.learn(&[])?.reached_at(height).checkpoint(self.chain_id()))
     }
 
     /// The chain whose proofs it checks.
@@ -145,7 +161,10 @@ impl Verifier {
     fn check_seal(&self, proven: &ProvenAnswer) -> Result<(), FalseProof> {
         let ProvenAnswer { height, header, seal, handovers, .. } = proven;
         self.check_term(*height)?;
-        if *height != header.height || !self.consider(handovers)?.verify(header, seal) {
+        let epochs = self.consider(handovers)?;
+        let reached = epochs.reached_at(*height).require(self.chain_id(), self.checkpoint);
+        reached.map_err(|error| FalseProof(error.to_string()))?;
+        if *height != header.height || !epochs.verify(header, seal) {
             let chain_id = self.genesis.chain_id();
             return Err(FalseProof(format!("the validators of {chain_id} did not seal this block {height}")));
         }

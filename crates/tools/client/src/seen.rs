@@ -1,18 +1,15 @@
-//! The latest block that a client has seen. Every node is shown it, so that none answers from a history without it.
+//! The latest block that enough nodes have shown a client. Every node is shown it, so that none answers from a history without it.
 
-use crate::{Error, files::read_text};
+use crate::{Error, files::read_text, witnesses::REMEMBERED};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::File,
     io::{self, Write},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{Arc, Mutex, PoisonError},
 };
-use stepwise_types::{
-    Hash,
-    api::{Cause, Checkpoint, Problem},
-};
+use stepwise_types::{Hash, Height, api::Checkpoint};
 
 const MAX_FILE_BYTES: usize = 1 << 16;
 
@@ -21,10 +18,28 @@ const MAX_FILE_BYTES: usize = 1 << 16;
 pub struct Seen {
     latest: Arc<Mutex<Option<(Hash, Checkpoint)>>>,
     file: Option<PathBuf>,
-    /// The checkpoint of which each node has last said that a recovery gave it up.
-    called_void: Arc<Mutex<BTreeMap<String, Checkpoint>>>,
-    /// How many nodes must say so.
-    pub(crate) witnesses: usize,
+    /// What each node has given lately, the last first.
+    words: Arc<Mutex<BTreeMap<String, VecDeque<Word>>>>,
+    /// How many nodes must give one block.
+    pub(crate) deciding: usize,
+}
+
+/// The checkpoint that a node has given for the one that it was shown.
+#[derive(Clone, Debug)]
+struct Word {
+    chain_id: Hash,
+    shown: Checkpoint,
+    given: Checkpoint,
+}
+
+impl Word {
+    /// A block that is no later than the one shown says that a recovery gave that up, and says nothing of any other.
+    fn is_like(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|Self { chain_id, shown, given }| {
+            (chain_id, given.height, given.hash, (given.height <= shown.height).then_some(shown))
+        });
+        ours == theirs
+    }
 }
 
 impl Seen {
@@ -46,27 +61,42 @@ impl Seen {
         latest.as_ref().map(|(_, checkpoint)| checkpoint.clone()).unwrap_or_default()
     }
 
-    /// Takes what a node has `given` for the one that it was `shown`. Another block that is no later says that a recovery gave that
-    /// up, and the node's answer counts only once the witnesses have said so.
-    pub(crate) fn take(
+    /// Notes what a node has `given` for the one that it was `shown`, and takes a block that enough nodes have given.
+    pub(crate) fn note(
         &self,
         url: &str,
         chain_id: Hash,
         shown: &Checkpoint,
         given: Checkpoint,
     ) -> Result<(), Error> {
-        if given.height <= shown.height && !given.to_string().starts_with(&shown.to_string()) {
-            let mut said = self.called_void.lock().unwrap_or_else(PoisonError::into_inner);
-            said.insert(url.to_owned(), shown.clone());
-            if said.values().filter(|void| *void == shown).count() < self.witnesses {
-                let detail = format!(
-                    "{url} says that a recovery gave up block {}, and too few nodes confirm that",
-                    shown.height
-                );
-                return Err(Problem::new(Cause::NotYet, detail).into());
-            }
+        let mut words = self.words.lock().unwrap_or_else(PoisonError::into_inner);
+        let word = Word { chain_id, shown: shown.clone(), given };
+        let own = words.entry(url.to_owned()).or_default();
+        own.retain(|it| !it.is_like(&word));
+        own.push_front(word.clone());
+        own.truncate(REMEMBERED);
+        let alike = Vec::from_iter(words.values().flatten().filter(|it| it.is_like(&word)));
+        // Honest nodes have different seals, and a liar must not leave the client without one.
+        match alike.iter().max_by_key(|it| it.given.sealed.is_some()) {
+            Some(word) if alike.len() >= self.deciding => self.take(word),
+            _ => Ok(()),
         }
-        let kept = self.advance(chain_id, shown, given);
+    }
+
+    /// Takes the last block that one node has given.
+    pub(crate) fn trust(&self, url: &str) -> Result<(), Error> {
+        let words = self.words.lock().unwrap_or_else(PoisonError::into_inner);
+        words.get(url).and_then(VecDeque::front).map_or(Ok(()), |word| self.take(word))
+    }
+
+    /// Whether it lacks a block of which some node has given a checkpoint.
+    pub(crate) fn is_short_of(&self, height: Height) -> bool {
+        let words = self.words.lock().unwrap_or_else(PoisonError::into_inner);
+        self.checkpoint().height < height && words.values().flatten().any(|it| it.given.height >= height)
+    }
+
+    fn take(&self, Word { chain_id, shown, given }: &Word) -> Result<(), Error> {
+        let kept = self.advance(*chain_id, shown, given.clone());
         kept.map_err(|error| Error::Address(format!("cannot record the latest block: {error}")))
     }
 

@@ -70,6 +70,7 @@ impl Nodes {
             let ask = async |nodes: Self| nodes.witnessed_status(id, wait).await;
             let status = self.renewed().seconded(None, ask, forbids_signing_afresh).await?;
             if status.status.is_final() || wait.is_zero() {
+                self.cover(status.height.unwrap_or(0)).await;
                 return Ok(status);
             }
         }
@@ -95,7 +96,10 @@ impl Nodes {
     ) -> Result<TransactionStatus, Error> {
         let ask = async |nodes: Self| nodes.send_to_each(chain_id, sent, until).await;
         let result = self.seconded(Some(chain_id), ask, forbids_signing_afresh).await;
-        result.map_err(|error| if error.is_retryable() { error } else { not_yet(error.to_string()) })
+        let status =
+            result.map_err(|error| if error.is_retryable() { error } else { not_yet(error.to_string()) })?;
+        self.cover(status.height.unwrap_or(0)).await;
+        Ok(status)
     }
 
     /// Every node gets the bytes and reaches a verdict of its own, so none can hold the payment up.

@@ -10,14 +10,17 @@ use std::{
     mem::discriminant,
     time::Duration,
 };
-use stepwise_types::{Hash, Height, Void, api::Status};
+use stepwise_types::{
+    Hash, Height, NonceTag, Void,
+    api::{Problem, Status},
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How soon a node is asked again for an answer that changes with the blocks.
 pub(crate) const PAUSE: Duration = Duration::from_millis(100);
 
 /// The different answers of one node that are kept, for a slower node to match.
-const REMEMBERED: usize = 8;
+pub(crate) const REMEMBERED: usize = 8;
 
 /// A chain, and a height that it has reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +31,12 @@ pub struct Tip {
     pub height: Height,
     /// What a new transaction must differ from.
     pub void: Option<Void>,
+}
+
+impl Tip {
+    fn tag(&self) -> Option<NonceTag> {
+        self.void.map(|void| void.nonce_tag)
+    }
 }
 
 impl Nodes {
@@ -55,7 +64,11 @@ impl Nodes {
             }
             let tips = Vec::from_iter(chains.into_values().filter_map(|mut tips| {
                 tips.sort_unstable_by_key(|tip| tip.height);
-                tips.into_iter().nth_back(self.witnesses() - 1)
+                let has_witnesses = |tip: &&Tip| {
+                    let alike = tips.iter().filter(|it| it.height >= tip.height && it.tag() == tip.tag());
+                    alike.count() >= self.witnesses()
+                };
+                tips.iter().rev().find(has_witnesses).copied()
             }));
             (!tips.is_empty()).then_some(tips)
         };
@@ -91,6 +104,11 @@ impl Nodes {
             asked.extend(rest.map(|rest| ask(index, rest)));
             // A liar can take its word back, but not its witness.
             groups = Some(self.groups(&heard)).filter(|now| !now.is_empty()).unwrap_or(groups);
+            if groups.is_empty()
+                && let Some(refusal) = self.verdict(&heard)
+            {
+                return Err(refusal);
+            }
             // A refusal too needs its witnesses, so it waits for those that have yet to speak.
             let ruled_out = heard.iter().filter(|node| node.is_ruled_out()).count();
             if heard.len() - ruled_out < self.witnesses()
@@ -121,6 +139,16 @@ impl Nodes {
             }
         }
         groups
+    }
+
+    /// A refusal of the request itself, if it has its witnesses. No other node's answer or silence then holds it up.
+    fn verdict<K, T>(&self, heard: &[Heard<K, T>]) -> Option<Error> {
+        let errors = heard.iter().filter_map(|node| node.error.as_ref());
+        let refusals = errors.filter(|error| !error.is_retryable() && !error.rules_out_node());
+        let refusals = Vec::from_iter(refusals.filter_map(Error::problem));
+        let is_witnessed =
+            |one: &&&Problem| refusals.iter().filter(|it| it.title == one.title).count() >= self.witnesses();
+        refusals.iter().find(is_witnessed).map(|problem| Error::Refused((*problem).clone()))
     }
 
     /// Why the nodes did not concur. An error too stands as it is only if it has its witnesses.

@@ -8,6 +8,9 @@ use utoipa::ToSchema;
 /// The header in which a request shows its [`Checkpoint`], and the answer gives the next one.
 pub const SEEN_HEADER: &str = "stepwise-seen";
 
+/// The header that names a recent height, from which a node answers in place of its latest block if it can.
+pub const AT_HEADER: &str = "stepwise-at";
+
 /// The largest sealed header in a checkpoint. Proxies commonly take headers of up to 8 KiB.
 const MAX_SEALED_BYTES: usize = 3000;
 

@@ -20,6 +20,9 @@ pub struct Status {
     pub height: Height,
     /// Its stamp, in Unix milliseconds.
     pub time_ms: u64,
+    /// Names the present validators and every change and recovery before them, for `--checkpoint`. It is the chain id until the first.
+    #[serde(default)]
+    pub checkpoint: Option<Hash>,
     /// The root of all state.
     pub state_root: Hash,
     /// The root of the accounts.

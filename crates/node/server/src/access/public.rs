@@ -32,6 +32,7 @@ pub fn public_status(status: Status) -> Status {
         chain_id: status.chain_id,
         height: status.height,
         time_ms: status.time_ms,
+        checkpoint: status.checkpoint,
         state_root: status.state_root,
         ledger_root: status.ledger_root,
         code_hash: status.code_hash,

@@ -3,6 +3,7 @@
 use super::Shared;
 use crate::{
     access::{Viewer, public_status},
+    earlier::At,
     extract::{self, MinHeight, Parameters},
     metrics::CONTENT_TYPE,
     overview,
@@ -18,17 +19,18 @@ use stepwise_types::{
 /// Get the latest finalized block, the migration's progress and the pending upgrade
 ///
 /// A node that is syncing, stale or halted refuses, and describes itself in the problem's `node`.
-#[utoipa::path(get, path = "/v1/status", params(MinHeight),
+#[utoipa::path(get, path = "/v1/status", params(MinHeight, At),
     responses((status = 200, description = "The chain", body = Status)))]
 pub async fn status(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
     Parameters(wanted): Parameters<MinHeight>,
+    at: At,
 ) -> Result<Json<Status>, Refusal> {
     let state = app
         .state_from(wanted.min_height)
         .map_err(|Refusal(problem)| Problem { node: Some(Box::new(overview::node(&app))), ..problem })?;
-    let status = overview::status(&app, &state);
+    let status = overview::status(&app, &app.earlier.choose(at, wanted.min_height, state));
     Ok(Json(if viewer == Viewer::Operator { status } else { public_status(status) }))
 }
 

@@ -4,6 +4,7 @@ use super::Shared;
 use crate::{
     App,
     access::{Viewer, public_problem},
+    earlier::At,
     extract::{self, MinHeight, NEXT_BLOCK_WAIT, Parameters, Segment, Wait, Waiting},
     lanes,
     openapi::Query,
@@ -239,17 +240,18 @@ pub struct Freshness {
 /// Read finalized state
 ///
 /// The runtime defines the queries, such as `{"account": {"account": "DE02"}}`.
-#[utoipa::path(post, path = "/v1/query", params(Freshness), request_body = Query,
+#[utoipa::path(post, path = "/v1/query", params(Freshness, At), request_body = Query,
     responses((status = 200, description = "The answer and its height", body = Answer)))]
 pub async fn query(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
     Parameters(freshness): Parameters<Freshness>,
+    at: At,
     body: Bytes,
 ) -> Result<Json<Answer>, Refusal> {
     let request = extract::json::<&RawValue>(&body)?.get().to_owned();
-    let (state, node) = (freshness.reach(&app).await?, app.node.clone());
-    let height = state.height();
+    let state = app.earlier.choose(at, freshness.min_height, freshness.reach(&app).await?);
+    let (height, node) = (state.height(), app.node.clone());
     let answer =
         move || state.query_as(viewer.member(), &request).map_err(|error| node.unanswered(&state, error));
     let result = app.queries.quick_read(answer).await??;

@@ -7,6 +7,7 @@ use super::{
 use crate::{
     App,
     access::Viewer,
+    earlier::At,
     extract::{self, NEXT_BLOCK_WAIT, Parameters},
     indexing,
     refusal::Refusal,
@@ -23,14 +24,16 @@ use tokio::time::timeout_at;
 /// Get an account's postings in a period, with its opening and closing balances
 ///
 /// It needs a node that keeps the index of statements. A period that the index lacks any part of is refused.
-#[utoipa::path(get, path = "/v1/statement", params(StatementRequest),
+#[utoipa::path(get, path = "/v1/statement", params(StatementRequest, At),
     responses((status = 200, description = "A page of the statement", body = Statement)))]
 pub async fn statement(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
-    Parameters(request): Parameters<StatementRequest>,
+    Parameters(mut request): Parameters<StatementRequest>,
+    at: At,
 ) -> Result<Json<Statement>, Refusal> {
     app.reach(request.min_height).await?;
+    request.to = request.to.or(end_named(&app, at, request.min_height));
     ask(app, viewer, Some(request.clone()), move |index, chain, filter| {
         let numbering = Numbering { index, chain, member: viewer.member() };
         let request = StatementRequest { after: numbering.stored(request.after, filter)?, ..request };
@@ -44,14 +47,16 @@ pub async fn statement(
 /// Get an account's balances after a past block
 ///
 /// It needs a node that keeps the index of statements.
-#[utoipa::path(get, path = "/v1/balance", params(BalanceRequest),
+#[utoipa::path(get, path = "/v1/balance", params(BalanceRequest, At),
     responses((status = 200, description = "The balances", body = Balances)))]
 pub async fn balance(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
-    Parameters(request): Parameters<BalanceRequest>,
+    Parameters(mut request): Parameters<BalanceRequest>,
+    at: At,
 ) -> Result<Json<Balances>, Refusal> {
     app.reach(request.min_height).await?;
+    request.at = request.at.or(end_named(&app, at, request.min_height));
     let BalanceRequest { account, at: to, .. } = request.clone();
     let about = StatementRequest { account, from: "1".to_owned(), to, ..Default::default() };
     ask(app, viewer, Some(about), move |index, chain, filter| {
@@ -66,14 +71,16 @@ pub async fn balance(
 /// Find final calls by their id or a reference
 ///
 /// It needs a node that keeps the index of statements. An empty answer holds for the whole period.
-#[utoipa::path(get, path = "/v1/payments", params(PaymentsRequest),
+#[utoipa::path(get, path = "/v1/payments", params(PaymentsRequest, At),
     responses((status = 200, description = "A page of the calls", body = PeriodCalls)))]
 pub async fn payments(
     State(app): Shared,
     Extension(viewer): Extension<Viewer>,
-    Parameters(request): Parameters<PaymentsRequest>,
+    Parameters(mut request): Parameters<PaymentsRequest>,
+    at: At,
 ) -> Result<Json<PeriodCalls>, Refusal> {
     app.reach(request.min_height).await?;
+    request.to = request.to.or(end_named(&app, at, request.min_height));
     ask(app, viewer, None, move |index, chain, filter| {
         let numbering = Numbering { index, chain, member: viewer.member() };
         let request = PaymentsRequest { after: numbering.stored(request.after, filter)?, ..request };
@@ -89,6 +96,11 @@ impl PastOwners for Filter<'_> {
     fn of(&mut self, height: Height, account: &str) -> Result<[Option<PublicKey>; 2], Error> {
         Ok(self.owners_in(height, account)?)
     }
+}
+
+/// Where a period ends in place of the latest block.
+fn end_named(app: &App, at: At, min_height: Option<Height>) -> Option<String> {
+    Some(at.within(min_height.unwrap_or(0), app.node.serving().ok()?.height())?.to_string())
 }
 
 /// Puts a question to the index, which may need a moment for the latest block. It may be `about` an account in a period.

@@ -1,10 +1,10 @@
 //! The evidence that one term of consensus has ended, and of who decides the next.
 
-use crate::{Error, Result, Sealed, SignedRecovery, Term};
+use crate::{Epochs, Error, Result, Sealed, SignedRecovery, Term};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_engine::epoch_key;
 use stepwise_state::{Proof, Range, empty_root, ledger_root};
-use stepwise_types::{Epoch, Hash, Header};
+use stepwise_types::{Epoch, Hash, Header, encode};
 
 /// Begins a term. Variants are only ever appended.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,11 +51,37 @@ impl Handover {
         }
     }
 
+    /// Names the term that it begins, whoever signed it. The first term's name is the chain id.
+    pub fn checkpoint(&self) -> Hash {
+        let (Term { epoch, recoveries }, recovery) =
+            (self.term(), self.recovery().map(|it| it.recovery.hash()));
+        Hash::of_parts(&[b"stepwise-term-v1", &encode(&(epoch, recoveries, self.last().hash(), recovery))])
+    }
+
     /// Whether both decide the same, whoever signed each.
     pub fn agrees_with(&self, other: &Self) -> bool {
         let [ours, theirs] =
             [self, other].map(|it| (it.last(), it.recovery().map(|signed| &signed.recovery)));
         ours == theirs
+    }
+}
+
+impl Epochs {
+    /// The [checkpoint](Handover::checkpoint) of the latest term.
+    pub fn checkpoint(&self, chain_id: Hash) -> Hash {
+        self.latest().handover.as_ref().map_or(chain_id, Handover::checkpoint)
+    }
+
+    /// Refuses terms that do not lead through the one of a checkpoint. Keys that had left by then cannot forge any that do.
+    pub fn require(&self, chain_id: Hash, checkpoint: Option<Hash>) -> Result<()> {
+        match checkpoint {
+            Some(wanted) if wanted != chain_id && self.handovers().all(|it| it.checkpoint() != wanted) => {
+                Err(Error(format!(
+                    "this history does not reach the checkpoint {wanted}. It is older, or was given up, or former validators have forged it"
+                )))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ mod trust;
 
 pub use nodes::{Connection, NodeUrls};
 pub use stepwise_client::served_genesis;
-pub use trust::{Trust, Trusted};
+pub use trust::{Checkpoint, Trust, Trusted};
 
 use clap::builder::RangedU64ValueParser;
 use std::time::Duration;

@@ -12,7 +12,7 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct NodeUrls {
-    /// A node's URL. Name several to fail over, or to download from all at once
+    /// A node's URL. Of several, more than a third must agree, and both of two
     #[arg(
         long = "node",
         value_name = "URL",
@@ -42,10 +42,10 @@ pub struct Connection {
     /// How long to keep trying [default: 15s for a read, 2m to wait for a block]
     #[arg(long, value_name = "DURATION", value_parser = duration)]
     timeout: Option<Duration>,
-    /// Keep the latest block that a node has shown in this file, and take no answer from a history that lacks it
+    /// Keep the latest block that the nodes have shown in this file, and take no answer from a history that lacks it
     #[arg(long, value_name = "FILE", env = "STEPWISE_SEEN", value_parser = |path: &str| Seen::in_file(path.as_ref()))]
     seen: Option<Seen>,
-    /// With two nodes, take a success or a page of the feed from one while the other is out of service. Only if you run both
+    /// With two nodes, take a success or a read from one while the other is out of service. Only if you run both
     #[arg(long, env = "STEPWISE_TRUST_EITHER")]
     trust_either: bool,
 }

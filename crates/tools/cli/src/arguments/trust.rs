@@ -17,6 +17,14 @@ pub struct Trust {
     pub chain_id: Option<Hash>,
 }
 
+/// Says which validators are meant, so that no former ones need be trusted.
+#[derive(clap::Args)]
+pub struct Checkpoint {
+    /// A recent checkpoint from `stepwise status`, from a source that you trust. Validators that had left by then cannot fool this command
+    #[arg(long, value_name = "HEX", env = "STEPWISE_CHECKPOINT")]
+    pub checkpoint: Option<Hash>,
+}
+
 /// Where the list of validators came from.
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "kebab-case")]

@@ -2,7 +2,7 @@
 
 use super::read::Query;
 use crate::{
-    arguments::{Connection, Trust, duration, served_genesis},
+    arguments::{Checkpoint, Connection, Trust, duration, served_genesis},
     files::{read_code, read_genesis, read_json, write_json},
     output::{Exit, Output, note, text},
 };
@@ -67,6 +67,8 @@ pub struct Since {
     /// A proof that you saved earlier. Validators that had been removed by then can then prove nothing
     #[arg(long, value_name = "FILE")]
     since: Option<PathBuf>,
+    #[command(flatten)]
+    known: Checkpoint,
 }
 
 impl Since {
@@ -75,9 +77,12 @@ impl Since {
             Some(path) => read_genesis(path)?,
             None => served_genesis(&connection.for_reading()?, trust.chain_id).await?,
         };
-        let Some(path) = &self.since else { return Ok(Verifier::new(genesis)?) };
-        Verifier::since(genesis, &read_json(path, "a proof")?)
-            .with_context(|| format!("{} is not a proof from this chain", path.display()))
+        let verifier = match &self.since {
+            None => Verifier::new(genesis)?,
+            Some(path) => Verifier::since(genesis, &read_json(path, "a proof")?)
+                .with_context(|| format!("{} is not a proof from this chain", path.display()))?,
+        };
+        Ok(verifier.from_checkpoint(self.known.checkpoint))
     }
 }
 
@@ -87,7 +92,7 @@ fn trust_is_required() -> clap::ArgGroup {
 }
 
 pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
-    let (proven, chain_id) = match command {
+    let (proven, verifier) = match command {
         Command::Get(get) => get.run().await?,
         Command::Check { file, code, since, trust, connection } => {
             let (proven, verifier) =
@@ -103,10 +108,11 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
                     .compile(&code.with_context(|| format!("give the module {hash} with --code"))?)?;
             }
             verifier.check(&proven).map_err(failed)?;
-            (proven, verifier.chain_id())
+            (proven, verifier)
         }
     };
     let ProvenAnswer { height, result, query, header, .. } = &proven;
+    let (chain_id, checkpoint) = (verifier.chain_id(), verifier.checkpoint_at(*height)?);
     let stamped = match age(header.time_ms, SystemTime::now()) {
         Ok(age) => format!("{} s ago", age.as_secs()),
         Err(ahead) => format!("{} s in the future", ahead.as_secs()),
@@ -116,10 +122,12 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
         text::row("result", result),
         text::row("block", format_args!("{height}, stamped {stamped}")),
         text::row("state root", header.state_root()),
+        text::row("checkpoint", checkpoint),
         text::row("verified", format_args!("against the validators of chain {chain_id}")),
     ];
     let (height, time_ms, state_root) = (*height, header.time_ms, header.state_root());
-    let verified = Verified { verified: true, chain_id, height, time_ms, state_root, query, result };
+    let verified =
+        Verified { verified: true, chain_id, checkpoint, height, time_ms, state_root, query, result };
     output.print(&verified, rows.join("\n"))
 }
 
@@ -127,6 +135,7 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
 struct Verified<'a> {
     verified: bool,
     chain_id: Hash,
+    checkpoint: Hash,
     height: Height,
     time_ms: u64,
     state_root: Hash,
@@ -135,7 +144,7 @@ struct Verified<'a> {
 }
 
 impl Get {
-    async fn run(&self) -> anyhow::Result<(ProvenAnswer, Hash)> {
+    async fn run(&self) -> anyhow::Result<(ProvenAnswer, Verifier)> {
         let Query { request, min_height, connection } = &self.query;
         let verifier = self.since.verifier(&self.trust, connection).await?;
         let warn = |error: &Error| note(format_args!("warning: {}", text::plain(&error.to_string())));
@@ -143,6 +152,6 @@ impl Get {
             .read(&connection.for_reading()?, request, *min_height, self.max_age, self.form, warn)
             .await?;
         self.out.iter().try_for_each(|path| write_json(path, &proven))?;
-        Ok((proven, verifier.chain_id()))
+        Ok((proven, verifier))
     }
 }

@@ -4,9 +4,11 @@ use crate::{
     arguments::Connection,
     output::{Output, postings, status, text},
 };
+use futures::future::join_all;
+use stepwise_client::{Client, Error};
 use stepwise_types::{
     Hash, Height, PublicKey,
-    api::{Cause, Cursor, FeedRequest},
+    api::{self, Cause, Cursor, FeedRequest},
 };
 
 #[derive(clap::Args)]
@@ -22,9 +24,7 @@ pub struct Query {
 
 impl Query {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
-        let (request, min_height) = (&self.request, self.min_height);
-        let nodes = self.connection.for_reading()?;
-        let answer = nodes.retry(|client| async move { client.query(request, min_height).await }).await?;
+        let answer = self.connection.for_reading()?.query(&self.request, self.min_height).await?;
         output.print(&answer, format!("at height {}: {}", answer.height, text::plain(answer.result.get())))
     }
 }
@@ -76,28 +76,36 @@ pub struct Status {
 }
 
 impl Status {
-    /// Takes each node's first answer, since a refusal is itself the news that an operator wants.
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let nodes = self.connection.for_reading()?;
-        let mut clients = nodes.clients().iter().peekable();
-        while let Some(client) = clients.next() {
-            let mut answer = client.status().await;
-            for _ in 1..TRIES {
-                if answer.as_ref().is_err_and(|error| error.is(Cause::Busy)) {
-                    answer = client.status().await;
-                }
-            }
-            match answer {
-                Ok(status) => return output.print(&status, status::status(&status)),
-                Err(error) if clients.peek().is_some() => eprintln!("{}", text::plain(&error.to_string())),
-                Err(error) => {
-                    if let Some(node) = error.problem().and_then(|problem| problem.node.as_ref()) {
-                        eprintln!("{}", status::node(node));
-                    }
-                    return Err(error.into());
-                }
-            }
+        let answer = match nodes.clients() {
+            [own] => first_answer(own).await,
+            _ => nodes.status().await,
+        };
+        let error = match answer {
+            Ok(status) => return output.print(&status, status::status(&status)),
+            Err(error) => error,
+        };
+        if let [_, _, ..] = nodes.clients() {
+            let words = nodes.clients().iter().map(async |client| match first_answer(client).await {
+                Ok(status) => format!("{} alone says that it is at height {}", client.url(), status.height),
+                Err(error) => format!("{}: {error}", client.url()),
+            });
+            join_all(words).await.iter().for_each(|word| eprintln!("{}", text::plain(word)));
+        } else if let Some(node) = error.problem().and_then(|problem| problem.node.as_ref()) {
+            eprintln!("{}", status::node(node));
         }
-        Ok(())
+        Err(error.into())
     }
+}
+
+/// It waits for no better one, since a refusal is itself the news that an operator wants.
+async fn first_answer(client: &Client) -> Result<api::Status, Error> {
+    for _ in 1..TRIES {
+        match client.status().await {
+            Err(error) if error.is(Cause::Busy) => {}
+            answer => return answer,
+        }
+    }
+    client.status().await
 }

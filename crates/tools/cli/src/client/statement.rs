@@ -5,7 +5,7 @@ use crate::{
     output::{Output, postings},
 };
 use std::io;
-use stepwise_client::{Client, whole_statement};
+use stepwise_client::whole_statement;
 use stepwise_types::{
     Hash,
     api::{BalanceRequest, MAX_STATEMENT_CALLS, PaymentsRequest, StatementRequest},
@@ -81,8 +81,7 @@ impl Payment {
             limit: Some(MAX_STATEMENT_CALLS),
             min_height: None,
         };
-        let found =
-            connection.for_reading()?.retry(async |client: Client| client.payments(&request).await).await?;
+        let found = connection.for_reading()?.payments(&request).await?;
         output.print(&found, postings::payments(&found))
     }
 }
@@ -104,7 +103,7 @@ impl Balance {
             self.connection.for_reading()?,
             BalanceRequest { account: self.account, at: self.at, min_height: None },
         );
-        let balances = nodes.retry(async |client: Client| client.balance(&request).await).await?;
+        let balances = nodes.balance(&request).await?;
         output.print(&balances, postings::balances(&balances))
     }
 }

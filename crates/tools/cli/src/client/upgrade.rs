@@ -184,11 +184,11 @@ pub async fn run(command: Command, output: Output) -> anyhow::Result<()> {
             return Ok(());
         }
         Command::Status(connection) => {
-            let chain = governance::view(&connection.for_reading()?).await?;
+            let chain = connection.for_reading()?.deciding(async |it| governance::view(&it).await).await?;
             return output.print(&chain, text::governance(&chain));
         }
         Command::Parked(connection) => {
-            let parked = governance::parked(&connection.for_reading()?).await?;
+            let parked = connection.for_reading()?.deciding(async |it| governance::parked(&it).await).await?;
             return output.print(&parked, text::parked(&parked));
         }
     };

@@ -1,7 +1,7 @@
 //! The subcommands of `node` that write a home.
 
 use crate::{
-    arguments::{NodeUrls, served_genesis},
+    arguments::{Checkpoint, NodeUrls, served_genesis},
     files::read_json,
     node::settings::Settings,
     output::Output,
@@ -107,6 +107,8 @@ pub struct Follow {
     /// The chain to follow, from a source that you trust
     #[arg(long)]
     chain_id: Hash,
+    #[command(flatten)]
+    known: Checkpoint,
     /// Where the HTTP API listens
     #[arg(long, default_value_t = Config::default().api, value_name = "IP:PORT")]
     api: SocketAddr,
@@ -128,6 +130,8 @@ pub struct Join {
     /// The chain to join, from a source that you trust
     #[arg(long)]
     chain_id: Hash,
+    #[command(flatten)]
+    known: Checkpoint,
     #[command(flatten)]
     nodes: NodeUrls,
 }
@@ -207,9 +211,12 @@ fn init(Init { hosts, out, founding }: Init) -> anyhow::Result<Vec<Home>> {
     founding.found(&sites, &Config::default())
 }
 
-async fn join(Join { seat, peers, chain_id, nodes }: Join) -> anyhow::Result<Home> {
+async fn join(Join { seat, peers, chain_id, known, nodes }: Join) -> anyhow::Result<Home> {
     let genesis = served_genesis(&nodes.for_reading(None)?, Some(chain_id)).await?;
-    let home = home_on_history_of(&genesis, &nodes.clients, || seat.join_running(&genesis, &peers)).await?;
+    let home = home_on_history_of(&genesis, known.checkpoint, &nodes.clients, || {
+        seat.join_running(&genesis, &peers)
+    })
+    .await?;
     super::ceremony::ask_for_witness(&seat);
     Ok(home)
 }
@@ -230,5 +237,5 @@ async fn follow(arguments: Follow) -> anyhow::Result<Home> {
         stepwise_client::Certificates::from_env().keep_in(home.dir())?;
         Ok(home)
     };
-    home_on_history_of(&genesis, &arguments.upstream, create).await
+    home_on_history_of(&genesis, arguments.known.checkpoint, &arguments.upstream, create).await
 }

@@ -2,7 +2,14 @@
 
 use super::text::{migration, pending, protocol, row};
 use indicatif::HumanBytes;
-use stepwise_types::api::{Condition, Flow, Level, NodeStatus, Notice, Status};
+use std::time::{Duration, UNIX_EPOCH};
+use stepwise_types::{
+    Hash,
+    api::{Condition, Flow, Level, NodeStatus, Notice, Status},
+};
+
+/// The end of the year 9999, after which no date can be written.
+const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 pub fn status(status: &Status) -> String {
     let mut rows = vec![
@@ -11,6 +18,7 @@ pub fn status(status: &Status) -> String {
         row("state root", status.state_root),
         row("code", format!("{} (layout {})", status.code_hash, status.layout)),
     ];
+    rows.extend(status.checkpoint.map(|hash| row("checkpoint", checkpoint(hash, status.time_ms))));
     let work =
         status.work.map(|work| format!("{:.0} ms of a budget of {} ms", work.total_ms, status.budget_ms));
     rows.extend(work.map(|work| row("last block", work)));
@@ -24,6 +32,12 @@ pub fn status(status: &Status) -> String {
     rows.extend(protocol(&status.rules));
     rows.push(node(&status.node));
     rows.join("\n")
+}
+
+/// A checkpoint guards only against validators that had left by its date.
+pub fn checkpoint(hash: Hash, time_ms: u64) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(time_ms.min(LAST_DATE_MS));
+    format!("{hash} (as of {})", humantime::format_rfc3339_seconds(time))
 }
 
 fn flow(flow: &Flow) -> String {

@@ -2,7 +2,7 @@
 
 use super::status::Summary;
 use crate::{
-    arguments::{NodeUrls, Trust, Trusted, served_genesis},
+    arguments::{Checkpoint, NodeUrls, Trust, Trusted, served_genesis},
     output::Output,
 };
 use anyhow::Context;
@@ -27,6 +27,8 @@ pub struct Save {
     base: Option<PathBuf>,
     #[command(flatten)]
     trust: Trust,
+    #[command(flatten)]
+    known: Checkpoint,
 }
 
 #[derive(Serialize)]
@@ -40,7 +42,7 @@ impl Save {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         let (chain_id, trusted) = self.trust.expected()?;
         let genesis = served_genesis(&self.nodes.for_reading(None)?, chain_id).await?;
-        let peers = agreeing_peers(&genesis, &self.nodes.clients).await?;
+        let peers = agreeing_peers(&genesis, self.known.checkpoint, &self.nodes.clients).await?;
         if chain_id.is_none() {
             peers.agree_on_chain().await.context("give --chain-id from your own records")?;
         }

@@ -75,6 +75,8 @@ struct Checked {
 pub struct Summary {
     chain_id: Hash,
     height: Height,
+    time_ms: u64,
+    checkpoint: Hash,
     block_hash: Hash,
     state_root: Hash,
     ledger_root: Hash,
@@ -95,6 +97,8 @@ impl Summary {
         Self {
             chain_id: *state.chain_id(),
             height: header.height,
+            time_ms: header.time_ms,
+            checkpoint: snapshot.handovers().last().map_or(*state.chain_id(), |it| it.checkpoint()),
             block_hash: header.hash(),
             state_root: header.state_root(),
             ledger_root: header.ledger_root,
@@ -114,6 +118,7 @@ impl fmt::Display for Summary {
         let Progress { phase, total, .. } = self.migration;
         writeln!(f, "chain        {}", self.chain_id)?;
         writeln!(f, "height       {}", self.height)?;
+        writeln!(f, "checkpoint   {}", crate::output::status::checkpoint(self.checkpoint, self.time_ms))?;
         writeln!(f, "block hash   {}", self.block_hash)?;
         writeln!(f, "state root   {}", self.state_root)?;
         writeln!(f, "ledger root  {}", self.ledger_root)?;

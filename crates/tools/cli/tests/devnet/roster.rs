@@ -98,6 +98,58 @@ fn a_fifth_validator_joins_by_the_manual_and_the_former_set_cannot_fool_a_client
 }
 
 #[test]
+fn a_former_quorums_keys_fool_no_newcomer_that_has_a_checkpoint() {
+    let network = Network::up(50);
+    let (chain, api) = (network.manifest["chain_id"].as_str().unwrap(), own_address());
+    let (node, query) = (network.api(0), r#"{"account":{"account":"nobody"}}"#);
+    let founders = Vec::from_iter((0..4).map(|index| Home::open(&network.home(index)).unwrap()));
+    let checkpoint =
+        || network.run(&format!("status --node {node}"))["checkpoint"].as_str().unwrap().to_owned();
+    assert_eq!(checkpoint(), chain);
+
+    // This home never hears of the change, so it shows what the founders' keys could show of any later block.
+    network.run(&format!("node follow --home old --upstream {node} --chain-id {chain} --api {api}"));
+    let start_old =
+        |upstream: &str| network.start(&format!("node --home old --api-open --upstream {upstream}"));
+    let old = start_old(node);
+    eventually("its blocks", || {
+        (network.start("node ready --home old").wait().code == Some(0)).then_some(())
+    });
+    drop(old);
+    network.run("devnet replace --dir net --node 3");
+    let later = checkpoint();
+    assert_ne!(later, chain);
+    let _old = start_old(&own_address().to_string());
+
+    let code = |line: String| network.start(&line).wait().code;
+    let follow = |home: &str, upstream: &str, checkpoint: &str| {
+        code(format!(
+            "node follow --home {home} --upstream {upstream} --chain-id {chain} --checkpoint {checkpoint}"
+        ))
+    };
+    let old = api.to_string();
+    eventually("its answers", || (follow("unguarded", &old, chain) == Some(0)).then_some(()));
+    assert_eq!([follow("refused", &old, &later), follow("new", node, &later)], [Some(3), Some(0)]);
+    assert!(!network.path().join("refused").exists());
+    let trust = format!("--chain-id {chain} --checkpoint {later}");
+    assert_eq!(code(format!("snapshot save --out refused --node {old} {trust}")), Some(3));
+    assert_eq!(network.run(&format!("snapshot save --out saved --node {node} {trust}"))["checkpoint"], later);
+
+    assert_eq!(
+        network.run(&format!("proof get {query} --out true.json --node {node} {trust}"))["checkpoint"],
+        later
+    );
+    let proven: ProvenAnswer =
+        serde_json::from_slice(&fs::read(network.path().join("true.json")).unwrap()).unwrap();
+    let keys = Vec::from_iter(founders.iter().filter_map(|home| home.keys().cloned()));
+    let seal = Committee::new(founders[0].genesis()).unwrap().seal(&keys, &proven.header).unwrap();
+    let forged = ProvenAnswer { seal, handovers: Default::default(), ..proven };
+    fs::write(network.path().join("forged.json"), serde_json::to_vec(&forged).unwrap()).unwrap();
+    let check = |file: &str| code(format!("proof check {file} --node {node} {trust}"));
+    assert_eq!(["true.json", "forged.json"].map(check), [Some(0), Some(3)]);
+}
+
+#[test]
 fn a_validator_that_was_off_at_its_removal_may_stop_on_the_word_of_a_node_that_went_on() {
     let network = Network::up(50);
     let (address, api) = (own_address(), own_address());

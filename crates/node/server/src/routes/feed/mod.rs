@@ -81,10 +81,15 @@ pub async fn feed(
     if !(1..=MAX_FEED_CALLS).contains(&limit) {
         return Err(extract::malformed(format!("`limit` must be from 1 to {MAX_FEED_CALLS}")).into());
     }
-    app.await_height(from.height.max(1), wait.deadline()).await?;
+    // After a loss the chain may take long to reach the height of a cursor that it will only refuse.
+    let branches =
+        || Ok::<_, Refusal>(Branches::new(first_issuer(&app.node.serving()?), &app.node.epochs()?.losses()));
+    if branches()?.last_shared(from).is_none() {
+        app.await_height(from.height.max(1), wait.deadline()).await?;
+    }
     app.reach(min_height).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
-    let branches = Branches::new(first_issuer(&state), &app.node.epochs()?.losses());
+    let branches = branches()?;
     if ![Issuer::Client, branches.issuer(from)].contains(&from.issuer) {
         let advice = match branches.last_shared(from) {
             Some(end) => format!(

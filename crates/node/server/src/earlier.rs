@@ -1,0 +1,77 @@
+//! The states of the last moments, so that a client can compare this node's answer with a slower node's.
+
+use crate::{App, extract, refusal::Refusal};
+use axum::{extract::FromRequestParts, http::request::Parts};
+use parking_lot::Mutex;
+use std::{collections::VecDeque, time::Duration};
+use stepwise_engine::State;
+use stepwise_types::{Height, api::AT_HEADER};
+use tokio::time::{Instant, timeout};
+
+/// How long a state is kept after the next. Meanwhile the store cannot free what later blocks have replaced.
+const KEPT_FOR: Duration = Duration::from_secs(2);
+const KEPT_STATES: usize = 16;
+
+/// The block that a read names. It is a header, which a release that does not know it ignores.
+#[derive(Clone, Copy, utoipa::IntoParams)]
+#[into_params(parameter_in = Header, names("Stepwise-At"))]
+pub struct At(
+    /// Answer from this recent block in place of the latest, if the node can. The answer names its block.
+    #[param(value_type = Option<u64>)]
+    Option<Height>,
+);
+
+impl<S: Send + Sync> FromRequestParts<S> for At {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let height = parts.headers.get(AT_HEADER).map(|text| text.to_str().unwrap_or_default().parse());
+        Ok(Self(height.transpose().map_err(|_| extract::malformed("Stepwise-At must be a height"))?))
+    }
+}
+
+impl At {
+    /// The height, unless the node has yet to reach it or the request rules it out.
+    pub fn within(self, min_height: Height, latest: Height) -> Option<Height> {
+        self.0.filter(|height| (min_height..=latest).contains(height))
+    }
+}
+
+/// Oldest first, each with the time at which a later one replaced it.
+#[derive(Default)]
+pub struct Earlier(Mutex<VecDeque<(State, Instant)>>);
+
+impl Earlier {
+    /// The state that a read names, or else the `latest`.
+    pub fn choose(&self, at: At, min_height: Height, latest: State) -> State {
+        let Some(height) = at.within(min_height, latest.height()).filter(|it| *it < latest.height()) else {
+            return latest;
+        };
+        self.0.lock().iter().find(|(it, _)| it.height() == height).map_or(latest, |(it, _)| it.clone())
+    }
+}
+
+/// Keeps the states that the node has served. It returns only if the node is gone.
+pub async fn follow(app: &App) {
+    let (mut changes, mut last) = (app.node.heights(), None::<State>);
+    loop {
+        changes.mark_unchanged();
+        let latest = app.node.serving().ok();
+        let ended = {
+            let mut kept = app.earlier.0.lock();
+            let replaced = last.filter(|it| latest.as_ref().is_some_and(|new| new.height() > it.height()));
+            kept.extend(replaced.map(|state| (state, Instant::now())));
+            let is_over = |(_, since): &(State, Instant)| latest.is_none() || since.elapsed() >= KEPT_FOR;
+            let ended = kept.partition_point(is_over).max(kept.len().saturating_sub(KEPT_STATES));
+            Vec::from_iter(kept.drain(..ended))
+        };
+        if !ended.is_empty() {
+            // Freeing a large block's state would stall the thread that serves.
+            drop(tokio::task::spawn_blocking(move || drop(ended)));
+        }
+        last = latest;
+        if let Ok(Err(_)) = timeout(KEPT_FOR / 4, changes.changed()).await {
+            return;
+        }
+    }
+}
