@@ -479,7 +479,8 @@ def test_a_correction_runs_only_under_the_hold_of_its_snapshot(tmp_path, protoco
         terms = net.chain()["correction"]["terms"]
         draft = net.run("upgrade", "hold", "--out=unchecked")
         (tmp_path / "unchecked").write_text(json.dumps(draft | {"action": {"correct": terms}}))
-        assert net.upgrade("approve", "unchecked", ALL).returncode == 0
+        approve = net.unguarded if protocol == 2 else net.attempt
+        assert approve("upgrade", "approve", "unchecked", ALL).returncode == 0
         assert correction("send", "held").returncode == 3
         net.run("upgrade", "hold", ALL)
         ended = correction("send", "held")

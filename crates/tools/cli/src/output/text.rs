@@ -190,6 +190,8 @@ pub fn governance(chain: &Governance) -> String {
     rows.extend(chain.provisional.map(|it| row("provisional", it)));
     rows.extend(migration(&chain.migration));
     rows.extend(chain.correction.as_ref().map(|correction| row("correction", correction)));
+    let listed = |from| row("writes", format!("listed for a correction from height {from}"));
+    rows.extend(chain.writes_listed_from.map(listed));
     for open in &chain.motions {
         let count = format!("{} of {} approvals", open.approved_by.len(), chain.threshold);
         rows.push(row("open", format!("{}: {count} (motion {})", action(&open.motion.action), open.hash)));
