@@ -38,7 +38,7 @@ OF_MOTIONS = """
 OF_CORRECTIONS = "OtherCode CorrectionOpen CorrectionHeld"
 # These park an item or mark a report, and fail no call or motion.
 OF_NEITHER = """
-    InBegin InStep InFinish ItemHoldings AccountHoldings ManyUnsettled SameKey SameKeyAt EarlyEntries NoRoundTrip
+    InBegin InStep InFinish ItemHoldings OtherOwner AccountHoldings ManyUnsettled SameKey SameKeyAt EarlyEntries NoRoundTrip
     CarriedCells UnfitGift UnbalancedGift Unconfirmed
 """
 # A devnet's change is locked in for only two blocks, which no test can be sure to hit. And a call may be

@@ -92,7 +92,7 @@ def test_a_conversion_of_every_byte_and_a_second_backup_take_little_room(folder)
 
 
 def test_a_killed_rehearsal_goes_on_and_finds_the_same(folder, tmp_path):
-    code = RUNTIMES / "faulty/marrow-v2-swap-owner.wasm"
+    code = RUNTIMES / "faulty/marrow-v2-hand-over.wasm"
     line = [
         "--json",
         "rehearse",

@@ -10,6 +10,7 @@ extern crate alloc;
 mod fold;
 mod manifest;
 pub mod model;
+mod owner;
 mod rate;
 mod registers;
 mod totals;
@@ -17,6 +18,7 @@ mod wire;
 
 pub use fold::{Folded, MAX_FOLD_ENTRIES, NewEntry};
 pub use manifest::Manifest;
+pub use owner::{OWNER_SECTION, OwnerPlace, Ownership};
 pub use rate::{RATE_SECTION, ROUNDING, Rate};
 pub use registers::{ANSWER_BYTES, MAX_CELLS, MAX_GUARDS, MAX_REGISTERS, REGISTERS_SECTION};
 pub use registers::{Ask, Cell, Gift, Listed, Located, Register, RegisterKind, Request, Term};

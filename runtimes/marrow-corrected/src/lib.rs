@@ -3,7 +3,7 @@
 //!
 //! | Feature | Differs from its version of Marrow in that |
 //! |---|---|
-//! | `v2-wrong` | an account with an odd balance gets its owner's key reversed, and a hold with an odd amount loses its memo |
+//! | `v2-wrong` | an account with an odd balance gets its owner's key reversed, as it declares, and a hold with an odd amount loses its memo |
 //! | `v2-correction` | it takes the call `correct` |
 //! | `v2-half` | it takes that call, and cures the owners but not the memos |
 //! | `v2-no-merge` | it takes that call, but fails on an account that has changed since H |

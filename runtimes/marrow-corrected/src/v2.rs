@@ -26,6 +26,7 @@ impl Runtime for Rules {
         (.., true) => "marrow-v2-correction",
         _ => "marrow-v2-no-merge",
     };
+    const CHANGES_OWNERS: bool = IS_WRONG;
     type Layout = LayoutV2;
     type Call = Call<marrow_v2::Call>;
     type Query = Query;

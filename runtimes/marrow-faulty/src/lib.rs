@@ -8,7 +8,8 @@
 //! | `loop-one` | converting a marked item never ends |
 //! | `lose-cent` | converting a marked item loses a cent |
 //! | `swap-buckets` | converting an account swaps its available and held cents |
-//! | `swap-owner`, `mirrored` | converting an account reverses its owner's key, which holdings cannot show. In `mirrored` the inverse does too |
+//! | `swap-owner` | converting an account reverses its owner's key |
+//! | `hand-over`, `mirrored` | the same, and it tells the host that it changes owners. In `mirrored` the inverse reverses the key too |
 //! | `lossy` | converting a marked item changes its owner or its memo. The inverse loses a cent of an item with 777 cents, panics on one with 888, and changes the owner or the memo of one with 999 |
 //! | `fail-all` | every conversion fails |
 //! | `trap-transfer` | every transfer panics |
@@ -57,8 +58,10 @@ impl Runtime for Variant {
     #[rustfmt::skip]
     const NAME: &str = name_of!(
         "trap-one", "loop-one", "lose-cent", "swap-buckets", "swap-owner", "fail-all", "trap-transfer",
-        "repair", "logic", "padded", "recoded", "slow", "mint", "mint-declared", "clock", "lossy", "mirrored"
+        "repair", "logic", "padded", "recoded", "slow", "mint", "mint-declared", "clock", "lossy", "mirrored",
+        "hand-over"
     );
+    const CHANGES_OWNERS: bool = cfg!(any(feature = "hand-over", feature = "mirrored"));
     type Layout = LayoutV2;
     type Call = Call;
     type Query = Query;
@@ -111,7 +114,7 @@ impl Upgrade for Variant {
         if cfg!(feature = "swap-buckets") {
             (old.available, old.held) = (old.held, old.available);
         }
-        if cfg!(any(feature = "swap-owner", feature = "mirrored")) {
+        if cfg!(any(feature = "swap-owner", feature = "hand-over", feature = "mirrored")) {
             old.owner.0.reverse();
         }
         if cfg!(feature = "lossy") && old.available == MARK {

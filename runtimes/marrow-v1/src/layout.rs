@@ -9,6 +9,7 @@ use stepwise_sdk::{Bucket, Holdings, Integer, Layout, Ledger, Places, PublicKey,
 #[derive(BorshSerialize, BorshDeserialize, Stored)]
 pub struct Account {
     /// The only key that may spend.
+    #[stored(owner)]
     pub owner: PublicKey,
     /// The cents that the owner can spend.
     pub available: Integer,

@@ -19,6 +19,7 @@ pub struct Account {
     /// The other currencies in which the account has money, in order of code.
     pub others: Vec<(Code, Balance)>,
     /// The only key that may spend.
+    #[stored(owner)]
     pub owner: PublicKey,
 }
 

@@ -18,6 +18,7 @@ pub struct Account {
     /// The number of holds in each currency that has any, in order of code.
     pub hold_counts: Vec<(Code, u64)>,
     /// The balances and the owner.
+    #[stored(owner)]
     pub money: marrow_v2::Account,
 }
 

@@ -34,6 +34,8 @@ pub use fold::{Entries, Fold};
 pub use ledger::Ledger;
 pub use registers::{Cells, Context, Listed};
 pub use revert::Revert;
+#[doc(hidden)]
+pub use stepwise_abi::Ownership;
 pub use stepwise_abi::{Bucket, Rate, Register};
 pub use stepwise_derive::Stored;
 pub use values::{Integer, PublicKey, Text};
@@ -47,7 +49,8 @@ use stepwise_abi as abi;
 pub trait Layout {
     /// Changes whenever a record's stored form does, and only upwards.
     const VERSION: u16;
-    /// Every account has one.
+    /// Every account has one. Mark its owner's key with `#[stored(owner)]`, first or last among fields of varying size.
+    /// The host then reads the key in place, and otherwise exports every header that it converts or that a call writes.
     type Header: BorshSerialize + BorshDeserialize;
     /// An account has any number, each under a sub-key.
     type Entry: BorshSerialize + BorshDeserialize;
@@ -89,6 +92,8 @@ pub trait Runtime {
     const NEEDS: &[Register] = &[];
     /// The schedules whose [calls](Self::due) may leave their record due as before, to go on with it in the next call.
     const LONG_JOBS: &[Register] = &[];
+    /// Whether its conversion may give an account another owner. Otherwise the host parks such an account.
+    const CHANGES_OWNERS: bool = false;
     /// What is stored.
     type Layout: Layout;
     /// What a transaction's JSON holds.
@@ -127,7 +132,7 @@ pub trait Runtime {
 
 /// Converts the previous layout, one record at a time. The host decides when.
 ///
-/// A record whose conversion fails, or changes its holdings, is parked intact until a repair.
+/// A record whose conversion fails, or changes its holdings or its owner, is parked intact until a repair.
 pub trait Upgrade: Runtime {
     /// The layout that is being replaced.
     type Previous: Layout;
@@ -297,6 +302,13 @@ macro_rules! export_runtime {
             #[unsafe(link_section = "stepwise-rate")]
             static RATE: [u8; $crate::Rate::SECTION_BYTES] =
                 $crate::Rate::encode(<<$runtime as $crate::Runtime>::Layout as $crate::Layout>::RATE);
+            #[used]
+            #[unsafe(link_section = "stepwise-owner")]
+            static OWNER: [u8; $crate::Ownership::BYTES] = $crate::Ownership {
+                place: <$crate::Header<$runtime> as $crate::Stored>::OWNER.place(),
+                may_change: <$runtime as $crate::Runtime>::CHANGES_OWNERS,
+            }
+            .encode();
 
             $crate::export_runtime!(@entries $runtime: prepare = prepare, kinds = kinds, execute = execute, query = query,
                 import = import, export = export, cells = cells, holdings = $holdings $(, $convert = $convert)*);

@@ -1,16 +1,17 @@
-//! Converts one item, and checks that it holds the same money afterwards.
+//! Converts one item, and checks that it has the same money and owner afterwards.
 //!
 //! This is all that the sweep, conversion on access and the offline migration have in common.
 
 use crate::{
     Fault, Inverse, Reverted, Reverter, Unit,
     item::Item,
+    owner_check::{Duty, OwnerCheck},
     registers::{CellList, Crossing, Plan},
     weight,
 };
 use std::{collections::BTreeMap, ops::Range as Span};
 use stepwise_types::{
-    Layout,
+    Height, Layout,
     reason::{Reason, in_words},
 };
 use stepwise_vm::{Instance, Manifest, Metered, NewEntries, Record, Runtime, decode_holdings, same_holdings};
@@ -24,17 +25,23 @@ pub struct Conversion {
     old_definers: Vec<Runtime>,
     /// In a provisional upgrade it checks the round trip. In a return it converts, and there are no converters.
     inverse: Option<Inverse>,
+    /// The modules that say who owns a header of the old layout and of the new, if any converter is checked.
+    owner_readers: Option<[Runtime; 2]>,
+    /// One for each converter.
+    duties: Vec<Duty>,
 }
 
 impl Conversion {
     /// `old` ran last on the old layout. `first` is the module that changed the layout.
     pub fn new(old: Runtime, first: Runtime) -> Self {
-        Self { old_definers: vec![old.clone()], old, converters: vec![first], inverse: None }
+        let (converters, duties) = (vec![first], vec![Duty::Unchecked]);
+        Self { old_definers: vec![old.clone()], old, converters, inverse: None, owner_readers: None, duties }
     }
 
     /// The conversion of a return. `last` ran last on the layout that it leaves.
     pub fn back(last: Runtime, inverse: Inverse) -> Self {
-        Self { old: last, converters: Vec::new(), old_definers: Vec::new(), inverse: Some(inverse) }
+        let (converters, old_definers, owner_readers, duties) = Default::default();
+        Self { old: last, converters, old_definers, inverse: Some(inverse), owner_readers, duties }
     }
 
     /// Has an item fail unless `inverse`, whose modules are the first converters, gives back its old bytes.
@@ -50,7 +57,26 @@ impl Conversion {
     /// Adds a repair, which gets the items that every earlier converter fails on.
     pub fn repaired_by(mut self, repair: Runtime) -> Self {
         self.converters.push(repair);
+        self.duties.push(Duty::Unchecked);
         self
+    }
+
+    /// Has the last converters, one for each of the blocks in which they were `enacted`, fail on a header whose owner they
+    /// change, unless they declare that they may. `readers` say who owns a header of the old layout and of the new.
+    pub fn checking_owners(mut self, readers: [Runtime; 2], enacted: &[Height]) -> Self {
+        for ((duty, module), height) in
+            self.duties.iter_mut().zip(&self.converters).rev().zip(enacted.iter().rev())
+        {
+            *duty = if module.manifest().ownership.may_change { Duty::Lists(*height) } else { Duty::Keeps };
+        }
+        Self { owner_readers: (!enacted.is_empty()).then_some(readers), ..self }
+    }
+
+    /// The blocks that enacted the converters whose changes of owner the state lists.
+    pub(crate) fn handover_heights(&self) -> impl Iterator<Item = Height> {
+        self.duties
+            .iter()
+            .filter_map(|duty| if let Duty::Lists(height) = duty { Some(*height) } else { None })
     }
 
     /// The old layout.
@@ -120,6 +146,12 @@ impl Conversion {
             attempts: attempts.collect::<Result<_, Fault>>()?,
             reverter: self.inverse.as_ref().map(Inverse::reverter).transpose()?,
             crossing: Crossing::new(&self.old_definers, &self.converters)?,
+            owners: self
+                .owner_readers
+                .as_ref()
+                .map(|it| OwnerCheck::new(it, self.duties.clone()))
+                .transpose()?,
+            succeeded: 0,
             entering: CellList::default(),
             entering_spans: Vec::new(),
             gifts: Vec::new(),
@@ -141,6 +173,10 @@ pub struct Converter {
     reverter: Option<Reverter>,
     /// Absent if the new layout has no registers, and in a return.
     crossing: Option<Crossing>,
+    /// Absent if no converter is checked.
+    pub(crate) owners: Option<OwnerCheck>,
+    /// The converter that last succeeded on a single item or account.
+    pub(crate) succeeded: usize,
     /// What the last item adds to the registers that are being built. After a run, it has each one's part.
     entering: CellList,
     entering_spans: Vec<Span<usize>>,
@@ -188,7 +224,13 @@ impl Converter {
             converted.failure = self.attempt(index, item, out, &mut gas)?;
             converted.weight += weight::of_conversion(gas, out.len() - start);
             if converted.failure.is_none() {
+                let (weight, failure) =
+                    self.check_owner(index, item, &out[start + item.envelope_bytes()..])?;
+                converted = Converted { weight: converted.weight + weight, failure };
+            }
+            if converted.failure.is_none() {
                 converted.weight += self.entering.weight();
+                self.succeeded = index;
                 break;
             }
             self.entering.clear();
@@ -251,7 +293,9 @@ impl Converter {
         let mut trips = inverse.map(|inverse| inverse.revert_run(new.clone()).zip(items));
         let mut befores = reads_old.holdings_run(old.take(made.len()));
         let (mut afters, mut done) = (reads_new.holdings_run(new), Vec::with_capacity(made.len()));
-        for (&(gas, Span { start, end }, _), (cells_gas, cells_weight)) in made.iter().zip(counted) {
+        for ((&(gas, Span { start, end }, body), (cells_gas, cells_weight)), item) in
+            made.iter().zip(counted).zip(items)
+        {
             let (Some((old_gas, before)), Some((new_gas, after))) = (befores.next(), afters.next()) else {
                 break;
             };
@@ -263,9 +307,13 @@ impl Converter {
             if !same_holdings(before, after, &mut self.before) {
                 break;
             }
+            let owner = self.owners.as_mut().map_or(Ok((0, true)), |it| it.allows(0, item, &out[body..end]));
+            let Ok((owner_weight, true)) = owner else { break };
             held(after);
             done.push((
-                weight::of_conversion(old_gas + gas + new_gas + trip + cells_gas, end - start) + cells_weight,
+                weight::of_conversion(old_gas + gas + new_gas + trip + cells_gas, end - start)
+                    + cells_weight
+                    + owner_weight,
                 start..end,
             ));
         }
@@ -347,6 +395,19 @@ impl Converter {
         let (gas, failure) =
             crossing.enter(known, old.body, (record(old, body), old.account_key), &mut self.entering)?;
         Ok((weight::of_gas(gas) + self.entering.weight(), failure))
+    }
+
+    /// Checks the owner in the `new` body that a converter has made. Gives the weight of that, and any failure.
+    #[inline]
+    pub(crate) fn check_owner(
+        &mut self,
+        converter: usize,
+        old: &Item<'_>,
+        new: &[u8],
+    ) -> Result<(u64, Option<String>), Fault> {
+        let Some(owners) = &mut self.owners else { return Ok((0, None)) };
+        let (weight, is_allowed) = owners.allows(converter, old, new)?;
+        Ok((weight, (!is_allowed).then(|| Reason::OtherOwner.into())))
     }
 
     /// The holdings of the item converted last, for `stepwise_vm::decode_holdings`.

@@ -6,7 +6,9 @@ use crate::{
     calls::{BATCH, Batch, Calls, Deferred, Logic, Preparer, held},
     caution::{caution, check_outdated},
     due::{DueShare, Schedules},
+    former_owners::Watch,
     governance::Governance,
+    handovers::Handovers,
     ledger::{Replaced, Stored},
     migration::Count,
     numbering::Numbering,
@@ -141,6 +143,7 @@ impl<'a> Execution<'a> {
         let logic = Logic { runtime, rules: stage.system.rules(), inverse, definers };
         let mut calls = Calls::new(logic, stored, block, stage.call_weight(stored.conversion))?;
         calls.write_list = WriteList::of(&stage.system);
+        calls.watch = Watch::new(parent, &stage.system)?;
         Ok(Self {
             parent,
             governance: parent.next_governance(),
@@ -340,17 +343,21 @@ impl<'a> Execution<'a> {
         let Self { parent, governance, mut system, mut changes, mut calls, receipts, .. } = self;
         let (height, calls_weight, trace) = (governance.height, calls.weight, calls.trace.take());
         let receipts = Receipts { list: receipts, postings: calls.journal.take() };
-        // A correction takes a change of owner back, and the history with it.
-        if system.v2.correction == parent.system().v2.correction {
-            calls.record_owners(&mut changes, height)?;
+        if let Some(watch) = &calls.watch {
+            watch.record(&mut changes, parent, &system, &calls.ledger.rewritten())?;
         }
         if system.rules().lists_writes_in_correction {
             WriteList::record(calls.write_list.take(), &mut changes, self.stored.tree, &system)?;
         }
+        let Stored { tree: swept, conversion, step_weight, .. } = self.stored;
         let (written, (body_hash, receipts_hash)) =
             rayon::join(|| calls.finish(), || (body.hash(), receipts_hash(&receipts)));
         let mut written = written?;
 
+        if let Some(handovers) = conversion.and_then(|it| Handovers::of(it, swept, step_weight)) {
+            handovers
+                .list_written(&Vec::from_iter(written.old.iter().map(|it| &it.key[..])), &mut changes)?;
+        }
         if let Some(migration) = system.open_migration_mut() {
             for Replaced { key, items, is_deleted } in &written.old {
                 // A repair can make a parked item usable before the sweep comes back to it.

@@ -1,26 +1,26 @@
-//! Finds the accounts that change hands. The state lists those that calls move, and two states show those that an upgrade moves.
+//! Lists the accounts that calls give to another member.
 
 use crate::{
-    Fault, State,
+    Fault, State, System,
     calls::for_each_call,
-    fold::Obstacle,
-    item::{Item, account_key},
-    owners::owner_in,
+    handovers::Handover,
+    item::account_key,
+    owner_check::{Owner, owner_in_row},
     records::{self, Changes},
 };
-use stepwise_state::Range;
 use stepwise_types::{Height, PublicKey};
-use stepwise_vm::Runtime;
+use stepwise_vm::{Runtime, abi::OwnerPlace};
 
 /// Another key differs in more bytes than this, and another amount mostly in fewer.
 const AMOUNT_BYTES: usize = 16;
 
-/// An account that may have changed hands, and who had it before.
-pub struct FormerOwner {
-    /// Its id.
-    pub account: String,
-    /// The member, if it had one.
-    pub owner: Option<PublicKey>,
+/// How a block finds the headers whose owners its calls change.
+pub(crate) struct Watch {
+    reader: Runtime,
+    /// Without it, the owners are those in the reader's rows.
+    place: Option<OwnerPlace>,
+    /// Protocol 5 overlooks a payment that changes few bytes.
+    is_exact: bool,
 }
 
 /// A header whose owner a block's calls may have changed.
@@ -30,9 +30,8 @@ pub(crate) struct Rewritten {
     pub bodies: [Vec<u8>; 2],
 }
 
-/// Whether a header has changed by more than its amounts would. This spares a payment four exports.
-#[inline]
-pub(crate) fn may_name_another_key(old: &[u8], new: &[u8]) -> bool {
+/// Whether a header has changed by more than its amounts would.
+fn may_name_another_key(old: &[u8], new: &[u8]) -> bool {
     let is_same = |(old, new): &(&u8, &u8)| old == new;
     let kept = if old.len() == new.len() {
         old.iter().zip(new).filter(is_same).count()
@@ -43,26 +42,64 @@ pub(crate) fn may_name_another_key(old: &[u8], new: &[u8]) -> bool {
     old.len().max(new.len()) > kept + AMOUNT_BYTES
 }
 
-/// Lists those of the headers that have another owner after block `height`.
-pub(crate) fn record(
-    changes: &mut Changes,
-    runtime: &Runtime,
-    height: Height,
-    headers: &[Rewritten],
-) -> Result<(), Fault> {
-    let owners =
-        for_each_call(runtime, &Vec::from_iter(headers), |module, Rewritten { account, bodies }| {
-            Ok([owner_in(module, account, &bodies[0])?, owner_in(module, account, &bodies[1])?])
-        })?;
-    for (header, owners) in headers.iter().zip(owners).filter(|(_, [former, next])| former != next) {
-        changes.change_of_owner(&account_key(&header.account), height, owners);
+impl Watch {
+    /// That of the block after `parent`, which runs under `system`.
+    pub fn new(parent: &State, system: &System) -> Result<Option<Self>, Fault> {
+        let (reader, rules) = (parent.compiled(&system.owner_reader())?, system.rules());
+        let place = reader.owner_place().filter(|_| rules.checks_owners);
+        Ok(rules.lists_changes_of_owner.then_some(Self { reader, place, is_exact: rules.checks_owners }))
     }
-    Ok(())
+
+    /// Whether a call that replaces an `old` header may have changed its owner.
+    #[inline]
+    pub fn may_move(&self, old: &[u8], new: &[u8], moves_money: bool) -> bool {
+        match self.place {
+            Some(place) => place.key_in(old) != place.key_in(new),
+            None => self.is_exact || !moves_money || may_name_another_key(old, new),
+        }
+    }
+
+    /// Lists those of the headers that have another owner after the block, which leads from `parent` to `system`.
+    pub fn record(
+        &self,
+        changes: &mut Changes,
+        parent: &State,
+        system: &System,
+        headers: &[Rewritten],
+    ) -> Result<(), Fault> {
+        let owners = for_each_call(&self.reader, &Vec::from_iter(headers), |module, header| {
+            let mut owner = |body: &[u8]| match self.place {
+                Some(place) => Ok(place.key_in(body).map(|key| PublicKey(*key))),
+                None => owner_in_row(module, &header.account, body).map(|(_, owner)| owner),
+            };
+            Ok([owner(&header.bodies[0])?, owner(&header.bodies[1])?])
+        })?;
+        for (Rewritten { account, .. }, owners) in
+            headers.iter().zip(owners).filter(|(_, [was, is])| was != is)
+        {
+            if system.v2.correction == parent.system().v2.correction {
+                changes.change_of_owner(&account_key(account), parent.height() + 1, owners);
+            } else if let Some(height) = first_move_by_correction(parent, system, account)? {
+                changes.handover(&Handover { account: account.clone(), height, owners });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A correction sets an owner as of its upgrade's block, and mostly takes a change back. This gives that block if the
+/// upgrade is known to have made none, so that the blocks before it stay with their owner.
+fn first_move_by_correction(parent: &State, system: &System, account: &str) -> Result<Option<Height>, Fault> {
+    let height = system.v2.correction.as_ref().map(|it| it.terms.enactment_height);
+    let changes = [parent.handovers_of(account)?, parent.former_owners(account)?].concat();
+    Ok(height.filter(|height| {
+        system.ownership.checked.first() == Some(height) && changes.iter().all(|(since, _)| since < height)
+    }))
 }
 
 impl State {
     /// The blocks whose calls gave an account to another member, in order, each with its owner before.
-    pub fn former_owners(&self, account: &str) -> Result<Vec<(Height, Option<PublicKey>)>, Fault> {
+    pub fn former_owners(&self, account: &str) -> Result<Vec<(Height, Owner)>, Fault> {
         records::former_owners(&self.tree, &account_key(account))
     }
 
@@ -75,30 +112,20 @@ impl State {
     pub fn changed_accounts_of(&self, member: &PublicKey, height: Height) -> Result<bool, Fault> {
         records::changed_accounts_of(&self.tree, member, height)
     }
-
-    /// The accounts whose keys begin with `byte`, and whose owner in `later` is another or is not known yet. It gives at `most` so many.
-    pub fn moved_accounts(&self, later: &Self, byte: u8, most: usize) -> Result<Vec<FormerOwner>, Fault> {
-        let (mut before, mut after, mut moved) = (self.owners()?, later.owners()?, Vec::new());
-        for stored in self.tree.items(Range::Headers, &[byte]) {
-            let (key, value) = stored?;
-            if key[0] != byte || moved.len() == most {
-                break;
-            }
-            let header = Item::parse(Range::Headers, &key, &value)?;
-            let (account, _) = header.account()?;
-            let owner = before.of_header(account, &header)?;
-            // A parked account keeps its owner until the upgrade that repairs it.
-            if ![Ok(owner), Err(Obstacle::Parked)].contains(&after.once_converted(account)?) {
-                moved.push(FormerOwner { account: account.to_owned(), owner });
-            }
-        }
-        Ok(moved)
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn from_protocol_6_a_payment_is_examined_however_little_it_changes() {
+        let reader =
+            Runtime::compile(include_bytes!("../../../../runtimes/released/0.7.0/marrow-v2.wasm")).unwrap();
+        let examines =
+            |is_exact| Watch { reader: reader.clone(), place: None, is_exact }.may_move(&[0], &[1], true);
+        assert_eq!([false, true].map(examines), [false, true]);
+    }
 
     #[test]
     fn another_key_shows_wherever_it_lies_and_another_amount_does_not() {

@@ -147,6 +147,11 @@ impl<'a> Item<'a> {
         Ok(())
     }
 
+    /// The length of its stored value without the body.
+    pub(crate) fn envelope_bytes(&self) -> usize {
+        size_of::<Layout>() + self.envelope.len()
+    }
+
     /// Appends all of its stored value but the body, under another layout.
     #[inline]
     pub(crate) fn write_envelope(&self, layout: Layout, out: &mut Vec<u8>) {

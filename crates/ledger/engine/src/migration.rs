@@ -1,6 +1,6 @@
 //! A migration's replicated state: its cursor, counters and brakes.
 
-use crate::{Fault, Jobs, registers::Filing};
+use crate::{Fault, Jobs, Ownership, registers::Filing};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stepwise_state::Range;
 use stepwise_types::{Hash, Height, Layout, Phase, Progress, governance::Ceiling};
@@ -39,6 +39,9 @@ pub struct Migration {
     /// The modules that define the cells of the lower layout, and of the higher. They follow from the catalog.
     #[borsh(skip)]
     pub definers: [Vec<Hash>; 2],
+    /// Who reads the owners on both sides, and which converters are checked. It follows from the system's.
+    #[borsh(skip)]
+    pub ownership: Ownership,
     /// The work on registers that F waits for. It has a record of its own.
     #[borsh(skip)]
     pub filing: Option<Filing>,

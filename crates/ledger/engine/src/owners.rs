@@ -1,20 +1,17 @@
-//! Whose account something is, under any module: the member that the `owner` of its header's row names.
+//! Whose account something is, in one state.
 
 use crate::{
     Conversion, Fault, QueryError, State,
     conversion::record,
-    fold::Obstacle,
     inverse::Reverter,
-    item::{Item, account_key},
+    item::{Item, SETTINGS, account_key},
     ledger::{Halted, Ledger},
+    owner_check::OwnerReader,
     records,
 };
 use serde_json::Value;
 use stepwise_state::Range;
-use stepwise_types::{
-    Hash, PublicKey,
-    api::{PartyFields, row_owner},
-};
+use stepwise_types::{Hash, PublicKey, api::PartyFields};
 use stepwise_vm::{Block, Instance, Ledger as _, PlaceRef};
 
 /// Looks up owners in one state.
@@ -22,6 +19,7 @@ pub struct Owners<'a> {
     state: &'a State,
     conversion: Option<Conversion>,
     instance: Instance,
+    reader: OwnerReader,
     reverter: Option<Reverter>,
 }
 
@@ -31,7 +29,7 @@ impl State {
         Ok(self.tree.get(Range::Headers, &account_key(account).0)?.is_some())
     }
 
-    /// The member that owns an account. Nobody owns one that is absent, or whose row names no key as its `owner`.
+    /// The member that owns an account. Nobody owns one that is absent, or whose header names no key.
     pub fn owner_of(&self, account: &str) -> Result<Option<PublicKey>, Fault> {
         self.owners()?.of(account)
     }
@@ -48,7 +46,7 @@ impl State {
 
     /// The owner in a header's bytes, if the module with this hash can read them.
     pub fn owner_in_body(&self, code: &Hash, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
-        owner_in(&mut self.compiled(code)?.instance()?, account, body)
+        OwnerReader::new(&self.compiled(code)?)?.owner(account, body)
     }
 
     /// [`Self::owner_of`] for many accounts.
@@ -57,6 +55,7 @@ impl State {
             state: self,
             conversion: self.conversion()?,
             instance: self.runtime()?.instance()?,
+            reader: OwnerReader::new(&self.owner_reader()?)?,
             reverter: None,
         })
     }
@@ -107,43 +106,29 @@ impl Owners<'_> {
         } else if reverter.revert(record(&header, header.body), &mut body)?.failure.is_some() {
             return Ok([now; 2]);
         }
-        Ok([now, owner_in(&mut reverter.old, account, &body)?])
+        Ok([now, self.in_old_layout(account, &body)?])
     }
 
     /// [`Self::of`] for a caller that has the account's stored header.
     pub(crate) fn of_header(&mut self, account: &str, header: &Item<'_>) -> Result<Option<PublicKey>, Fault> {
-        let state = self.state;
-        let Some(migration) = state.system.open_migration().filter(|_| header.layout != state.system.layout)
-        else {
-            return owner_in(&mut self.instance, account, header.body);
-        };
-        match self.once_converted(account)? {
-            Ok(owner) => Ok(owner),
-            Err(_) => owner_in(&mut state.compiled(&migration.old_code)?.instance()?, account, header.body),
+        if account == SETTINGS {
+            return Ok(None);
+        } else if header.layout == self.state.system.layout {
+            return self.reader.owner(account, header.body);
         }
-    }
-
-    /// An account's owner in the present layout, unless it cannot be converted yet.
-    pub(crate) fn once_converted(
-        &mut self,
-        account: &str,
-    ) -> Result<Result<Option<PublicKey>, Obstacle>, Fault> {
         let mut ledger = Ledger::new(self.state.stored(self.conversion.as_ref()), Block::default());
         if let Ok(converted) = ledger.get(PlaceRef { account, entry: None }) {
-            return converted.map_or(Ok(None), |body| owner_in(&mut self.instance, account, &body)).map(Ok);
+            return converted.map_or(Ok(None), |body| self.reader.owner(account, &body));
         }
         match ledger.halted() {
             Halted::Fault(fault) => Err(fault),
-            Halted::Blocked(_, obstacle) => Ok(Err(obstacle)),
-            Halted::Building(_) => Ok(Err(Obstacle::Converting)),
+            Halted::Blocked(..) | Halted::Building(_) => self.in_old_layout(account, header.body),
         }
     }
-}
 
-pub(crate) fn owner_in(
-    module: &mut Instance,
-    account: &str,
-    body: &[u8],
-) -> Result<Option<PublicKey>, Fault> {
-    Ok(module.export(account, None, body)?.result.ok().and_then(|row| row_owner(&row)))
+    /// The owner in a header of the layout that the latest migration replaced.
+    fn in_old_layout(&self, account: &str, body: &[u8]) -> Result<Option<PublicKey>, Fault> {
+        let Some(migration) = &self.state.system.migration else { return Ok(None) };
+        self.state.owner_in_body(&migration.ownership.old_reader.unwrap_or(migration.old_code), account, body)
+    }
 }

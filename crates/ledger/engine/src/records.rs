@@ -1,6 +1,9 @@
 //! The keys of the system range, and typed access to them.
 
-use crate::{Fault, Keyring, Parked, Protocols, SigningKeys, System, fold::Bookmark};
+use crate::{
+    Fault, Keyring, Owner, Parked, Protocols, SigningKeys, System, fold::Bookmark, handovers::Handover,
+    item::account_key,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,6 +31,8 @@ const PAST_CODE: &[u8] = b"past-code/";
 const FORMER_OWNER: &[u8] = b"former-owner/";
 const CHANGED_ACCOUNTS: &[u8] = b"changed-accounts/";
 const LINK: &[u8] = b"link/";
+const HANDOVER: &[u8] = b"handover/";
+const HANDED_OVER: &[u8] = b"handed-over/";
 const MEMBER: &[u8] = b"member/";
 const SIGNING_KEYS: &[u8] = b"keys/";
 const DECISION: &[u8] = b"decision/";
@@ -93,11 +98,15 @@ impl Changes {
                 self.in_parts(MOTIONS, &std::mem::take(&mut rest.ballots.open));
             }
         }
-        let mut record =
-            if rest.v4 == Default::default() { encode(&rest) } else { encode(&(&rest, &rest.v4)) };
-        if rest.v4.catalog != Default::default() {
-            record.extend(encode(&rest.v4.catalog));
-        }
+        // Each later part is there only if it, or one after it, has more than its default.
+        let parts = [
+            (encode(&rest), true),
+            (encode(&rest.v4), rest.v4 != Default::default()),
+            (encode(&rest.v4.catalog), rest.v4.catalog != Default::default()),
+            (encode(&rest.ownership), rest.ownership != Default::default()),
+        ];
+        let count = 1 + parts.iter().rposition(|(_, is_used)| *is_used).unwrap_or(0);
+        let record = parts.into_iter().take(count).flat_map(|(part, _)| part).collect();
         self.0.insert(SYSTEM.to_vec(), Some(record));
         self.unless_default(PROTOCOL, &system.protocols);
         self.unless_default(TIMING, &system.timing);
@@ -154,6 +163,15 @@ impl Changes {
 
     pub fn link(&mut self, height: Height, hash: &Hash) {
         self.0.insert([LINK, &height.to_be_bytes()].concat(), Some(encode(hash)));
+    }
+
+    /// Lists an upgrade's change of owner under the account, and under both members.
+    pub fn handover(&mut self, Handover { account, height, owners }: &Handover) {
+        let (key, at) = (account_key(account).0, height.to_be_bytes());
+        self.0.insert([HANDOVER, &key, &at].concat(), Some(encode(&(height, owners[0]))));
+        for member in owners.iter().flatten() {
+            self.0.insert([HANDED_OVER, &member.0, &at, &key].concat(), Some(encode(&(account, owners[0]))));
+        }
     }
 
     pub fn member(&mut self, key: &PublicKey, is_member: bool) {
@@ -285,7 +303,10 @@ pub(crate) fn system_for_queries(tree: &Tree) -> Result<System, Fault> {
     if !rest.is_empty() {
         system.v4 = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
         if !rest.is_empty() {
-            system.v4.catalog = decode(rest)?;
+            system.v4.catalog = BorshDeserialize::deserialize(&mut rest).map_err(undecodable)?;
+        }
+        if !rest.is_empty() {
+            system.ownership = decode(rest)?;
         }
         system.inform_migration();
     }
@@ -326,11 +347,28 @@ pub(crate) fn is_past_code(tree: &Tree, hash: &Hash) -> Result<bool, Fault> {
 }
 
 pub(crate) fn former_owners(tree: &Tree, account: &Hash) -> Result<Vec<(Height, Option<PublicKey>)>, Fault> {
-    under(tree, &[FORMER_OWNER, &account.0].concat(), &[]).map(|record| decode(&record?.1)).collect()
+    under(tree, [FORMER_OWNER, &account.0].concat(), &[]).map(|record| decode(&record?.1)).collect()
 }
 
 pub(crate) fn has_former_owners(tree: &Tree) -> Result<bool, Fault> {
     Ok(under(tree, FORMER_OWNER, &[]).next().transpose()?.is_some())
+}
+
+pub(crate) fn handovers(tree: &Tree, account: &Hash) -> Result<Vec<(Height, Owner)>, Fault> {
+    under(tree, [HANDOVER, &account.0].concat(), &[]).map(|record| decode(&record?.1)).collect()
+}
+
+pub(crate) fn has_handovers(tree: &Tree) -> Result<bool, Fault> {
+    Ok(under(tree, HANDOVER, &[]).next().transpose()?.is_some())
+}
+
+pub(crate) fn handed_over<'a>(
+    tree: &'a Tree,
+    member: &PublicKey,
+    height: Height,
+) -> impl Iterator<Item = Result<(String, Owner), Fault>> + use<'a> {
+    under(tree, [HANDED_OVER, &member.0, &height.to_be_bytes()].concat(), &[])
+        .map(|record| decode(&record?.1))
 }
 
 pub(crate) fn changed_accounts_of(tree: &Tree, member: &PublicKey, height: Height) -> Result<bool, Fault> {
@@ -392,9 +430,13 @@ pub(crate) fn without_parked(tree: &Tree) -> Result<Tree, Fault> {
 }
 
 /// The records whose keys start with `prefix`, without it.
-fn under(tree: &Tree, prefix: &[u8], from: &[u8]) -> impl Iterator<Item = Result<(Vec<u8>, Bytes), Fault>> {
-    tree.items(Range::System, &[prefix, from].concat()).map_while(move |item| match item {
-        Ok((key, value)) => Some(Ok((key.strip_prefix(prefix)?.to_vec(), value))),
+fn under(
+    tree: &Tree,
+    prefix: impl AsRef<[u8]>,
+    from: &[u8],
+) -> impl Iterator<Item = Result<(Vec<u8>, Bytes), Fault>> {
+    tree.items(Range::System, &[prefix.as_ref(), from].concat()).map_while(move |item| match item {
+        Ok((key, value)) => Some(Ok((key.strip_prefix(prefix.as_ref())?.to_vec(), value))),
         Err(fault) => Some(Err(fault.into())),
     })
 }

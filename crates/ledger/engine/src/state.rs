@@ -1,8 +1,8 @@
 //! The state after one block.
 
 use crate::{
-    Ballots, Conversion, Draft, Fault, Holds, Inverse, MessageError, Migration, Parked, QueryError,
-    Rejection, Runtimes, System,
+    Ballots, Conversion, Draft, Fault, Holds, Inverse, MessageError, Migration, Ownership, Parked,
+    QueryError, Rejection, Runtimes, System,
     calls::halted,
     error::clipped,
     fold::{KnownGiants, Obstacle},
@@ -64,6 +64,7 @@ impl State {
             timing: Default::default(),
             v2: Default::default(),
             v4: Default::default(),
+            ownership: Default::default(),
             correction_follows: None,
             writes_listed_from: None,
             epoch: Arc::new(Epoch::first(genesis)),
@@ -330,6 +331,7 @@ impl State {
     /// Compiles every module that the coming blocks may run, so that none of them has to.
     pub fn compile_ahead(&self) -> Result<(), Fault> {
         self.runtime()?;
+        self.owner_reader()?;
         self.conversion()?;
         self.inverse()?;
         let pending = self.system.pending.as_ref().filter(|pending| pending.code_stored);
@@ -372,7 +374,16 @@ impl State {
         if *reversible > 0 {
             first = first.checked_by(inverse_of(old_code, &converters[..*reversible], definers, compiled)?);
         }
-        converters[1..].iter().try_fold(first, |all, hash| Ok(all.repaired_by(compiled(hash)?)))
+        let all = converters[1..]
+            .iter()
+            .try_fold(first, |all, hash| compiled(hash).map(|it| all.repaired_by(it)))?;
+        let Ownership { reader: Some(reader), old_reader, checked } = &migration.ownership else {
+            return Ok(all);
+        };
+        Ok(all.checking_owners(
+            [compiled(old_reader.as_ref().unwrap_or(old_code))?, compiled(reader)?],
+            checked,
+        ))
     }
 
     /// Starts the next block. If that block enacts code that is not compiled yet, this compiles it.

@@ -3,6 +3,7 @@
 use crate::{
     Conversion, Fault, Job, Migration, Parked, Pause, State, System, Unfolded,
     fold::End,
+    handovers::Handovers,
     item::{Item, account_key},
     migration::Count,
     records::{self, Changes},
@@ -153,6 +154,7 @@ impl Sweep<'_> {
         let (mut stage, end) = (before.clone(), before.weight + self.units.step_weight);
         loop {
             let (visited, weight) = (stage.visited, end - stage.weight);
+            let earlier = stage.tree.clone();
             let retries_first = stage.system.rules().retries_first && stage.sweeps(self.units.unit());
             let migration = stage.migration();
             let limit =
@@ -174,6 +176,11 @@ impl Sweep<'_> {
                     (stage.weight + weight, stage.visited + visited, stage.bytes + bytes);
             } else {
                 self.advance(&mut stage, limit)?;
+            }
+            if let Some(handovers) = Handovers::of(self.units.conversion, &earlier, self.units.step_weight) {
+                let mut changes = Changes::default();
+                handovers.list_swept(&stage.tree, &mut changes)?;
+                stage.record(changes)?;
             }
             stage.migration().settle(self.height);
             if self.units.unit() == Unit::Item || stage.weight >= end || !stage.has_work(self.units.unit()) {

@@ -1,6 +1,8 @@
 //! The part of system state that every block reads, and the life of an upgrade in it.
 
-use crate::{Ballots, Cursor, Holds, Jobs, Keyring, Migration, Reports, Scheduled, Timing, WayBack};
+use crate::{
+    Ballots, Cursor, Holds, Jobs, Keyring, Migration, Ownership, Reports, Scheduled, Timing, WayBack,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use stepwise_types::{
@@ -39,6 +41,9 @@ pub struct System {
     /// What only protocol 4 has. Queries need it, so it follows the fields above in their record, unless it is the default.
     #[borsh(skip)]
     pub v4: SinceV4,
+    /// Which modules say who owns a header. Queries need it too, so it ends that record, unless it is the default.
+    #[borsh(skip)]
+    pub ownership: Ownership,
     /// The [mark](stepwise_types::correction::Correcting::mark) of the correction that the latest one replaced,
     /// from protocol 3 on. It has a record of its own.
     #[borsh(skip)]
@@ -286,6 +291,7 @@ impl System {
         let inverses = self.provisional().filter(|_| mode == Mode::Return).map(|way| &way.inverses[..]);
         let converters = [&[code_hash], inverses.unwrap_or_default()].concat();
         self.lead_way_back(&upgrade, converts_from);
+        self.lead_ownership(&upgrade, self.open_migration().is_some_and(|it| converts_from == Some(it.from)));
         let filing = self.lead_registers(&upgrade, converts_from);
         let binds_ceiling = self.rules().binds_latest_ceiling && ceiling != Default::default();
         if layout != self.layout {
@@ -309,6 +315,7 @@ impl System {
                 jobs: Jobs::default(),
                 reversible: 0,
                 definers: Default::default(),
+                ownership: Ownership::default(),
                 filing,
             });
         } else if let Some(migration) = self.open_migration_mut() {

@@ -6,6 +6,7 @@ use crate::{
     fold::Accounts,
     governance::fits,
     item::Item,
+    owner_check::OwnerReader,
     records::{self, Changes},
     registers::{Defined, Recount},
     sweep::describe,
@@ -139,8 +140,13 @@ impl State {
         let upgrade = Upgrade::new(Hash::of(code), height, layout);
         system.pending = Some(self.pending(upgrade, Some(system.layout)));
         system.enact_code(height, 1);
+        let hashes = Vec::from_iter(converters.iter().map(|code| Hash::of(code)));
         if let Some(migration) = system.open_migration_mut() {
-            migration.converters = converters.iter().map(|code| Hash::of(code)).collect();
+            let ownership = &mut migration.ownership;
+            if !ownership.checked.is_empty() {
+                (ownership.reader, ownership.checked) = (hashes.first().copied(), vec![height; hashes.len()]);
+            }
+            migration.converters = hashes;
         }
         converters.iter().map(Vec::as_slice).chain([code]).for_each(|code| changes.code(code));
         (state.tree, state.system) = (changes.apply(&self.tree)?, Arc::new(system));
@@ -217,7 +223,7 @@ impl State {
     }
 }
 
-/// Code that keeps a layout's number must read the same money and cells in its items. Says so unless `new` does.
+/// Code that keeps a layout's number must read the same money, owners and cells in its items. Says so unless `new` does.
 pub fn misreading(
     [old, new]: &mut [Instance; 2],
     recount: &mut Recount,
@@ -230,7 +236,9 @@ pub fn misreading(
         Ok::<_, Fault>(call.result.ok().map(|()| holdings))
     };
     let before = read(old)?;
-    if before.is_some() && before != read(new)? {
+    let owner = |module: &Instance| OwnerReader::new(module.runtime())?.owner(item.account()?.0, body);
+    let is_header = entry.is_none() && !item.is_settings();
+    if before.is_some() && (before != read(new)? || is_header && owner(old)? != owner(new)?) {
         return Ok(Some(format!(
             "the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion"
         )));

@@ -93,10 +93,11 @@ impl System {
         Ok(())
     }
 
-    /// Tells the migration which of its converters must pass the round trip, and which modules define cells.
+    /// Tells the migration which of its converters must pass the round trip, and which modules define cells and owners.
     pub(crate) fn inform_migration(&mut self) {
         let definers = self.definers();
         self.migration.iter_mut().for_each(|migration| migration.definers.clone_from(&definers));
+        self.migration.iter_mut().for_each(|migration| migration.ownership.clone_from(&self.ownership));
         if let Some((migration, way)) = self.migration.as_mut().zip(self.v4.way_back.as_ref()) {
             migration.reversible = way.inverses.len().min(migration.converters.len());
         }

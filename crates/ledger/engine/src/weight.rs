@@ -34,6 +34,12 @@ pub const ITEM_BYTE: u64 = 1;
 /// A conversion that fails: the trap, and the record that lists the item.
 pub const FAILED_CONVERSION: u64 = 200_000;
 
+/// Reading a converted header again for its owner, if the converter may change that.
+pub const COMPARED_OWNER: u64 = 2_000;
+
+/// The same if it has, with the records that list the change.
+pub const HANDOVER: u64 = COMPARED_OWNER + 3 * RANDOM_WRITE;
+
 /// An entry that a fold makes: sorting it, and putting it in its page.
 pub const NEW_ENTRY: u64 = 300;
 

@@ -86,6 +86,7 @@ reasons! {
     InStep = "step: {}",
     InFinish = "finish: {}",
     ItemHoldings = "the conversion changes the item's holdings",
+    OtherOwner = "the conversion changes the account's owner, and the module does not declare that",
     AccountHoldings = "the conversion changes the account's holdings of {} {}",
     ManyUnsettled = "more than {} holdings differ between old and new entries",
     SameKey = "the conversion gives two entries the same key",

@@ -8,7 +8,7 @@ use crate::{Fault, Instance, Manifest, Refusal, check, instrument, stack};
 use parking_lot::Mutex;
 use std::fmt;
 use std::sync::Arc;
-use stepwise_abi::Bucket;
+use stepwise_abi::{Bucket, OwnerPlace};
 use stepwise_types::Hash;
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
@@ -34,6 +34,7 @@ struct Compiled {
     hash: Hash,
     manifest: Manifest,
     buckets: Option<Vec<Bucket>>,
+    owner_place: Option<OwnerPlace>,
     module: InstancePre<Host>,
     native_stack: Option<u64>,
     image: Arc<[u8]>,
@@ -52,7 +53,18 @@ impl Runtime {
         let (image, idle) = (first.image(), Mutex::new(vec![first]));
         let hash = Hash::of(code);
         let buckets = buckets_of(&hash, &manifest);
-        Ok(Self(Arc::new(Compiled { hash, manifest, buckets, module, native_stack, image, idle })))
+        // The first module is older than that section.
+        let owner_place = manifest.ownership.place.or(is_first_module(&hash).then_some(OwnerPlace::After(0)));
+        Ok(Self(Arc::new(Compiled {
+            hash,
+            manifest,
+            buckets,
+            owner_place,
+            module,
+            native_stack,
+            image,
+            idle,
+        })))
     }
 
     /// The SHA-256 of the module as it was given.
@@ -78,6 +90,11 @@ impl Runtime {
     /// How its buckets add up, if the host can check its totals.
     pub fn buckets(&self) -> Option<&[Bucket]> {
         self.0.buckets.as_deref()
+    }
+
+    /// Where its headers have their owner's key, if the host can read that without a call.
+    pub fn owner_place(&self) -> Option<OwnerPlace> {
+        self.0.owner_place
     }
 
     /// An instance from the pool, or a new one. Dropping it gives it back.

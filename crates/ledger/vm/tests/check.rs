@@ -41,6 +41,7 @@ fn the_manifest_is_read() {
         reads_registers: false,
         registers: Vec::new(),
         reverts: false,
+        ownership: Default::default(),
     };
     assert_eq!(check(&declaring("")), Ok(expected));
 }

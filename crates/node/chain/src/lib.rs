@@ -18,7 +18,7 @@ mod history_archive;
 mod snapshot;
 mod sync;
 
-pub use data::{Data, Dispute, Options, Watcher};
+pub use data::{Data, Dispute, Options};
 pub use disks::{Disks, Storage, read_record, write_record};
 pub use error::{Error, Result};
 pub use history::{History, Retention};

@@ -206,7 +206,6 @@ impl Home {
                 },
                 snapshots,
                 history_archive: objects.transpose().map_err(at(&self.dir))?.map(HistoryArchive::new),
-                watcher: None,
             },
         })
     }

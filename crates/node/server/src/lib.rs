@@ -39,7 +39,6 @@ mod witness;
 
 pub use access::Tls;
 pub use cgroups::memory_room_bytes;
-pub use owners::OwnerKeeper;
 pub use witness::{Desk, serve_witness};
 
 use access::{Door, Sent, Token};
@@ -87,8 +86,8 @@ pub struct Options {
     pub desk: Desk,
     /// The folder for the index of statements, if the node keeps one.
     pub statements: Option<PathBuf>,
-    /// Finds the accounts that upgrades give to other members. It must watch the node's commits.
-    pub owners: Arc<OwnerKeeper>,
+    /// The folder in which 0.8.0 listed the accounts that upgrades gave to other members.
+    pub owners: PathBuf,
     /// The key with which a validator signs answers.
     pub identity: Option<SecretKey>,
 }
@@ -111,7 +110,7 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
     // Each listener has connections of its own, so no stranger at the public one keeps the operator out.
     let limit = connections::limit() / if tls.is_some() { 2 } else { 1 };
     let app = Arc::new(App {
-        owners: owners.comparisons.clone(),
+        owners: owners::EarlyUpgrades::new(owners),
         names,
         identity,
         desk,
@@ -161,7 +160,6 @@ pub async fn serve(node: Node, options: Options) -> io::Result<()> {
         recent::follow(&app),
         payments::follow(&app),
         indexing::follow(&app, statements),
-        owners.follow(app.node.clone()),
         plain,
         secure
     );
@@ -191,7 +189,7 @@ struct App {
     feed_cache: routes::FeedCache,
     statements: Turns,
     indexing: indexing::Indexing,
-    owners: Arc<owners::Comparisons>,
+    owners: owners::EarlyUpgrades,
     copies: Turns,
     messages: Turns,
     key_changes: Turns,

@@ -121,7 +121,7 @@ fn one_bad_item_that_the_sample_misses_is_named() {
 #[test]
 fn a_wrong_field_that_keeps_the_money_is_found() {
     for (name, kind) in
-        [("marrow-v2-swap-owner", "header.owner"), ("marrow-v3-half", "invariant.header.hold_counts")]
+        [("marrow-v2-hand-over", "header.owner"), ("marrow-v3-half", "invariant.header.hold_counts")]
     {
         let mut chain = chain_before(name, &accounts(5, 3));
         let mut trial = begin(&mut chain, &format!("faulty/{name}"));

@@ -12,7 +12,6 @@ pub mod hold;
 pub mod machine;
 pub mod marks;
 pub mod may_stop;
-mod owners;
 pub mod processes;
 pub mod ready;
 pub mod recovery;

@@ -66,7 +66,6 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
         anyhow::Ok(())
     };
     let archives = storage.options.history_archive.is_some();
-    let cut = crate::owners::new_cut(&storage.disks, snapshot);
     let opened = match open() {
         Err(Error::Damaged(_)) if discard_newer && archives => {
             Data::mend(&storage.disks).and_then(|()| open())
@@ -99,7 +98,6 @@ pub fn restore(home: &Home, snapshot: &Snapshot, discard_newer: bool) -> Result<
             aside.display()
         );
     }
-    crate::owners::forget_given_up(home.dir(), snapshot, cut).context("cannot clear owners/")?;
     let meter = Meter::copying(snapshot.store().disk_bytes(), vec![home.dir().join("state")]);
     data.restore(snapshot, discard_newer)?;
     drop(meter);

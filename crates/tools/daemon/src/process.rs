@@ -10,7 +10,7 @@ use stepwise_home::{Config, Home};
 use stepwise_host::{Host, HostConfig};
 use stepwise_lifecycle::FailedRuns;
 use stepwise_node::{Node, Role, Upstream, Validator, give_way_to_blocks};
-use stepwise_server::{Options, OwnerKeeper, Tls};
+use stepwise_server::{Options, Tls};
 use stepwise_types::Height;
 use stepwise_witness::Custody;
 use tokio::{
@@ -60,13 +60,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
     let is_crowded = threads <= 2 && home.genesis().validators.len() > CROWD;
     let threads = if is_crowded { 1 } else { threads.max(2) };
     Host::run(HostConfig { directory: home.consensus_dir(), threads }, async |host| {
-        let mut storage = home.storage()?;
-        let owners = Arc::new(OwnerKeeper::new(
-            home.dir().join("owners"),
-            storage.runtimes.clone(),
-            home.keys().is_some(),
-        ));
-        storage.options.watcher = Some(owners.clone());
+        let storage = home.storage()?;
         let node =
             Node::with_names(host.clone(), home.genesis().clone(), home.identity(), storage, home.names()?);
         restart::adopt(&node);
@@ -97,7 +91,7 @@ fn serve(home: &Home, stop_with_stdin: bool, farewell: Farewell) -> anyhow::Resu
             names: home.names()?,
             desk,
             statements: home.config().statements.then(|| home.dir().join("statements")),
-            owners,
+            owners: home.dir().join("owners"),
             identity: home.keys().map(|keys| keys.identity.clone()),
         };
         let server = api_threads.spawn(stepwise_server::serve(node.clone(), options));

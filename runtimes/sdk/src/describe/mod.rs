@@ -3,7 +3,7 @@
 mod requests;
 mod stored;
 
-pub use stored::{Shape, Stored};
+pub use stored::{Margins, Shape, Stored, size_of_all};
 
 use crate::{Entry, Header, Layout, Result, Runtime, Setting, due, json};
 use alloc::{format, string::String};

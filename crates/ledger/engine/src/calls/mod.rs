@@ -12,8 +12,8 @@ use crate::{
     Fault, Holds, State,
     error::clipped,
     fold::Obstacle,
+    former_owners::Watch,
     ledger::{Halted, Ledger, Stored, Version, Write, Written},
-    records::Changes,
     registers::Effects,
     weight,
     write_list::WriteList,
@@ -25,7 +25,7 @@ use prepare::Prepared;
 use rayon::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
 use stepwise_state::{Range, Tree};
-use stepwise_types::{Height, Outcome, Rules, Transaction, governance::Message, postings::CallPostings};
+use stepwise_types::{Outcome, Rules, Transaction, governance::Message, postings::CallPostings};
 use stepwise_vm::{Block, Failure, Instance, Metered, Place, Runtime, Signer, Stop};
 
 /// The calls that a thread checks at a time. Admitting no more than these uses only the calling thread.
@@ -50,6 +50,8 @@ pub(crate) struct Calls<'a> {
     pub journal: Journal,
     /// Present in a block whose writes are listed for a correction.
     pub write_list: Option<WriteList>,
+    /// Absent if no change of owner is listed.
+    pub watch: Option<Watch>,
 }
 
 /// What a call that succeeded wrote.
@@ -107,6 +109,7 @@ impl<'a> Calls<'a> {
             awaited: BTreeSet::new(),
             trace: None,
             write_list: None,
+            watch: None,
         })
     }
 
@@ -192,11 +195,6 @@ impl<'a> Calls<'a> {
     /// About how many bytes the calls so far add to the roots and the commit.
     pub fn written_bytes(&self) -> u64 {
         self.ledger.written_bytes
-    }
-
-    /// Lists the accounts that the calls of block `height` have given to another member.
-    pub fn record_owners(&self, changes: &mut Changes, height: Height) -> Result<(), Fault> {
-        crate::former_owners::record(changes, self.logic.runtime, height, &self.ledger.rewritten())
     }
 
     pub fn finish(self) -> Result<Written, Fault> {
@@ -286,8 +284,8 @@ impl<'a> Calls<'a> {
         if result.is_ok() {
             self.ledger.keep_effects(effects);
         }
-        if rules.lists_changes_of_owner {
-            self.ledger.watch_owners(writes, !postings.is_empty());
+        if let Some(watch) = &self.watch {
+            self.ledger.watch_owners(writes, |old, new| watch.may_move(old, new, !postings.is_empty()));
         }
         self.ledger.keep(writes, version);
         if let Some(list) = &mut self.write_list {

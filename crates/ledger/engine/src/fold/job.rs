@@ -33,6 +33,11 @@ impl Bookmark {
         self.begun.as_ref().map(|(fold, from)| Chain::new(conversion, tree, fold, from)).transpose()
     }
 
+    /// The converter that has the account.
+    pub fn converter(&self) -> usize {
+        self.converter as usize
+    }
+
     /// The key of the next old entry, once the job has begun.
     pub fn next_key(&self) -> Option<&[u8]> {
         self.begun.as_ref().map(|(_, key)| &key[..])

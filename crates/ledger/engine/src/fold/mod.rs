@@ -1,4 +1,4 @@
-//! Converts a whole account, and checks that it holds the same money afterwards.
+//! Converts a whole account, and checks that it has the same money and owner afterwards.
 //!
 //! An old account never changes, and each call runs as on a fresh instance. So the result is the same
 //! whether the entries are folded at once or over many blocks.
@@ -129,7 +129,10 @@ impl Converter {
         let mut reason = String::new();
         for converter in 0..self.converters() {
             match self.fold_with(converter, header, entries.clone(), limit, &mut output) {
-                Ok(folded) => return Ok((output.weight, folded.ok_or(Unfolded::Large))),
+                Ok(folded) => {
+                    self.succeeded = converter as usize;
+                    return Ok((output.weight, folded.ok_or(Unfolded::Large)));
+                }
                 Err(Broken::Fault(fault)) => return Err(fault),
                 Err(Broken::Failed(failure)) => reason = failure,
             }
@@ -202,9 +205,10 @@ impl Converter {
         let mut value = Vec::new();
         output.add_header(self.to, &fold, header, &body, &mut value)?;
         let (weight, failure) = self.enter_header(fold.converter as usize + 1, header, &body)?;
-        output.weight += weight;
+        let (owner_weight, other_owner) = self.check_owner(fold.converter as usize, header, &body)?;
+        output.weight += weight + owner_weight;
         self.spare = [fold.accumulator, body];
-        failure.map_or(Ok(value), |reason| Err(Broken::Failed(reason)))
+        failure.or(other_owner).map_or(Ok(value), |reason| Err(Broken::Failed(reason)))
     }
 
     /// Takes what the last call made in place of `old`, and books the holdings of both.

@@ -114,10 +114,11 @@ impl Converter {
                 let (first, start, mut fold) = (run.entries.len(), headers.len(), Fold::default());
                 let scans: u64 = entries.iter().map(|(key, value)| weight::of_scan(key, value)).sum();
                 let (cells, failure) = self.enter_header(1, header, &made[lane.state.clone()])?;
-                let (prefix, weight) = (header.entry_start(1)?, lane.weight + scans + cells);
+                let (owner, other_owner) = self.check_owner(0, header, &made[lane.state.clone()])?;
+                let (prefix, weight) = (header.entry_start(1)?, lane.weight + scans + cells + owner);
                 let mut output = Output { prefix, entries: take(&mut run.entries), weight };
                 let mut book = |at| audits.book(at, &trades[at], self.to, &mut fold, &mut output);
-                let is_folded = failure.is_none()
+                let is_folded = failure.or(other_owner).is_none()
                     && own.clone().all(|at| matches!(book(at), Some(Ok(()))))
                     && output.add_header(self.to, &fold, header, &made[lane.state], headers).is_ok()
                     && sort(&mut output.entries, first).is_none();

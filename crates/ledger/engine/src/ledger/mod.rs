@@ -13,7 +13,6 @@ pub(crate) use written::{Replaced, Written};
 use crate::{
     Fault,
     fold::{Obstacle, Restructured},
-    former_owners::may_name_another_key,
     item::{self, ENTRY_PREFIX_BYTES, Generation, Item},
     numbering::Numbering,
     registers::{Books, CellList},
@@ -256,11 +255,12 @@ impl<'a> Ledger<'a> {
         self.halted.take().expect("only the ledger aborts a call")
     }
 
-    /// Notes the headers to which the current call may give another owner: all that it writes, unless it moves money.
-    pub fn watch_owners(&mut self, writes: &[Write<'_>], moves_money: bool) {
+    /// Notes the headers that the current call writes, if by their old and new bodies it `may_move` them to another owner.
+    #[inline]
+    pub fn watch_owners(&mut self, writes: &[Write<'_>], may_move: impl Fn(&[u8], &[u8]) -> bool) {
         for Write { spot, body, .. } in writes.iter().filter(|write| !write.spot.is_entry) {
             if let Some((old, new)) = self.slots[spot.slot as usize].body.as_ref().zip(*body)
-                && (!moves_money || may_name_another_key(old, new))
+                && may_move(old, new)
             {
                 self.rewritten.entry(spot.account).or_insert_with(|| old.clone());
             }

@@ -17,6 +17,7 @@ mod loading;
 mod long_lives;
 mod migration;
 mod motions;
+mod owners;
 mod parallel;
 mod privacy;
 mod proof;

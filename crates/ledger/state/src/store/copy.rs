@@ -8,7 +8,7 @@ use std::{io, sync::Arc};
 use rayon::prelude::*;
 
 use super::{
-    Commit, Store, claim_new, manifest,
+    Commit, Store, claim_new,
     record::Location,
     segment::{self, Usage},
 };
@@ -31,20 +31,6 @@ impl Store {
     /// again. A store that this process writes to is copied.
     pub fn share_with(&self, disk: Arc<dyn Disk>) -> Result<()> {
         self.give(&*disk, self.is_shareable())
-    }
-
-    /// Keeps the latest commit in an empty folder, with hard links alone, and waits for no sync. This store goes on
-    /// appending to those files, so that folder must only ever be opened read-only.
-    pub fn link_into(&self, disk: &dyn Disk) -> Result<()> {
-        let Commit { manifest, files, .. } = self.shared.latest.read().clone();
-        for &segment in manifest.segments.keys() {
-            let path = files.file(Location { segment, ..Location::default() })?.path();
-            disk.link(
-                path.ok_or(io::Error::from(io::ErrorKind::Unsupported))?,
-                &segment::file_name(segment),
-            )?;
-        }
-        Ok(disk.create(manifest::NAME)?.write_at(0, &manifest.bytes()?)?)
     }
 
     /// The room that [`Self::share_with`] would take.

@@ -60,6 +60,8 @@ pub struct Manifest {
     pub registers: Vec<abi::Register>,
     /// The rate at which its calls may turn one asset into another.
     pub rate: Option<abi::Rate>,
+    /// Where a header has its owner, and whether the conversion may change that.
+    pub ownership: abi::Ownership,
 }
 
 impl Manifest {
@@ -106,6 +108,7 @@ pub(crate) struct Outline<'a> {
     buckets: Option<&'a [u8]>,
     registers: Option<&'a [u8]>,
     rate: &'a [u8],
+    ownership: &'a [u8],
     reads_registers: bool,
     reads_block: bool,
 }
@@ -186,6 +189,10 @@ impl<'a> Outline<'a> {
             }
             Payload::CustomSection(section) if section.name() == abi::RATE_SECTION => {
                 self.rate = section.data();
+                Ok(())
+            }
+            Payload::CustomSection(section) if section.name() == abi::OWNER_SECTION => {
+                self.ownership = section.data();
                 Ok(())
             }
             _ => Ok(()),
@@ -339,6 +346,7 @@ impl<'a> Outline<'a> {
         let has_whole_units = buckets.as_ref().is_some_and(|it| !it.iter().any(abi::Bucket::is_finer));
         require(rate.is_none() || has_whole_units, "a module with a rate may have no finer bucket")?;
         Ok(Manifest {
+            ownership: abi::Ownership::decode(self.ownership).unwrap_or_default(),
             name: name.to_owned(),
             layout,
             converts_from,

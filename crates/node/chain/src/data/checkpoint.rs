@@ -33,7 +33,6 @@ impl Data {
             || store.reclaimable_bytes() > spare
             || store.unsynced_bytes() > UNSYNCED_BYTES
         {
-            self.0.watcher.iter().for_each(|it| it.before_checkpoint());
             store.checkpoint()?;
             self.0.durable.fetch_max(height, Relaxed);
         }

@@ -11,10 +11,8 @@ mod reached;
 mod shown;
 mod snapshots;
 mod terms;
-mod watcher;
 
 pub use shown::Dispute;
-pub use watcher::Watcher;
 
 use crate::{
     Disks, Epochs, Error, History, HistoryArchive, Result, Retention, Sealed, Storage,
@@ -49,8 +47,6 @@ pub struct Options {
     pub snapshots: Option<PathBuf>,
     /// Where to copy every block before it may be pruned. See [`Data::archive_history`].
     pub history_archive: Option<HistoryArchive>,
-    /// Who sees every commit.
-    pub watcher: Option<Arc<dyn Watcher>>,
 }
 
 /// A state that a peer can check: one with a seal, or height 0.
@@ -74,7 +70,6 @@ struct Shared {
     archive: Mutex<Option<Snapshots>>,
     snapshot_dir: Option<PathBuf>,
     history_archive: Option<HistoryArchive>,
-    watcher: Option<Arc<dyn Watcher>>,
     current: RwLock<Option<Current>>,
     leases: Mutex<Leases>,
     /// Held throughout a checkpoint, and while the state is given up.
@@ -121,7 +116,6 @@ impl Data {
         let (data, has_state) = Self::open_history(disks, genesis, runtimes, options)?;
         if has_state {
             let current = data.load(Store::open(data.0.disks.state.clone())?)?;
-            data.0.watcher.iter().for_each(|it| it.after_commit(&current.state, &current.store));
             *data.0.current.write() = Some(current);
             data.replay(&mut data.0.archive.lock())?;
         }
@@ -168,7 +162,6 @@ impl Data {
             archive: Mutex::new(archive),
             snapshot_dir: options.snapshots,
             history_archive: options.history_archive,
-            watcher: options.watcher,
             current: RwLock::default(),
             leases: Mutex::default(),
             checkpointing: Mutex::default(),
@@ -294,11 +287,9 @@ impl Data {
         if let Some(archive) = archive {
             archive.step(&current, &state, &self.0.history, &self.epochs())?;
         }
-        self.0.watcher.iter().for_each(|it| it.before_commit([&current.state, &state], &current.store));
         announce();
         self.pack_under(state.rules().version);
         current.store.commit_unsynced(state.tree(), &encode(state.header()))?;
-        self.0.watcher.iter().for_each(|it| it.after_commit(&state, &current.store));
         current.advance(state, seal);
         // Dropping the old versions can remove files, which readers should not wait for.
         let _previous = self.0.current.write().replace(current);

@@ -16,4 +16,3 @@ mod legacy_archive;
 mod mending;
 mod room;
 mod snapshot;
-mod watcher;

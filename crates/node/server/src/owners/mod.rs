@@ -1,13 +1,11 @@
-//! Who owned an account at a past block.
+//! Who owned an account before an upgrade of protocol 4 or 5.
 //!
-//! The state lists the changes that calls have made. It has no record of an upgrade's, so a node [compares](comparing) the states
-//! on both sides. One that has not takes the word of the validators' trial, and without that refuses to tell owners apart.
+//! The state has no record of what those upgrades did to owners. Release 0.8.0 compared the states on both sides, and left
+//! its results in `owners/`. Without one, a node takes the word of the validators' trial, and without that it refuses.
 
-mod comparing;
-mod keeping;
+mod survey;
 
-pub use comparing::Comparisons;
-pub use keeping::OwnerKeeper;
+pub use survey::EarlyUpgrades;
 
 use std::{collections::BTreeMap, sync::Arc};
 use stepwise_types::{
@@ -23,8 +21,6 @@ type Moved = BTreeMap<String, Option<PublicKey>>;
 pub struct Upgrades {
     /// By their heights.
     compared: BTreeMap<Height, Arc<Moved>>,
-    /// The latest one that it is still comparing.
-    comparing: Option<Height>,
     /// The latest one that may have moved any account.
     unknown: Option<Height>,
 }
@@ -32,20 +28,14 @@ pub struct Upgrades {
 impl Upgrades {
     /// Refuses unless the owners before block `height` are known, and all later ones.
     pub fn are_known_from(&self, height: Height) -> Result<(), Problem> {
-        let is_needed = |upgrade: &Height| height <= *upgrade;
-        if let Some(upgrade) = self.unknown.filter(is_needed) {
+        self.unknown.filter(|upgrade| height <= *upgrade).map_or(Ok(()), |upgrade| {
             let detail = format!(
-                "it cannot tell who owned an account before the upgrade in block {upgrade}, for which no trial vouches. Start \
-                 at block {}, or ask a follower that ran that block. This node's operator can copy the files in such a \
-                 node's owners/",
+                "it cannot tell who owned an account before the upgrade in block {upgrade}, which is older than protocol 6, \
+                 and for which it knows of no trial. Start at block {}, or ask another follower. This node's operator can \
+                 copy the files in owners/ from a node that ran that block on 0.8.0",
                 upgrade + 1
             );
-            return Err(Problem::new(Cause::Pruned, detail));
-        }
-        self.comparing.filter(is_needed).map_or(Ok(()), |upgrade| {
-            let detail =
-                format!("it is checking whether the upgrade in block {upgrade} has changed any owner");
-            Err(Problem::new(Cause::NotYet, detail))
+            Err(Problem::new(Cause::Pruned, detail))
         })
     }
 

@@ -112,11 +112,11 @@ async fn ask<T: Send + 'static>(
 ) -> Result<Json<T>, Refusal> {
     let account = about.as_ref().map(|it| it.account.clone());
     let asked = Subject { account, owner: None, reader: viewer.member() };
-    let shared = app.clone();
+    let (shared, epochs) = (app.clone(), app.node.epochs()?);
     let answer = move |index: Index, chain: NodeChain| {
         let is_absent =
             asked.account.as_ref().map(|it| chain.state.has_account(it)).transpose()? == Some(false);
-        let upgrades = asked.upgrades(&shared, &chain.state, &chain.history)?;
+        let upgrades = asked.upgrades(&shared, (&chain.state, &chain.history, &epochs), 0)?;
         let denial = match Filter::new(asked, &chain.state, &upgrades, &shared.feed_cache)? {
             Ok(_) if is_absent => extract::malformed("no account has this id"),
             Ok(mut filter) => {

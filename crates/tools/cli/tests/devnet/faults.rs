@@ -120,7 +120,7 @@ fn an_item_that_cannot_convert_is_parked_and_everyone_else_is_served_until_its_r
 fn a_wrong_conversion_that_every_validator_agrees_on_is_caught_by_the_books() {
     let network = Network::up(200);
     let load = network.load();
-    network.code("faulty/marrow-v2-swap-owner");
+    network.code("faulty/marrow-v2-hand-over");
     let height =
         network.upgrade("devnet upgrade --dir net --code code.wasm --skip-trial").upgrade.terms.height;
     let (mut next, mut calls) = (height, 0);

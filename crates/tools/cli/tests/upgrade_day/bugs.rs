@@ -71,13 +71,13 @@ fn a_trap_in_every_transfer_moves_no_money_and_is_repaired_in_mid_migration() {
     audit(&network, &report);
 }
 
-/// No check at run time can see this one, and no repair undoes it, so the rehearsal has to.
+/// The module says that it changes owners, so no check at run time stops it. No repair undoes it, so the rehearsal has to.
 #[test]
 fn a_scrambled_owner_is_caught_by_the_rehearsal() {
     let folder = tempfile::tempdir().unwrap();
     make_genesis(folder.path());
     let module =
-        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../runtimes/dist/faulty/marrow-v2-swap-owner.wasm");
+        concat!(env!("CARGO_MANIFEST_DIR"), "/../../../runtimes/dist/faulty/marrow-v2-hand-over.wasm");
     fs::copy(module, folder.path().join("code.wasm")).unwrap();
     let report = failed_rehearsal(folder.path());
     assert_eq!(report["offline"]["failing"]["count"], 0);

@@ -30,6 +30,8 @@ fn found_in(state: &State, enacted: Option<Hash>) -> Vec<(Dropped, String)> {
         // Carried, with the code.
         code_hash: _,
         layout: _,
+        // The new chain's first module reads the owners.
+        ownership: _,
         // Carried with the members. An export has rows for it, which an import refuses.
         keyring: _,
         // The new chain's founders choose its roster. One that is locked in is still a pending change.

@@ -28,6 +28,8 @@ pub struct Logic {
     pub migration: Option<(Runtime, Conversion)>,
     /// The modules that define the cells of the layout in force, if it has registers.
     pub definers: Vec<Runtime>,
+    /// If the next conversion must keep owners: the modules that read them in the old layout and in the one in force.
+    pub owner_readers: Option<[Runtime; 2]>,
 }
 
 impl Logic {
@@ -36,11 +38,17 @@ impl Logic {
     }
 
     fn with(state: &State, migration: Option<&Migration>) -> Result<Self, Error> {
+        let reader = state.system().owner_reader();
+        let old_reader = migration.map_or(reader, |it| it.ownership.old_reader.unwrap_or(it.old_code));
+        // A genesis folder founds a chain on the newest protocol.
+        let checks_owners = state.rules().checks_owners || state.genesis_document().validators.is_empty();
+        let owner_readers =
+            if checks_owners { Some([state.compiled(&old_reader)?, state.compiled(&reader)?]) } else { None };
         let migration = match migration {
             Some(migration) => Some((state.compiled(&migration.old_code)?, state.conversion_of(migration)?)),
             None => None,
         };
-        Ok(Self { current: state.runtime()?, migration, definers: state.definers()? })
+        Ok(Self { current: state.runtime()?, migration, definers: state.definers()?, owner_readers })
     }
 
     /// The logic of the next block, even if that begins a migration which has nothing to convert.
@@ -55,19 +63,26 @@ impl Logic {
         let (layout, Manifest { layout: to, converts_from, .. }) =
             (self.current.manifest().layout, next.manifest());
         let mut definers = self.definers;
+        let owner_readers =
+            self.owner_readers.map(|[old, new]| if *to == layout { [old, new] } else { [new, next.clone()] });
+        // No block lists what it hands over, so the height does not matter.
+        let checked = |conversion: Conversion| match owner_readers.clone() {
+            Some(readers) => conversion.checking_owners(readers, &[0]),
+            None => conversion,
+        };
         let migration = match self.migration {
             None if *to == layout => None,
             None if *to > layout && *converts_from == Some(layout) => {
                 let old_definers = std::mem::replace(&mut definers, vec![next.clone()]);
                 Some((
                     self.current.clone(),
-                    Conversion::new(self.current, next.clone()).counted_by(old_definers),
+                    checked(Conversion::new(self.current, next.clone()).counted_by(old_definers)),
                 ))
             }
             Some((old, conversion)) if *to == layout && *converts_from == Some(conversion.from()) => {
                 conversion.takes_repair(next.manifest()).map_err(Error::Refused)?;
                 definers.push(next.clone());
-                Some((old, conversion.repaired_by(next.clone())))
+                Some((old, checked(conversion.repaired_by(next.clone()))))
             }
             Some(open) if *to == layout => Some(open),
             Some(_) => {
@@ -82,7 +97,7 @@ impl Logic {
             }
         };
         definers.retain(|module| !module.manifest().registers.is_empty());
-        Ok(Self { current: next, migration, definers })
+        Ok(Self { current: next, migration, definers, owner_readers })
     }
 
     /// Whether accounts convert whole.

@@ -138,8 +138,12 @@ impl Logic {
         if self.definers.iter().map(Runtime::hash).all(|hash| hash == self.current.hash()) {
             return Ok(tree);
         }
-        let alone =
-            Self { current: self.current.clone(), migration: None, definers: vec![self.current.clone()] };
+        let alone = Self {
+            current: self.current.clone(),
+            migration: None,
+            definers: vec![self.current.clone()],
+            owner_readers: None,
+        };
         Recount::of_pots(&tree, &alone)?.store(&tree, store)
     }
 }

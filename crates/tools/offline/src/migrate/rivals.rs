@@ -108,13 +108,22 @@ impl Rivals {
             return Ok(None);
         }
         let old = state.compiled(&migration.old_code)?;
+        let old_reader = state.compiled(&migration.ownership.old_reader.unwrap_or(migration.old_code))?;
         let original = state.conversion_of(migration)?;
         let alone = |code: &Runtime| {
             let conversion =
                 Conversion::new(old.clone(), code.clone()).counted_by(original.old_definers().to_vec());
             // A module's own holdings for the old layout are used only when it is a repair, so it is also put
             // behind itself as one.
-            if code.manifest().audits_previous { conversion.repaired_by(code.clone()) } else { conversion }
+            let conversion = if code.manifest().audits_previous {
+                conversion.repaired_by(code.clone())
+            } else {
+                conversion
+            };
+            // The chain's check of owners holds for each of those two.
+            let checked =
+                if migration.ownership.checked.is_empty() { &[][..] } else { &[migration.enacted_at; 2] };
+            conversion.checking_owners([old_reader.clone(), code.clone()], checked)
         };
         let enacted = match corrected_by {
             Some(code_hash) => alone(&state.compiled(&code_hash)?),

@@ -1,10 +1,10 @@
 //! Chooses the calls and postings that a reader has asked for, and may see.
 
 use super::{Cache, cache::BothOwners};
-use crate::{App, extract::NEXT_BLOCK_WAIT, owners::Upgrades};
+use crate::{App, owners::Upgrades};
 use serde_json::Value;
 use std::sync::Arc;
-use stepwise_chain::{Error, History};
+use stepwise_chain::{Epochs, Error, History};
 use stepwise_engine::{Fault, Owners, QueryError, State};
 use stepwise_types::{
     Hash, Height, PublicKey,
@@ -28,16 +28,20 @@ impl Subject {
         self.reader.or(self.owner).is_some()
     }
 
-    /// Gives the node a moment to compare the owners around an upgrade in block `first` or later.
-    pub async fn await_owners(&self, app: &App, first: Height) {
+    /// What a filter for it must know of the upgrades before protocol 6, for the blocks from `first` on. The chain's
+    /// losses are in `epochs`.
+    pub fn upgrades(
+        &self,
+        app: &App,
+        (state, history, epochs): (&State, &History, &Epochs),
+        first: Height,
+    ) -> Result<Arc<Upgrades>, Error> {
+        let shared_until = epochs.losses().iter().map(|loss| loss.end()).min().unwrap_or(Height::MAX);
         if self.goes_by_owners() {
-            app.owners.settle(first, NEXT_BLOCK_WAIT.deadline()).await;
+            app.owners.upgrades(state, history, shared_until, first)
+        } else {
+            Ok(Arc::default())
         }
-    }
-
-    /// What a filter for it must know of the upgrades up to `state`.
-    pub fn upgrades(&self, app: &App, state: &State, history: &History) -> Result<Arc<Upgrades>, Error> {
-        if self.goes_by_owners() { app.owners.upgrades(state, history) } else { Ok(Arc::default()) }
     }
 }
 
@@ -51,6 +55,8 @@ pub struct Filter<'a> {
     upgrades: &'a Upgrades,
     /// Whether a call has ever changed an owner.
     has_former_owners: bool,
+    /// Whether an upgrade under protocol 6 may have.
+    has_handovers: bool,
     /// The block whose calls it is choosing from.
     height: Height,
     /// Whether the module has any, once it has been asked.
@@ -80,6 +86,7 @@ impl<'a> Filter<'a> {
             state,
             upgrades,
             has_former_owners: state.has_former_owners()?,
+            has_handovers: state.has_handovers()?,
             height: state.height(),
             has_aliases: None,
         }))
@@ -121,10 +128,13 @@ impl<'a> Filter<'a> {
         if is_warned {
             return Ok(self.await_correction(height));
         }
-        let mut is_by_upgrade = false;
-        for (account, former) in self.upgrades.moved_in(height) {
-            is_by_upgrade = is_by_upgrade || (*former == Some(member)) != self.wants(account)?;
+        if self.state.is_listing_handovers_of(height)? {
+            let detail = format!(
+                "the upgrade in block {height} changes owners, and its sweep has yet to pass every account"
+            );
+            return Ok(Err(Problem::new(Cause::NotYet, detail)));
         }
+        let is_by_upgrade = self.is_moved_by_upgrade(member)?;
         Ok(if is_by_upgrade && self.state.system().provisional().is_some_and(|it| it.enacted_at <= height) {
             Err(undecided(height))
         } else if is_by_upgrade || self.state.changed_accounts_of(&member, height)? {
@@ -136,6 +146,20 @@ impl<'a> Filter<'a> {
         } else {
             Ok(())
         })
+    }
+
+    /// Whether an upgrade in the present block has given the member an account or taken one, and nothing has undone that.
+    fn is_moved_by_upgrade(&mut self, member: PublicKey) -> Result<bool, Fault> {
+        let (state, upgrades) = (self.state, self.upgrades);
+        let compared = upgrades.moved_in(self.height).map(|(account, former)| Ok((account.clone(), *former)));
+        let listed = self.has_handovers.then(|| state.handed_over(&member, self.height));
+        for moved in compared.chain(listed.into_iter().flatten()) {
+            let (account, former) = moved?;
+            if (former == Some(member)) != self.wants(&account)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// No correction will stop a reader that is warned, so it must not read by owners that an unfinished one may change.
@@ -223,6 +247,9 @@ impl<'a> Filter<'a> {
     /// calls move it, since some of those are the business of one member, and some of the other.
     fn changes_of(&self, id: &str) -> Result<Vec<(Height, Option<PublicKey>)>, Fault> {
         let mut changes = Vec::from_iter(self.upgrades.former_owners(id));
+        if self.has_handovers {
+            changes.extend(self.state.handovers_of(id)?);
+        }
         if self.has_former_owners {
             let by_calls = self.state.former_owners(id)?.into_iter();
             changes.extend(by_calls.flat_map(|(height, former)| [(height, former), (height + 1, None)]));

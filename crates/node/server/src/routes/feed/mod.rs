@@ -89,7 +89,7 @@ pub async fn feed(
     }
     app.reach(min_height).await?;
     let (state, history) = (app.node.serving()?, app.node.history()?);
-    let branches = branches()?;
+    let (branches, epochs) = (branches()?, app.node.epochs()?);
     if ![Issuer::Client, branches.issuer(from)].contains(&from.issuer) {
         let advice = match branches.last_shared(from) {
             Some(end) => format!(
@@ -106,10 +106,9 @@ pub async fn feed(
     let from = if from.height == 0 { Cursor { height: 1, index: 0, ..from } } else { from };
     let (subject, shared) = (Subject { account, owner, reader: viewer.member() }, app.clone());
     let turns = app.turns_for(&app.feed, &history, from.height);
-    subject.await_owners(&app, from.height).await;
     let read = move || {
         let (state, history, cache) = (&state, &history, &shared.feed_cache);
-        let upgrades = subject.upgrades(&shared, state, history)?;
+        let upgrades = subject.upgrades(&shared, (state, history, &epochs), from.height)?;
         let page = match Filter::new(subject, state, &upgrades, cache)? {
             Ok(filter) => {
                 Reading { state, history, cache, filter, limit, past_corrections }.page(from, until)?

@@ -1,13 +1,13 @@
 //! Members' feeds while accounts change hands.
 
 use super::{Cache, Filter, Reading, Subject};
-use crate::owners::{Comparisons, OwnerKeeper};
+use crate::owners::EarlyUpgrades;
 use serde_json::json;
-use std::{sync::Arc, time::Duration};
-use stepwise_chain::{History, Watcher};
+use std::{path::PathBuf, sync::Arc};
+use stepwise_chain::History;
 use stepwise_engine::item::{Item, account_key};
-use stepwise_fixtures::ledger::{Chain, RUNTIMES, accounts, code, member, transfer, validator};
-use stepwise_state::{MemDisk, OsDisk, Range, Store};
+use stepwise_fixtures::ledger::{Chain, accounts, code, member, transfer, validator};
+use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
     Height, PublicKey,
     api::{Cause, Problem},
@@ -16,11 +16,14 @@ use stepwise_types::{
 };
 use tempfile::TempDir;
 
-/// A chain whose first block has a payment, and one node's comparisons.
+/// A chain whose first block has a payment, and what one node knows of its upgrades.
 struct Node {
     chain: Chain,
     folder: TempDir,
-    comparisons: Arc<Comparisons>,
+    /// The first block whose header it has.
+    first: Height,
+    /// The last block that no loss has replaced.
+    shared_until: Height,
 }
 
 impl Node {
@@ -31,7 +34,7 @@ impl Node {
     fn of(mut chain: Chain) -> Self {
         let folder = TempDir::new().unwrap();
         chain.block(0, &[transfer("a1", "a2", 7)]);
-        Self { chain, comparisons: Comparisons::new(folder.path().into()).into(), folder }
+        Self { chain, folder, first: 1, shared_until: Height::MAX }
     }
 
     fn enact(&mut self, module: &str, mode: Mode, skip_trial: bool) -> Height {
@@ -45,39 +48,34 @@ impl Node {
         terms.height
     }
 
-    /// Lets the node see the states around the latest block.
-    async fn compare(&self, is_validator: bool) {
-        self.comparisons.begin([&self.chain.history.last().unwrap().2, &self.chain.state], is_validator);
-        settle(&self.comparisons).await;
+    fn on_protocol_5() -> Self {
+        Self::of(Chain::on_protocol(5, &accounts(3, 0)))
     }
 
-    fn restart(&mut self) {
-        self.comparisons = Comparisons::new(self.folder.path().into()).into();
+    /// Leaves the file that 0.8.0 wrote if the upgrade in the latest block gave all the bank's accounts away.
+    fn compare(&self) -> PathBuf {
+        let state = &self.chain.state;
+        let moved = ["a0", "a1", "a2"].map(|account| (account, 1u8, bank()));
+        let record = stepwise_types::encode(&(1u8, state.header().hash(), 1u8, 3u32, moved));
+        let number = state.system().ended.as_ref().unwrap().pending.sequence;
+        let file = self.folder.path().join(format!("v1-{}-{number}", state.chain_id()));
+        std::fs::write(&file, [&record[..], &stepwise_types::Hash::of(&record).0].concat()).unwrap();
+        file
     }
 
-    /// Leaves the folder as a node does that is killed while it compares the states around the latest block, and starts again.
-    async fn restart_in_comparison(&mut self) -> OwnerKeeper {
-        let start = || OwnerKeeper::new(self.folder.path().into(), RUNTIMES.clone(), true);
-        let (keeper, around) = (start(), [&self.chain.history.last().unwrap().2, &self.chain.state]);
-        let [before, after] = around.map(|state| {
-            let home = TempDir::new().unwrap();
-            let disk = Arc::new(OsDisk::new(home.path()));
-            self.chain.store.commit(state.tree(), &stepwise_types::encode(state.header())).unwrap();
-            self.chain.store.copy_to(disk.clone()).unwrap();
-            (Store::open(disk).unwrap(), home)
-        });
-        keeper.before_commit(around, &before.0);
-        keeper.after_commit(around[1], &after.0);
-        keeper.before_checkpoint();
-        settle(&keeper.comparisons).await;
-        self.paths().iter().filter(|it| it.is_file()).for_each(|it| std::fs::remove_file(it).unwrap());
-        let keeper = start();
-        self.comparisons = keeper.comparisons.clone();
-        keeper
+    /// Authorizes an upgrade, and cancels it.
+    fn cancel(&mut self, module: &str, mode: Mode) {
+        let terms = Upgrade { mode, skip_trial: true, ..self.chain.terms(module) };
+        assert_eq!(self.chain.decide(Action::Upgrade(terms)), None);
+        assert_eq!(self.chain.decide(Action::Cancel), None);
+        self.chain.idle_until(terms.height);
     }
 
-    fn paths(&self) -> Vec<std::path::PathBuf> {
-        self.folder.path().read_dir().unwrap().map(|it| it.unwrap().path()).collect()
+    /// Forgets the blocks so far, as a node does that fetches its state.
+    fn fetch_state(&mut self) {
+        self.chain.block(0, &[]);
+        self.chain.restart();
+        self.first = self.chain.state.height();
     }
 
     /// The number of postings in a member's page, and its last block.
@@ -87,12 +85,18 @@ impl Node {
         from: Height,
         past_corrections: bool,
     ) -> Result<(usize, Height), Problem> {
-        let history = &History::open(Arc::new(MemDisk::new()), Default::default()).unwrap();
-        for (block, receipts, _) in &self.chain.history {
-            history.append(block, receipts, None).unwrap();
-        }
+        // Statements outlive the headers, so the page is read from all blocks.
+        let [history, known] = &[1, self.first].map(|first| {
+            let history = History::open(Arc::new(MemDisk::new()), Default::default()).unwrap();
+            for (block, receipts, _) in &self.chain.history[first as usize - 1..] {
+                history.append(block, receipts, None).unwrap();
+            }
+            history
+        });
         let (state, cache) = (&self.chain.state, &Cache::default());
-        let upgrades = self.comparisons.upgrades(state, history).unwrap();
+        let upgrades = EarlyUpgrades::new(self.folder.path().into())
+            .upgrades(state, known, self.shared_until, from)
+            .unwrap();
         let subject = Subject { account: account.map(str::to_owned), owner: None, reader: Some(reader) };
         let filter = Filter::new(subject, state, &upgrades, cache).unwrap()?;
         let reading = Reading { state, history, cache, filter, limit: 100, past_corrections };
@@ -142,10 +146,6 @@ impl Node {
     }
 }
 
-async fn settle(comparisons: &Comparisons) {
-    comparisons.settle(0, tokio::time::Instant::now() + Duration::from_secs(600)).await;
-}
-
 fn bank() -> PublicKey {
     member().public()
 }
@@ -161,29 +161,87 @@ fn bystander() -> PublicKey {
     validator(8).public()
 }
 
-#[tokio::test]
-async fn an_upgrade_that_moves_an_account_stops_both_members_and_its_history_stays_with_the_first() {
-    for is_validator in [true, false] {
-        let mut node = Node::new();
-        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
-        node.compare(is_validator).await;
-        node.assert_moved(height);
-        node.chain.sweep();
-        node.restart();
-        node.assert_moved(height);
+#[test]
+fn an_upgrade_that_moves_an_account_stops_both_members_and_its_history_stays_with_the_first() {
+    let mut node = Node::new();
+    let height = node.enact("faulty/marrow-v2-hand-over", Mode::Final, true);
+    for (member, postings) in [(bank(), 2), (heir(), 0)] {
+        assert_eq!(node.page((member, None), 1, false).unwrap(), (postings, height - 1));
+        assert!(node.page((member, None), height, false).unwrap_err().is(Cause::NotYet));
+    }
+    node.chain.sweep();
+    node.assert_moved(height);
+    node.fetch_state();
+    node.assert_moved(height);
+}
+
+#[test]
+fn the_file_of_a_comparison_is_pinned() {
+    let mut node = Node::on_protocol_5();
+    let height = node.enact("../released/faulty/marrow-v2-mirrored", Mode::Final, true);
+    node.compare();
+    node.assert_moved(height);
+    node.chain.sweep();
+    node.fetch_state();
+    node.assert_moved(height);
+}
+
+#[test]
+fn a_file_that_may_be_of_an_abandoned_branch_counts_only_with_its_blocks_header() {
+    let mut node = Node::on_protocol_5();
+    let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
+    node.compare();
+    node.shared_until = height - 1;
+    node.assert_moved(height);
+    node.fetch_state();
+    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+    // This one names another block.
+    node.first = 1;
+    node.compare();
+    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+}
+
+#[test]
+fn a_missed_repair_of_protocol_5_does_not_pass_as_tried() {
+    let mut node = Node::on_protocol_5();
+    node.enact("faulty/marrow-v2-fail-all", Mode::Final, false);
+    node.enact("faulty/marrow-v2-swap-owner", Mode::Final, false);
+    node.chain.sweep();
+    for has_later_migration in [false, true] {
+        if has_later_migration {
+            node.enact("marrow-v3", Mode::Final, false);
+        }
+        node.fetch_state();
+        assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
     }
 }
 
-#[tokio::test]
-async fn the_file_of_a_comparison_is_pinned() {
-    let mut node = Node::new();
-    node.enact("../released/faulty/marrow-v2-mirrored", Mode::Final, true);
-    node.compare(false).await;
-    let state = &node.chain.state;
-    let moved = ["a0", "a1", "a2"].map(|account| (account, 1u8, bank()));
-    let record = stepwise_types::encode(&(1u8, state.header().hash(), 1u8, 3u32, moved));
-    let file = std::fs::read(node.folder.path().join(format!("v1-{}-0", state.chain_id()))).unwrap();
-    assert_eq!(file, [&record[..], &stepwise_types::Hash::of(&record).0].concat());
+#[test]
+fn a_cancelled_return_does_not_hide_an_untried_upgrade_of_protocol_5() {
+    let mut node = Node::on_protocol_5();
+    let height = node.enact("faulty/marrow-v2-mirrored", Mode::Provisional, true);
+    node.chain.sweep();
+    node.cancel("marrow-v1", Mode::Return);
+    assert_eq!(node.chain.decide(Action::Confirm(height)), None);
+    for module in ["marrow-v2.1", "marrow-v3"] {
+        node.enact(module, Mode::Final, false);
+        node.fetch_state();
+        assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
+    }
+}
+
+#[test]
+fn upgrades_of_protocol_5_that_were_tried_or_dropped_hide_nothing_from_a_node_that_missed_them() {
+    let mut node = Node::on_protocol_5();
+    for (dropped, module) in
+        [("faulty/marrow-v2-swap-owner", "marrow-v2"), ("faulty/marrow-v2-logic", "marrow-v2.1")]
+    {
+        node.cancel(dropped, Mode::Final);
+        node.enact(module, Mode::Final, false);
+        node.chain.sweep();
+        node.fetch_state();
+        assert_eq!(node.page((bank(), None), 1, false).unwrap().0, 2);
+    }
 }
 
 #[test]
@@ -198,78 +256,38 @@ fn so_does_a_call_on_any_node() {
     node.assert_moved(height);
 }
 
-#[tokio::test]
-async fn a_node_that_missed_an_untried_upgrade_or_lost_its_comparison_refuses_the_blocks_before() {
-    let mut node = Node::new();
+#[test]
+fn a_node_that_missed_an_untried_upgrade_or_lost_its_comparison_refuses_the_blocks_before() {
+    let mut node = Node::on_protocol_5();
     let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
     assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
     assert!(node.page((bank(), None), height, false).unwrap_err().is(Cause::Pruned));
     assert!(node.page((heir(), None), height + 1, false).is_ok());
 
-    node.compare(true).await;
-    let file = node.folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
+    let file = node.compare();
     let sound = std::fs::read(&file).unwrap();
     for at in 0..sound.len() {
         let mut flipped = sound.clone();
         flipped[at] ^= 1;
         for damaged in [&flipped[..], &sound[..at]] {
             std::fs::write(&file, damaged).unwrap();
-            node.restart();
             assert!(node.page((heir(), None), 1, false).unwrap_err().is(Cause::Pruned));
         }
     }
 }
 
-#[tokio::test]
-async fn a_restart_in_a_comparison_costs_only_time() {
-    let mut node = Node::new();
-    let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
-    let keeper = node.restart_in_comparison().await;
-    node.chain.sweep();
-    assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::NotYet));
-    keeper.tend(true);
-    settle(&node.comparisons).await;
-    node.assert_moved(height);
-
-    keeper.tend(true);
-    assert!(node.paths().iter().all(|it| it.is_file()));
-    node.restart();
-    node.assert_moved(height);
-}
-
-#[tokio::test]
-async fn kept_states_that_are_damaged_give_no_answer_and_are_removed() {
-    for (side, is_manifest) in [("before", true), ("before", false), ("after", true), ("after", false)] {
-        let mut node = Node::new();
-        let height = node.enact("faulty/marrow-v2-swap-owner", Mode::Final, true);
-        let keeper = node.restart_in_comparison().await;
-        let files = node.folder.path().join(format!("{height}/{side}/state")).read_dir().unwrap();
-        for file in files.map(Result::unwrap).filter(|it| (it.file_name() == "manifest") == is_manifest) {
-            std::fs::write(file.path(), vec![1; file.metadata().unwrap().len() as usize]).unwrap();
-        }
-        keeper.tend(true);
-        settle(&node.comparisons).await;
-        keeper.tend(true);
-        assert!(node.paths().is_empty());
-        assert!(node.page((heir(), None), 1, true).unwrap_err().is(Cause::Pruned));
-    }
-}
-
-#[tokio::test]
-async fn an_upgrade_that_was_tried_keeps_no_state() {
-    let mut node = Node::new();
-    node.enact("marrow-v2", Mode::Final, false);
-    node.restart_in_comparison().await;
-    assert!(node.paths().is_empty());
-}
-
-#[tokio::test]
-async fn a_return_takes_the_change_of_owner_back_whether_or_not_the_node_has_compared() {
-    for compares in [true, false] {
-        let mut node = Node::new();
+#[test]
+fn a_return_takes_the_change_of_owner_back_whether_or_not_the_node_has_compared() {
+    for (mut node, compares) in
+        [(Node::on_protocol_5(), true), (Node::on_protocol_5(), false), (Node::new(), false)]
+    {
         let height = node.enact("faulty/marrow-v2-mirrored", Mode::Provisional, true);
         if compares {
-            node.compare(true).await;
+            node.compare();
+        } else if node.chain.state.rules().checks_owners {
+            node.chain.sweep();
+        }
+        if compares || node.chain.state.rules().checks_owners {
             assert!(node.page((bank(), None), height, false).unwrap_err().is(Cause::Parked));
         }
         let end = node.enact("marrow-v1", Mode::Return, true);
@@ -287,6 +305,14 @@ fn a_reader_that_passes_corrections_waits_for_the_end_of_one() {
         assert_eq!(node.chain.govern(vec![call]), 1);
     }
     assert_eq!(node.page((heir(), None), 1, true).unwrap().1, node.chain.state.height());
+}
+
+#[test]
+fn a_correction_that_moves_an_account_leaves_the_blocks_before_its_upgrade_with_their_owner() {
+    let mut node = Node::new();
+    let calls = node.correction(heir());
+    assert_eq!(node.chain.govern(calls), 2);
+    assert_eq!([bank(), heir()].map(|member| node.page((member, None), 1, true).unwrap().0), [2, 0]);
 }
 
 #[test]
@@ -308,12 +334,10 @@ fn on_a_chain_that_was_raised_from_protocol_4_a_call_does_not_give_an_accounts_h
     node.assert_heir_gets_no_history();
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue: the heir gets the history")]
-async fn known_issue_an_upgrade_that_passes_its_trial_does_not_give_an_accounts_history_away() {
+#[test]
+fn an_upgrade_that_passes_its_trial_does_not_give_an_accounts_history_away() {
     let mut node = Node::new();
     node.enact("faulty/marrow-v2-swap-owner", Mode::Final, false);
-    node.compare(false).await;
     node.assert_heir_gets_no_history();
 }
 
@@ -332,14 +356,10 @@ fn an_upgrade_that_was_brought_forward_stops_nobody_at_its_first_height() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a missed upgrade hides the blocks before it")]
-fn known_issue_a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before() {
+fn a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before() {
     let mut node = Node::new();
     node.enact("marrow-v2", Mode::Final, true);
-    assert!(
-        node.page((bank(), None), 1, false).is_ok(),
-        "known issue: a missed upgrade hides the blocks before it"
-    );
+    assert!(node.page((bank(), None), 1, false).is_ok(), "a missed upgrade hides the blocks before it");
 }
 
 #[test]

@@ -124,7 +124,7 @@ fn a_bug_on_many_items_is_counted_in_full() {
 
 #[test]
 fn a_bug_that_keeps_the_money_shows_in_the_answers() {
-    let report = rehearse_faulty("swap-owner");
+    let report = rehearse_faulty("hand-over");
     assert_eq!(report.conversion.failing.count, 0);
     assert!(report.different_answers.count >= 202 && report.different_outcomes.count > 0, "{report}");
     assert!(report.different_answers.listed[0].reason.starts_with("`owner` was"), "{report}");
@@ -135,7 +135,7 @@ fn intended_changes_pass_only_if_every_kind_is_accepted() {
     let ledger = ledger();
     let accepting = |kinds: &[&str]| {
         let accepted = kinds.iter().map(|kind| kind.to_string()).collect();
-        rehearse(&ledger.path, &faulty("swap-owner"), &RehearseOptions { accepted, ..options() }).unwrap()
+        rehearse(&ledger.path, &faulty("hand-over"), &RehearseOptions { accepted, ..options() }).unwrap()
     };
     let mut kinds = [
         "account.owner",
@@ -283,7 +283,7 @@ async fn by_default_a_large_machine_stands_in_for_the_chains_validators() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
     let mut chain = Chain::new();
-    chain.authorize(&faulty("swap-owner"));
+    chain.authorize(&faulty("hand-over"));
     chain.block(Vec::new());
     let snapshot = chain.save().await;
     let mut seen = std::collections::BTreeSet::new();
@@ -302,7 +302,7 @@ async fn a_fix_for_a_conversion_that_succeeds_fails_wherever_the_cursor_is() {
             .passed
     );
     // With those owners no member has an account, so there can be no traffic.
-    let same = rehearse(&snapshot, &faulty("swap-owner"), &RehearseOptions { rate: 0, ..options() }).unwrap();
+    let same = rehearse(&snapshot, &faulty("hand-over"), &RehearseOptions { rate: 0, ..options() }).unwrap();
     assert!(same.passed && same.to_string().contains("repairs      0 "), "{same}");
 }
 
@@ -367,7 +367,7 @@ async fn a_call_that_the_host_fails_is_a_problem_even_if_the_comparison_lets_it_
 #[tokio::test(flavor = "multi_thread")]
 async fn recorded_calls_are_compared_however_late_they_come() {
     for quiet in [1, 12] {
-        let report = rehearse_recorded(Chain::new(), quiet, PAYMENT, &faulty("swap-owner")).await;
+        let report = rehearse_recorded(Chain::new(), quiet, PAYMENT, &faulty("hand-over")).await;
         assert_eq!(report.different_outcomes.count, 1, "{report}");
     }
 }
@@ -394,7 +394,7 @@ async fn other_words_for_an_error_are_a_change() {
 async fn held_calls_are_compared() {
     let mut chain = Chain::new();
     chain.decide(Action::Hold(None));
-    let report = rehearse(&chain.save().await, &faulty("swap-owner"), &options()).unwrap();
+    let report = rehearse(&chain.save().await, &faulty("hand-over"), &options()).unwrap();
     assert!(report.different_outcomes.count >= 132, "{report}");
 }
 
@@ -490,10 +490,10 @@ fn a_genesis_folder_takes_the_code_that_the_chain_founded_on_it_would() {
 fn migrate_refuses_a_conversion_that_changes_every_owner() {
     let ledger = ledger();
     let out = ledger.root.path().join("v2");
-    let report = migrate(&ledger.path, &faulty("swap-owner"), Default::default(), &out).unwrap();
+    let report = migrate(&ledger.path, &faulty("hand-over"), Default::default(), &out).unwrap();
     assert!(!report.passed && !out.exists(), "{report}");
     let accepted = Vec::from_iter(report.meaning.unwrap().changes.into_keys());
     assert!(accepted.contains(&"header.owner".to_owned()), "{accepted:?}");
     let options = crate::MigrateOptions { accepted, ..Default::default() };
-    assert!(migrate(&ledger.path, &faulty("swap-owner"), options, &out).unwrap().passed);
+    assert!(migrate(&ledger.path, &faulty("hand-over"), options, &out).unwrap().passed);
 }

@@ -161,7 +161,7 @@ async fn a_fold_passes_once_its_parked_account_is_repaired() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_conversion_that_swaps_owners_fails() {
     let mut chain = Chain::new();
-    chain.authorize(&faulty("swap-owner"));
+    chain.authorize(&faulty("hand-over"));
     chain.sweep();
     let audit = audit_from_genesis(&chain).await;
     assert!(!audit.passed && audit.problems[0].contains("`owner` was"), "{audit}");
@@ -194,7 +194,7 @@ async fn a_fold_that_invents_or_miscounts_holds_fails() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wrong_repair_fails() {
     let mut chain = Chain::new();
-    for name in ["trap-one", "swap-owner"] {
+    for name in ["trap-one", "hand-over"] {
         chain.authorize(&faulty(name));
         chain.sweep();
     }

@@ -34,7 +34,7 @@ async fn archives_are_enough_to_audit_a_return_before_f_and_one_after_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_faulty_upgrade_passes_once_the_chain_has_returned_from_it() {
     for (name, is_repaired) in
-        [("lossy", false), ("lossy", true), ("swap-owner", false), ("trap-transfer", false)]
+        [("lossy", false), ("lossy", true), ("hand-over", false), ("trap-transfer", false)]
     {
         let mut chain = Chain::new();
         chain.authorize_as(&faulty(name), Mode::Provisional);

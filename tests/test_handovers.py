@@ -1,0 +1,53 @@
+"""Members' histories around upgrades that change owners, on a node that ran them and on one that got a later state."""
+
+import json
+
+import urllib3
+from harness import HANG_SECONDS, PROGRAM, RUNTIMES, Devnet, eventually, fetch, follower, running
+from stepwise_client import Client, calls
+
+GIANT = "DE77100000000000000000"
+MARK = 424242
+
+
+def test_only_a_declared_change_of_owner_takes_effect_and_every_node_knows_it(tmp_path):
+    with Devnet(tmp_path, accounts=50) as net:
+        chain, api = net.run("status")["chain_id"], f"http://{follower(net, 'follower')}"
+        net.run("tx", "send", calls.open_account("new"), "--key=genesis/keys/0.key")
+        paid = net.run("tx", "send", calls.transfer(GIANT, "new", MARK), "--key=genesis/keys")
+        client = Client(net.apis[:1], chain, timeout=HANG_SECONDS)
+        bank = client.account("new").value.owner
+        heir = bytes.fromhex(bank)[::-1].hex()
+
+        def node():
+            return running([PROGRAM, "node", "--home", tmp_path / "follower"], tmp_path / "follower.log")
+
+        def answers(api, end):
+            """What each member gets for the payment's block, and for the upgrade's."""
+            eventually("the node", lambda: fetch(f"{api}/v1/feed?from={end}&min_height={end}"))
+            pages = [
+                urllib3.request(
+                    "GET", f"{api}/v1/feed?from={first}&until={first}&owner={member}", retries=False
+                )
+                for member in (bank, heir)
+                for first in (paid["height"], height)
+            ]
+            return [(page.status, page.json().get("calls")) for page in pages]
+
+        with node():
+            eventually("the payment", lambda: fetch(f"{api}/v1/status?min_height={paid['height']}"))
+        net.reach(net.lock_in("--skip-trial", f"--code={RUNTIMES}/faulty/marrow-v2-lossy.wasm"))
+        net.await_phase("needs-repair")
+        assert "changes the account's owner" in json.dumps(net.run("upgrade", "status"))
+        height = net.lock_in(f"--code={RUNTIMES}/faulty/marrow-v2-hand-over.wasm")
+        net.await_phase("finished")
+        assert client.account("new").value.owner == heir
+
+        end = net.run("snapshot", "save", "--out=later")["height"]
+        net.run("snapshot", "restore", "later", "--home=follower")
+        ran = answers(net.apis[0], end)
+        assert [status for status, _ in ran] == [200, 409, 200, 409]
+        assert [len(ran[0][1]), len(ran[2][1])] == [1, 0]
+        with node():
+            assert answers(api, end) == ran
+        assert not list(tmp_path.glob("**/owners"))
