@@ -12,3 +12,5 @@
 **Test.** `a_restore_forgets_only_the_comparisons_of_blocks_that_it_gives_up`.
 
 **Limit.** A snapshot from before the loss shows none, so a finished result stays until the node compares that decision's upgrade itself. By reading, the second fault then remains if it fetches its state past that upgrade. The guide advises a new home after a loss.
+
+**Replaced.** Nothing writes or clears `owners/` any more. After any accepted loss, a file on a later block counts only if that block's header has the hash that the file names, which also ends the limit. The test is `a_file_that_may_be_of_an_abandoned_branch_counts_only_with_its_blocks_header`.

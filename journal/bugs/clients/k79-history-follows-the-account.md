@@ -33,3 +33,5 @@ A node compares only at a repair, and at an upgrade that skipped the trial or de
 - A reader that passes an untried fold before a very large account is converted is not told if that account moves. Its history stays private.
 
 **A twin.** A follower kept a member's numbering of an upgrade's block after a return or a correction had changed its accounts. It now counts again, which `a_members_numbering_is_counted_again_after_a_return` checks.
+
+**Since protocol 6** the comparison is gone. [A conversion's owner is checked](../../decisions/owners-in-the-state.md), which ends all that remained for later blocks.

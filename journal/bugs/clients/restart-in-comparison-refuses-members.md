@@ -19,3 +19,5 @@ On 600,000 accounts, a validator and two followers were killed in the comparison
 **Cost.** Such a block makes two links for each file of the state. A validator with room compares to the end, on one thread. An upgrade that was tried keeps nothing.
 
 **What remains.** A node that fetches or restores a later state never had the earlier one, and one that gave up has it no more. It refuses until its operator copies another node's result, which the last test checks too. The test is `known_issue_a_node_that_missed_a_sound_untried_upgrade_gives_the_blocks_before`.
+
+**Since protocol 6** [no node compares](../../decisions/owners-in-the-state.md), and that test passes. The refusal stays only for such upgrades under protocol 5.

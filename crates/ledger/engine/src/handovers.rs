@@ -17,6 +17,9 @@ use stepwise_types::{Height, PublicKey};
 /// The headers that a thread takes at a time.
 const SHARE: usize = 512;
 
+/// About what the three records of a handover take, besides two copies of its account's id.
+const RECORDS_BYTES: u64 = 350;
+
 /// An upgrade's change of one account's owner.
 pub(crate) struct Handover {
     pub account: String,
@@ -52,6 +55,12 @@ impl<'a> Handovers<'a> {
     /// Lists those of the old items with these keys, which calls have overwritten.
     pub fn list_written(self, keys: &[&[u8]], changes: &mut Changes) -> Result<(), Fault> {
         self.list(keys, changes, |converter, key| self.at(converter, key))
+    }
+
+    /// About what listing an old item adds to the state.
+    pub fn bytes_for(self, converter: &mut Converter, old: &Item<'_>) -> Result<u64, Fault> {
+        let handover = if old.entry.is_none() { self.find(converter, old, None)? } else { None };
+        Ok(handover.map_or(0, |it| RECORDS_BYTES + 2 * it.account.len() as u64))
     }
 
     fn list<T: Sync>(

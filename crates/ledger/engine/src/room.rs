@@ -1,6 +1,6 @@
 //! The free disk that a migration needs. No block's result depends on it.
 
-use crate::{Fault, State, fold::Accounts, item::Item};
+use crate::{Fault, State, fold::Accounts, handovers::Handovers, item::Item};
 use stepwise_state::{Range, TOLERATED_PERCENT};
 
 /// The blocks that are under way hold both forms of what they convert: up to this much, or this part of a small ledger.
@@ -46,6 +46,9 @@ impl State {
             }
             if let Some([entries, new]) = sizes {
                 (*before, *after) = (*before + (old.len() + item.body.len()) as u64 + entries, *after + new);
+            }
+            if let Some(handovers) = Handovers::of(&conversion, &self.tree, self.params().step_weight) {
+                *after += handovers.bytes_for(&mut converter, item)?;
             }
             // Code that skips its trial may be as slow as it likes.
             Ok((weight > self.system.block_weight).then(String::new))

@@ -237,8 +237,9 @@ pub fn misreading(
     };
     let before = read(old)?;
     let owner = |module: &Instance| OwnerReader::new(module.runtime())?.owner(item.account()?.0, body);
-    let is_header = entry.is_none() && !item.is_settings();
-    if before.is_some() && (before != read(new)? || is_header && owner(old)? != owner(new)?) {
+    let former = if entry.is_none() && !item.is_settings() { owner(old)? } else { None };
+    let has_other_owner = former.is_some() && former != owner(new)?;
+    if before.is_some() && (before != read(new)? || has_other_owner) {
         return Ok(Some(format!(
             "the code keeps layout {layout} but misreads its records, so it needs a higher layout and a conversion"
         )));

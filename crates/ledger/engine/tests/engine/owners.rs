@@ -3,8 +3,9 @@
 use serde_json::json;
 use stepwise_engine::{Parked, QueryError};
 use stepwise_fixtures::ledger::*;
+use stepwise_state::Range;
 use stepwise_types::{
-    Height, Phase, Protocol, PublicKey,
+    Hash, Height, Phase, Protocol, PublicKey,
     governance::{Action, Message, Mode, ProtocolChange},
 };
 use stepwise_vm::abi::{OWNER_SECTION, OwnerPlace, Ownership};
@@ -31,6 +32,11 @@ fn claiming(name: &str, place: Option<OwnerPlace>, may_change: bool) -> Vec<u8> 
     let start = code.windows(section.len()).position(|it| it == section).unwrap() + section.len();
     code[start..][..Ownership::BYTES].copy_from_slice(&Ownership { place, may_change }.encode());
     code
+}
+
+/// A variant of v2 that declares a change of owners.
+pub fn declaring(name: &str) -> Vec<u8> {
+    claiming(name, Some(OwnerPlace::Before(0)), true)
 }
 
 /// To the host, a module with this place shifts every owner's key by a byte.
@@ -132,6 +138,33 @@ fn a_declared_change_is_known_at_once_and_listed_however_the_account_is_converte
         );
         assert_eq!(chain.offline_root(), chain.state.header().ledger_root);
     }
+}
+
+#[test]
+fn validators_count_the_room_that_the_list_takes() {
+    let mut chain = Chain::new(&accounts(300, 0));
+    chain.prepare(HAND_OVER);
+    let bytes = |chain: &Chain| chain.state.tree().totals(Range::System).bytes;
+    let (growth, before) = (chain.state.growth().unwrap(), bytes(&chain));
+    chain.sweep();
+    assert!((growth / 2..=growth).contains(&(bytes(&chain) - before)), "{growth}");
+}
+
+#[test]
+fn the_records_of_owners_are_pinned() {
+    let mut chain = Chain::new(&accounts(1, 0));
+    chain.prepare(HAND_OVER);
+    let height = chain.state.height() + 1;
+    chain.sweep();
+    let record = |key: &[&[u8]]| chain.state.tree().get(Range::System, &key.concat()).unwrap().unwrap();
+    let [old, new, account] = [&code("marrow-v1")[..], &code(HAND_OVER), b"a0"].map(|it| Hash::of(it).0);
+    let (key, value, former) = (height.to_be_bytes(), height.to_le_bytes(), [&[1][..], &bank().0].concat());
+    assert!(record(&[b"system-v1"]).ends_with(&[&[1][..], &new, &[1], &old, &[1, 0, 0, 0], &value].concat()));
+    assert_eq!(record(&[b"handover/", &account, &key]), [&value[..], &former].concat());
+    assert_eq!(
+        record(&[b"handed-over/", &heir().0, &key, &account]),
+        [&b"\x02\0\0\0a0"[..], &former].concat()
+    );
 }
 
 #[test]

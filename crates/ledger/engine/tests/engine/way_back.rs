@@ -126,7 +126,7 @@ fn a_record_that_would_not_come_back_is_parked_and_a_return_frees_it_at_once() {
 #[test]
 fn a_final_upgrade_checks_no_round_trip_and_no_write() {
     let mut chain = Chain::new(&with_bad_items());
-    chain.prepare(LOSSY);
+    chain.prepare_code(crate::owners::declaring(LOSSY), Mode::Final);
     assert_eq!(
         (chain.sweep(), failure(&mut chain, transfer("a1", "a2", 1000 - 888))),
         (Phase::Finished, None)
@@ -142,7 +142,7 @@ fn a_converter_keeps_its_round_trip_after_confirmation_and_a_later_repair_has_no
     chain.restart();
     assert!(is_parked(&chain, "bad"));
     assert_eq!(chain.sweep(), Phase::NeedsRepair);
-    chain.prepare(LOSSY);
+    chain.prepare_code(crate::owners::declaring(LOSSY), Mode::Final);
     assert_eq!(chain.sweep(), Phase::Finished);
 }
 
@@ -329,7 +329,7 @@ fn neither_a_pause_nor_a_hold_on_one_kind_keeps_the_first_module_from_returning(
 #[test]
 fn the_bytes_of_a_confirmation_and_of_the_stored_way_back_are_pinned() {
     assert_eq!(stepwise_types::encode(&Action::Confirm(9)), [16, 9, 0, 0, 0, 0, 0, 0, 0]);
-    let mut chain = Chain::new(&accounts(1, 0));
+    let mut chain = Chain::on_protocol(5, &accounts(1, 0));
     let enacted_at = go_forward(&mut chain, "marrow-v2").to_le_bytes();
     let [old, new] = ["marrow-v1", "marrow-v2"].map(|name| Hash::of(&code(name)).0);
     let record = chain.state.tree().get(stepwise_state::Range::System, b"system-v1").unwrap().unwrap();

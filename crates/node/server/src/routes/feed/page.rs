@@ -332,7 +332,8 @@ mod tests {
         use stepwise_fixtures::ledger::{accounts, member, transfer, validator};
         let (rows, bank) = (accounts(3, 0), member().public());
         for (module, keeps_owners) in [("marrow-v2", true), ("faulty/marrow-v2-mirrored", false)] {
-            let mut chain = Chain::new(&rows);
+            // From protocol 6 the state says whose the account was before.
+            let mut chain = Chain::on_protocol(5, &rows);
             chain.block(0, &[transfer("a1", "a2", 7)]);
             chain.prepare_as(module, Mode::Provisional);
             for steps in [0, u32::MAX] {
