@@ -51,7 +51,7 @@ enum Command {
     #[command(flatten)]
     Founding(founding::Command),
     #[command(flatten)]
-    Client(client::Command),
+    Client(Box<client::Command>),
     #[command(flatten)]
     Offline(offline::Command),
     /// Save, check, restore and compare copies of finalized state
@@ -92,7 +92,7 @@ fn run() -> ExitCode {
         Command::Devnet(command) => block_on(devnet::run(command, output)),
         Command::Node(command) => node::run(*command, output),
         Command::Founding(command) => block_on(founding::run(command, output)),
-        Command::Client(command) => block_on(client::run(command, output)),
+        Command::Client(command) => block_on(client::run(*command, output)),
         Command::Offline(command) => offline::run(command, output),
         Command::Runtime(command) => block_on(runtime::run(command, output)),
         Command::Snapshot(command) => block_on(snapshot::run(command, output)),
