@@ -19,7 +19,7 @@ pub(crate) struct Watch {
     reader: Runtime,
     /// Without it, the owners are those in the reader's rows.
     place: Option<OwnerPlace>,
-    /// Protocol 5 overlooks a payment that changes few bytes.
+    /// Protocol 5 overlooks a payment that changes few bytes, and every call in a block of a correction.
     is_exact: bool,
 }
 
@@ -28,6 +28,8 @@ pub(crate) struct Rewritten {
     pub account: String,
     /// Its body before the first such call, and after the block.
     pub bodies: [Vec<u8>; 2],
+    /// Whether all such calls were a correction's.
+    pub is_corrected: bool,
 }
 
 /// Whether a header has changed by more than its amounts would.
@@ -74,10 +76,15 @@ impl Watch {
             };
             Ok([owner(&header.bodies[0])?, owner(&header.bodies[1])?])
         })?;
-        for (Rewritten { account, .. }, owners) in
+        for (Rewritten { account, is_corrected, .. }, owners) in
             headers.iter().zip(owners).filter(|(_, [was, is])| was != is)
         {
-            if system.v2.correction == parent.system().v2.correction {
+            let is_by_call = if self.is_exact {
+                !is_corrected
+            } else {
+                system.v2.correction == parent.system().v2.correction
+            };
+            if is_by_call {
                 changes.change_of_owner(&account_key(account), parent.height() + 1, owners);
             } else if let Some(height) = first_move_by_correction(parent, system, account)? {
                 changes.handover(&Handover { account: account.clone(), height, owners });

@@ -52,6 +52,8 @@ pub(crate) struct Calls<'a> {
     pub write_list: Option<WriteList>,
     /// Absent if no change of owner is listed.
     pub watch: Option<Watch>,
+    /// Whether the current call is a correction's.
+    is_correcting: bool,
 }
 
 /// What a call that succeeded wrote.
@@ -110,6 +112,7 @@ impl<'a> Calls<'a> {
             trace: None,
             write_list: None,
             watch: None,
+            is_correcting: false,
         })
     }
 
@@ -159,7 +162,9 @@ impl<'a> Calls<'a> {
         }
         let list = self.write_list.take();
         let marked = list.as_ref().map_or(Ok(call.into()), |list| list.mark(tree, call))?;
+        self.is_correcting = true;
         let ran = self.run_alone(Signer::Operators, &marked)?;
+        self.is_correcting = false;
         self.write_list = list;
         if let (Ok(Outcome::Succeeded), Some(traced)) =
             (&ran, self.trace.as_mut().and_then(|it| it.last_mut()))
@@ -285,7 +290,9 @@ impl<'a> Calls<'a> {
             self.ledger.keep_effects(effects);
         }
         if let Some(watch) = &self.watch {
-            self.ledger.watch_owners(writes, |old, new| watch.may_move(old, new, !postings.is_empty()));
+            self.ledger.watch_owners(writes, self.is_correcting, |old, new| {
+                watch.may_move(old, new, !postings.is_empty())
+            });
         }
         self.ledger.keep(writes, version);
         if let Some(list) = &mut self.write_list {

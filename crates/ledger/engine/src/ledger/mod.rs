@@ -67,8 +67,8 @@ pub(crate) struct Ledger<'a> {
     pub written_bytes: u64,
     halted: Option<Halted>,
     books: Books,
-    /// The headers whose owners may have changed, by account, as they were before.
-    rewritten: BTreeMap<u32, Body>,
+    /// The headers whose owners may have changed, by account, as they were before, and whether only a correction did that.
+    rewritten: BTreeMap<u32, (Body, bool)>,
 }
 
 #[derive(Default)]
@@ -257,12 +257,17 @@ impl<'a> Ledger<'a> {
 
     /// Notes the headers that the current call writes, if by their old and new bodies it `may_move` them to another owner.
     #[inline]
-    pub fn watch_owners(&mut self, writes: &[Write<'_>], may_move: impl Fn(&[u8], &[u8]) -> bool) {
+    pub fn watch_owners(
+        &mut self,
+        writes: &[Write<'_>],
+        is_correction: bool,
+        may_move: impl Fn(&[u8], &[u8]) -> bool,
+    ) {
         for Write { spot, body, .. } in writes.iter().filter(|write| !write.spot.is_entry) {
             if let Some((old, new)) = self.slots[spot.slot as usize].body.as_ref().zip(*body)
                 && may_move(old, new)
             {
-                self.rewritten.entry(spot.account).or_insert_with(|| old.clone());
+                self.rewritten.entry(spot.account).or_insert_with(|| (old.clone(), true)).1 &= is_correction;
             }
         }
     }

@@ -48,10 +48,14 @@ struct Changes {
 impl Ledger<'_> {
     /// The headers that [`Self::watch_owners`] has noted.
     pub fn rewritten(&self) -> Vec<Rewritten> {
-        let header = |(index, old): (&u32, &Body)| {
+        let header = |(index, (old, is_corrected)): (&u32, &(Body, bool))| {
             let Account { id, header, .. } = self.account(*index);
             let bodies = [old.to_vec(), self.body(*header).unwrap_or_default().to_vec()];
-            Rewritten { account: String::from_utf8_lossy(id).into_owned(), bodies }
+            Rewritten {
+                account: String::from_utf8_lossy(id).into_owned(),
+                bodies,
+                is_corrected: *is_corrected,
+            }
         };
         self.rewritten.iter().map(header).collect()
     }

@@ -6,7 +6,7 @@ use serde_json::json;
 use std::{path::PathBuf, sync::Arc};
 use stepwise_chain::History;
 use stepwise_engine::item::{Item, account_key};
-use stepwise_fixtures::ledger::{Chain, accounts, code, member, transfer, validator};
+use stepwise_fixtures::ledger::{Chain, accounts, approvals, code, member, transfer, validator};
 use stepwise_state::{MemDisk, Range};
 use stepwise_types::{
     Height, PublicKey,
@@ -313,6 +313,17 @@ fn a_correction_that_moves_an_account_leaves_the_blocks_before_its_upgrade_with_
     let calls = node.correction(heir());
     assert_eq!(node.chain.govern(calls), 2);
     assert_eq!([bank(), heir()].map(|member| node.page((member, None), 1, true).unwrap().0), [2, 0]);
+}
+
+#[test]
+fn a_call_in_the_block_that_stops_a_correction_is_listed_too() {
+    let mut node = Node::new();
+    node.correction(bank());
+    let actions = [Action::StopCorrection, Action::Call(node.giving("a2", heir()))];
+    let messages = actions.map(|action| approvals(&node.chain.motion(action), 0..3)).concat();
+    assert_eq!(node.chain.govern(messages), 6);
+    let state = &node.chain.state;
+    assert_eq!(state.former_owners("a2").unwrap(), [(state.height(), Some(bank()))]);
 }
 
 #[test]
