@@ -276,3 +276,21 @@ def test_an_archive_without_blocks_fails_no_restore(devnet, tmp_path):
     for file in blocks.iterdir():
         file.unlink()
     assert "holds no blocks" in attempt(*restore, cwd=tmp_path).stderr
+
+
+@pytest.mark.parametrize("devnet", [{"block_time": "200ms", "accounts": 200}], indirect=True)
+def test_a_follower_that_is_damaged_and_off_over_an_upgrade_still_has_all_for_its_audit(devnet, tmp_path):
+    chain, api = devnet.run("status")["chain_id"], f"http://{follower(devnet, tmp_path / 'follower')}"
+    node, archive = [PROGRAM, "node", "--home=follower", "--archive"], tmp_path / "follower/archive"
+    with running(node, tmp_path / "first.log", cwd=tmp_path):
+        eventually("a base", lambda: any(archive.glob("[0-9]*/snapshot.json")))
+    for file in (tmp_path / "follower/state").iterdir():
+        file.write_bytes(b"damaged")
+    devnet.lock_in()
+    status = devnet.await_phase("finished")
+    with running(node, tmp_path / "second.log", cwd=tmp_path):
+        eventually("blocks", lambda: fetch(f"{api}/v1/blocks/{status['height'] + 1}"))
+        eventually("the snapshot", lambda: len(list(archive.glob("[0-9]*/snapshot.json"))) > 1)
+    snapshot = max((it.parent for it in archive.glob("*/snapshot.json")), key=lambda it: int(it.name))
+    audit = devnet.run("verify", "--snapshot", snapshot, "--archive", archive, "--chain-id", chain)
+    assert audit["enactment_height"] == devnet.run("snapshot", "status", snapshot)["height"] + 1

@@ -12,14 +12,14 @@ async fn archives_are_enough_to_audit_a_return_before_f_and_one_after_it() {
     chain.decide(Action::Pause);
     let early = chain.authorize_as(MARROW_V1, Mode::Return);
     chain.block(Vec::new());
-    assert_fails(&audit_of(&chain, &archive(first), chain.node()).await, "unfinished");
+    assert_fails(&audit_of(&chain, &archive(first), chain.node_of_migrations()).await, "unfinished");
     chain.sweep();
     chain.authorize_as(MARROW_V2, Mode::Provisional);
     chain.sweep();
     let late = chain.authorize_as(MARROW_V1, Mode::Return);
     chain.sweep();
 
-    let audit = audit_of(&chain, &archive(first), chain.node()).await;
+    let audit = audit_of(&chain, &archive(first), chain.node_of_migrations()).await;
     assert!(audit.passed && audit.offline_root_matches, "{audit}");
     let layouts = Vec::from_iter(audit.migrations.iter().map(|it| (it.to, it.return_height)));
     assert_eq!(layouts, [(2, Some(early)), (1, None)]);
@@ -27,7 +27,7 @@ async fn archives_are_enough_to_audit_a_return_before_f_and_one_after_it() {
     let back = &audit.migrations[1];
     assert!(back.counts_close && back.items.total < back.conversions[0].converted, "{audit}");
 
-    let audit = audit_of(&chain, &archive(late), chain.node()).await;
+    let audit = audit_of(&chain, &archive(late), chain.node_of_migrations()).await;
     assert!(audit.passed && audit.upgrades[0].kind == EnactmentKind::Return, "{audit}");
 }
 
